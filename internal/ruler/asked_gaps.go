@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 )
@@ -44,7 +43,7 @@ func (s *step) askForLostGaps(ctx context.Context, p model.Partition) (lost []ca
 	if known, ok := asked.answers.Load(p); ok {
 		return known.([]catalog.DroppedGap), true
 	}
-	if !s.cfg.allows(release.AskedGaps) || !asked.asking.TryLock() {
+	if !asked.asking.TryLock() {
 		return nil, false
 	}
 	defer asked.asking.Unlock()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // This file has what a group does when the date turns out to have been wrong.
@@ -33,7 +32,7 @@ func (s *step) rewind(ctx context.Context, state *rulestate.Group) error {
 	mayReturn := s.cfg.Proven == nil || s.cfg.Proven()-at > farBack.Milliseconds()
 	return s.commit(ctx, rulestate.Rewind{
 		Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, g.WindowFrom(s.id, at)),
-		Remember: mayReturn && s.cfg.allows(release.RememberedRewinds) && state.Last-at > (farBack+g.Interval).Milliseconds(),
+		Remember: mayReturn && state.Last-at > (farBack+g.Interval).Milliseconds(),
 	})
 }
 

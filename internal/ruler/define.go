@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -15,14 +14,9 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	op := rulestate.Define{
 		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.beganAt(),
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
-		KeepGaps: s.gapsToKeep(state), FormerGaps: s.cfg.allows(release.FormerGaps),
+		KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 	}
-	if s.cfg.allows(release.AlertNames) {
-		op.Names = g.Names()
-	}
-	if s.cfg.allows(release.KnownPaces) {
-		op.Paces = s.paces(state, op.Next)
-	}
+	op.Names, op.Paces = g.Names(), s.paces(state, op.Next)
 	if state != nil {
 		op.Expect = state.Next
 		if finishing := s.rulesInForce(); finishing != g {
@@ -152,8 +146,8 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 // are none unless that revision began by the latest time. The map keeps the revisions that have been parsed.
 func (s *step) successor(other revisions, metric string, after, latest int64, parsed map[*catalog.RuleGroup]*rules.Group) rules.Handover {
 	began := other[0].CreatedAt
-	// The revisions before the oldest have been finished, so it began when it was made. If none are kept, it took over at once.
-	if other[0].UpdatedAt <= latest && s.cfg.allows(release.SupersededRevisions) {
+	// The revisions before the oldest have been finished, so it began when it was made.
+	if other[0].UpdatedAt <= latest {
 		began = other[0].UpdatedAt
 	}
 	for _, source := range other {

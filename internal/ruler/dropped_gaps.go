@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -39,7 +38,7 @@ func (s *step) mayLackGaps(p progress) bool { return p.GapsForgottenAt > s.rules
 // gapsToKeep returns a rulestate.Define's KeepGaps.
 func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
 	gaps, _ := s.gapsOf(s.owner.Rules(), s.id, state)
-	if len(gaps) == 0 || !s.cfg.allows(release.DroppedGaps) {
+	if len(gaps) == 0 {
 		return nil
 	}
 	flow := (&groupEntry{revisions: s.listed}).knownFlow(s.cfg.Processors)
@@ -50,9 +49,6 @@ func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
 
 // gapsToHandOver returns the gaps of the recording rules that only superseded revisions have, in the groups that are about to finish some.
 func (s *Scheduler) gapsToHandOver(tenant string, through map[uint64]uint64, all map[uint64]map[rulestate.RuleKey]rulestate.Gap) (dropped []catalog.DroppedGap) {
-	if !s.cfg.allows(release.DroppedGaps) {
-		return nil
-	}
 	groups := newTenantGroups(s.cfg.Catalog.RuleRevisions(tenant), nil, s.cfg.Processors)
 	for id := range through {
 		gaps := all[id]

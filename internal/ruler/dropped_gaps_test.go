@@ -3,7 +3,6 @@ package ruler
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -102,7 +101,7 @@ func (w *world) copyOfCatalog() catalog.Snapshot {
 
 // reviveCatalog does what a recovery does, and lets the catalog finish revisions again.
 func (w *world) reviveCatalog(from catalog.Snapshot) {
-	from.Versions.Current, from.InitialCluster.Cluster.Partitions = release.FormerGaps, partitions
+	from.Versions.Current, from.InitialCluster.Cluster.Partitions = release.V8, partitions
 	s := from.Restarted(1)
 	w.mu.Lock()
 	w.awaited = s.GapsAwaited
@@ -356,64 +355,6 @@ func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
 	}
 }
 
-func TestNoGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.DroppedGaps - 1 }
-		}
-		w.send(`costly{host="a"} 0-2000=1`)
-		w.loadSlowly("g", holeRecorders)
-		w.makeHole(300)
-		moveHoled(w)
-		w.runTo(1800)
-		assert.Empty(t, w.superseded)
-		assert.Empty(t, w.dropped)
-		assert.Empty(t, w.nodes[0].replicas[0].state.Group(1).Gaps())
-	})
-}
-
-func TestAGapHasItsOldFormatUntilTheUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.GapHistories - 1 }
-		}
-		w.send(`costly{host="a"} 0-1300=1`)
-		w.loadSlowly("g", holeRecorders+`, {record: again, expr: holed}`)
-		w.makeHole(300)
-		gaps := w.nodes[0].replicas[0].state.Group(1).Gaps()
-		assert.Len(t, gaps, 2)
-		for _, gap := range gaps {
-			assert.Equal(t, rulestate.Gap{From: gap.From, To: gap.To, Cause: gap.Cause}, gap, "a node of the last release cannot decode that")
-		}
-	})
-}
-
-// Before the upgrade is finalized, a retired rule gets a gap if it finishes what it had recorded ahead. Here a Define keeps one instead.
-func TestTheGapOfARetiredRuleReachesTheCatalogOnlyByTheClusterVersion(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`costly{host="a"} 0-2000=1`)
-		w.loadSlowly("g", holeRecorders)
-		w.makeHole(300)
-		w.fail("catalog", true)
-		moveHoled(w)
-		w.runTo(1600)
-		synctest.Wait()
-		assert.NotEmpty(t, w.nodes[0].replicas[0].state.Group(1).Gaps())
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.DroppedGaps - 1 }
-		}
-		w.fail("catalog", false)
-		w.runTo(1800)
-		assert.Empty(t, w.superseded)
-		assert.Empty(t, w.dropped, "a node of the last release cannot decode that change")
-	})
-}
-
 // The last node's copy of the catalog stands still before the revision with the rule is finished, and the group is edited again.
 // That node then comes to lead the reader's partition.
 func TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges(t *testing.T) {
@@ -473,27 +414,6 @@ func TestAMergedGapHoldsTheReadersOfItsMetrics(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestNoFormerGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.FormerGaps - 1 }
-		}
-		w.send(`costly{host="a"} 0-2000=1`)
-		w.loadSlowly("g", holeRecorders)
-		w.makeHole(300)
-		for _, gap := range w.nodes[0].replicas[0].state.Group(1).Gaps() {
-			assert.Empty(t, gap.Metric, "a node of the last release cannot decode that")
-		}
-		w.delete("g")
-		w.runTo(1600)
-		require.NotEmpty(t, w.DroppedGaps(""))
-		former, _ := w.nodes[0].replicas[0].state.FormerGaps(1)
-		assert.Empty(t, former, "a node of the last release cannot decode that")
-	})
 }
 
 // So many gaps leave another group of the recorder's partition that it forgets some, on the word of a catalog version that no node has yet.

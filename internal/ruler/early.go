@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -90,9 +89,9 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		AwaitsSiblings: s.cfg.allows(release.LastingWaits), DroppedGaps: s.droppedGaps(state, s.work.group),
+		DroppedGaps: s.droppedGaps(state, s.work.group),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
-		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
+		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting

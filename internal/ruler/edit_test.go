@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -333,25 +332,5 @@ func TestAnEditOfASlowRecordingRuleStopsNoReader(t *testing.T) {
 		w.runTo(4300)
 		w.load(`{name: hourly, interval: 1h, rules: [{record: usual, expr: 'max by (host) (load)', labels: {team: ops}}]}`, 0)
 		assert.Contains(t, w.runTo(4600), `High{host="a"} fires`)
-	})
-}
-
-// The last release could not read a kept definition, so nothing may be recorded early that would need one.
-func TestNothingIsRecordedAheadBeforeAnUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.RecordingAhead - 1 }
-		}
-		w.send(`load{host="a"} 0-1000=3`)
-		w.load(`{name: recorder, interval: 20s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
-		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: peak > 5}]}`, 1)
-		w.runTo(60)
-		w.fail("sender", true)
-		w.runTo(150)
-		assert.Equal(t, `{__name__="peak", host="a"} 0s=3 20s=3 40s=3`+"\n", w.points("peak"))
-		assert.Nil(t, w.nodes[0].replicas[0].state.Ahead(1))
-		assert.Zero(t, w.nodes[0].replicas[1].state.Group(2).Rules[0].Name)
 	})
 }

@@ -275,7 +275,7 @@ func pagesAfterAFailure(t *testing.T, full bool, v release.Version, end int, gro
 		pages = w.runTo(300)
 		w.fail("headroom", false)
 		pages += w.runTo(end)
-		if v < release.FailedRecorders {
+		if v < release.V8 {
 			for _, gap := range w.nodes[0].replicas[0].state.Group(1).Gaps() {
 				assert.Zero(t, gap.Failed, "a node of the last release cannot decode that")
 			}
@@ -292,8 +292,8 @@ func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder(t *testing.T) {
 		"through a second recorder": {failingRecorder, `{record: again, expr: each}`, `{alert: False, expr: 'count(again) < count(load)', for: 1m}`},
 		"through an offset":         {failingRecorder, `{alert: False, expr: 'count(each offset 2m) < count(load offset 2m)', for: 1m}`},
 	} {
-		assert.Empty(t, pagesAfterAFailure(t, false, release.FailedRecorders, 690, groups...), name)
-		assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders, 690, groups...), name)
+		assert.Empty(t, pagesAfterAFailure(t, false, release.V8, 690, groups...), name)
+		assert.Empty(t, pagesAfterAFailure(t, true, release.V8, 690, groups...), name)
 	}
 }
 
@@ -426,13 +426,9 @@ func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T)
 	}
 }
 
-func TestALaterAlertOfAFailingRecordersGroupIsHeldBeforeTheUpgradeIsFinalized(t *testing.T) {
-	assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders-1, 500, failingRecorder+`, {alert: False, expr: 'count(each) < count(load)'}`))
-}
-
 func TestAFailingRecorderHoldsNoAlertOfAStoredSeriesAndNoneOnceItsPointsAreGone(t *testing.T) {
 	const recorder = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}`
-	pages := pagesAfterAFailure(t, true, release.FailedRecorders, 600, recorder, `{alert: High, expr: each > 5, for: 70s}, {alert: Gone, expr: absent(each)}`)
+	pages := pagesAfterAFailure(t, true, release.V8, 600, recorder, `{alert: High, expr: each > 5, for: 70s}, {alert: Gone, expr: absent(each)}`)
 	assert.Regexp(t, `High{host="x"} fires from 1\d\ds`, pages, "a missed page")
 	assert.Regexp(t, `Gone{} fires from 4\d\ds`, pages, "a missed page")
 }

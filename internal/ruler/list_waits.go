@@ -105,7 +105,7 @@ func (p *poll) qualityForList() scatter.Quality {
 // A turnout says whom a list that is not confirmed still depends on.
 type turnout struct {
 	voters []rpc.NodeID // the newest that any answer has named, or else all holders
-	// awaited are the holders that have not replied or are still applying their logs, or else the vacant ones.
+	// awaited are the holders that have not replied, or else the vacant ones.
 	awaited []rpc.NodeID
 	// vacant have replied, and have no replica or one that is starting. Each counts as silent for the given time.
 	vacant map[rpc.NodeID]time.Duration
@@ -120,7 +120,7 @@ func (p *poll) turnout(replied []rpc.NodeID) turnout {
 		t.voters = p.newest.Voters
 	}
 	for _, id := range p.replicas {
-		if !slices.Contains(replied, id) || slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id && a.applying() }) {
+		if !slices.Contains(replied, id) {
 			t.awaited = append(t.awaited, id)
 		} else if !slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id && !a.starting() }) {
 			t.vacant[id] = stallWait

@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A revived catalog may be older than a recording rule. It then has neither the rule's gap nor a revision to finish, so the leader of
@@ -170,13 +169,10 @@ func (known knownGaps) covers(part catalog.DroppedGap) bool {
 
 // gapName returns the rulestate.Gap.Metric for a metric, which is empty if the cluster version has none for it.
 func (s *Scheduler) gapName(metric string) string {
-	switch {
-	case len(metric) <= maxGapName && s.cfg.allows(release.FormerGaps):
+	if len(metric) <= maxGapName {
 		return metric
-	case s.cfg.allows(release.HashedGapNames):
-		return hashedName + catalog.HashOfMetric(metric)
 	}
-	return ""
+	return hashedName + catalog.HashOfMetric(metric)
 }
 
 // takesBack reports whether a gap's group has its rule again, or is about to. An unlisted gap has never left, and so has no Catalog.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -68,23 +66,6 @@ func TestAReaderGetsTheLostGapsFromALeaderThatStillHasTheLostCatalog(t *testing.
 		pages := w.runTo(2000)
 		assert.Contains(t, pages, "High", "the page waits for the catalog")
 		assert.NotContains(t, pages, "False", "a false page")
-	})
-}
-
-func TestNoLeaderIsAskedForLostGapsBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.AskedGaps - 1 }
-		}
-		w.send(`load{host="a"} 0-300=9`)
-		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 1)
-		w.reviveCatalog(w.copyOfCatalog())
-		w.fail("catalog", true)
-		assert.Empty(t, w.runTo(100), "a node of the last release does not know that request")
-		w.fail("catalog", false)
-		assert.Contains(t, w.runTo(200), "High", "a missed page")
 	})
 }
 

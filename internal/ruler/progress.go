@@ -41,13 +41,11 @@ type progress struct {
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
-	// Membership comes with the Rules, except from earlier builds. See earlier_builds.go.
+	// Membership comes with the Rules.
 	Membership *membership `json:"membership,omitempty"`
-	// Voters come with the Rules from a leader, unless some have only just become voters. Only earlier builds read them.
-	Voters []rpc.NodeID `json:"voters,omitempty"`
 	// NoVote comes with the Rules from a replica that is no voter, as far as it knows.
 	NoVote bool `json:"no_vote,omitempty"`
-	// NoReplica says that the answer has nothing else but VacantFor. It is sent only on request, since earlier builds would take it for a replica's.
+	// NoReplica says that the answer has nothing else but VacantFor. It is sent only on request.
 	// From gather it says that no replica has answered a list.
 	NoReplica bool `json:"no_replica,omitempty"`
 	// VacantFor is for how long the node has been a holder without a replica that has caught up.
@@ -70,9 +68,6 @@ type membership struct {
 	Starting bool `json:"starting,omitempty"`
 	// Unannounced says that some have only just become voters.
 	Unannounced bool `json:"unannounced,omitempty"`
-
-	// applying says that an earlier build's replica is taken to be starting, but may only be busy.
-	applying bool
 }
 
 type ruleProgress struct {
@@ -89,8 +84,6 @@ type wireAlert struct {
 }
 
 func (p progress) starting() bool { return p.Membership != nil && p.Membership.Starting }
-
-func (p progress) applying() bool { return p.Membership != nil && p.Membership.applying }
 
 func (p progress) after(other progress) bool {
 	if p.Revision != other.Revision {
@@ -177,12 +170,10 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 
 // addVoters adds what a list needs to count a majority.
 func (p *progress) addVoters(status multiraft.Status, self rpc.NodeID) {
-	announced := len(status.Unannounced) == 0
-	p.Membership = &membership{Index: status.ConfigIndex, Voters: status.Voters, Starting: !status.Serving, Unannounced: !announced}
-	p.NoVote = !slices.Contains(status.Voters, self)
-	if status.Leading && announced {
-		p.Voters = status.Voters
+	p.Membership = &membership{
+		Index: status.ConfigIndex, Voters: status.Voters, Starting: !status.Serving, Unannounced: len(status.Unannounced) > 0,
 	}
+	p.NoVote = !slices.Contains(status.Voters, self)
 }
 
 // A poll is the replicas' answers about one group.
@@ -288,9 +279,6 @@ func (s *Scheduler) gatherBy(
 				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
 			}
 			answers, err := rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
-			if err == nil && withRules && slices.ContainsFunc(answers, progress.lacksMembership) {
-				answers, err = s.askEarlierBuild(ctx, node, request)
-			}
 			return reply{node, answers}, err
 		},
 		Take: func(_ []*poll, r reply) {

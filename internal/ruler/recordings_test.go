@@ -3,7 +3,6 @@ package ruler
 import (
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -205,29 +204,6 @@ func TestTheReaderOfAMergedGapGoesOnOnlyIfTheSuccessorWorks(t *testing.T) {
 	}
 }
 
-func TestNoResultsAreKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.KnownResults - 1 }
-		}
-		w.send(`load{host="y"} 50-150=1 150-900=0.5`)
-		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-		w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'load unless on () each', for: 30s}]}`, 1)
-		w.fail("headroom", true)
-		pages := w.runTo(220)
-		rule := w.nodes[0].replicas[0].state.Group(1).Rules[0]
-		assert.NotZero(t, rule.Gap)
-		assert.Zero(t, rule.Gap.Result, "a node of the last release cannot decode that")
-		assert.Zero(t, rule.Results, "a node of the last release cannot decode that")
-		assert.Empty(t, w.nodes[0].replicas[0].state.Group(1).Paces, "a node of the last release cannot decode that")
-		w.load(`{name: new, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
-		w.delete("g")
-		assert.NotContains(t, pages+w.runTo(480), "False", "a false page")
-	})
-}
-
 // The last node's replica of the successor's partition hears nothing from before the move.
 func TestAReaderAsksAnotherNodeForTheResultsThatItsOwnReplicaLacks(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -351,50 +327,6 @@ func TestAReaderThatIsBehindWaitsForARecorderThatHasSinceLeftOnlyIfItOwedASeries
 			}
 		})
 	}
-}
-
-// The second recorder fails until 200 s. By then its partition's leader is one that has yet to learn of the finalization.
-func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		var known atomic.Int64
-		known.Store(int64(release.KnownResults))
-		synctest.Wait()
-		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(known.Load()) }
-		w.send(`load{host="y"} 50-900=1` + "\n" + `other{host="z"} 0-100=1 100-200=0.5 200-900=1` + "\n" + `other{host="w"} 0-900=1`)
-		w.send(`busy 0-340=0 340-380=1 380-900=0`)
-		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 1)
-		w.load(`{name: others, interval: 20s, rules: [{record: each, expr: 'other * on () group_left () (other == 0.5 or vector(1))'}]}`, 0)
-		w.load(`{name: reader, interval: 20s, rules: [`+busyAlert+`]}`, 1)
-		w.runTo(40)
-		w.fail("headroom", true)
-		w.runTo(180)
-		known.Store(int64(release.KnownResults - 1))
-		w.runTo(240)
-		w.delete("g")
-		assert.Contains(t, w.runTo(600), "Busy", "a missed page")
-	})
-}
-
-// The second recorder fails from 50 s, when its partition's leader is one that has yet to learn of the finalization.
-func TestALeaderThatHasNotLearntOfTheFinalizationSaysThatARuleHasBegunToFail(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		var known atomic.Int64
-		known.Store(int64(release.KnownResults))
-		synctest.Wait()
-		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(known.Load()) }
-		w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-900=0.5` + "\n" + `other{host="z"} 0-900=1`)
-		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 1)
-		w.load(`{name: others, interval: 20s, rules: [`+recorderOfBoth+`]}`, 0)
-		w.load(`{name: reader, interval: 20s, rules: [`+missingY+`]}`, 1)
-		w.runTo(45)
-		known.Store(int64(release.KnownResults - 1))
-		w.fail("headroom", true)
-		pages := w.runTo(220)
-		w.delete("g")
-		assert.NotContains(t, pages+w.runTo(500), "False", "a false page")
-	})
 }
 
 // The later recorder begins after the breach, and is gone again by the time that the reader catches up.
@@ -680,32 +612,6 @@ func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowAndHasLeft(t *testing.T)
 	}
 }
 
-func TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		var version atomic.Int64
-		version.Store(int64(release.KnownPaces - 1))
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(version.Load()) }
-		}
-		w.send(`load{host="y"} 0-900=1`)
-		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-		w.runTo(200)
-		window := w.nodes[0].replicas[0].state.Group(1).Last
-		version.Store(int64(release.KnownPaces))
-		w.load(`{name: g, interval: 7s, rules: [`+recorderOfY+`]}`, 0)
-		w.runTo(300)
-		w.restart(0)
-		w.runTo(320)
-		for before, want := range map[int64]bool{window: false, window + 1: true} {
-			had, known := w.nodes[0].replicas[0].state.Group(1).Paces.HadWindow(window-20_000, before)
-			assert.True(t, known)
-			assert.Equal(t, want, had)
-		}
-	})
-}
-
 // The slow group's next window does not give the series, so with room it is ended as group g leaves.
 func TestAReaderWithAnOffsetGoesOnIfASlowSuccessorsNextWindowHasNoSeries(t *testing.T) {
 	if knownbug.Open(t, "W121", "a missed page") {
@@ -762,7 +668,7 @@ func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsMadeFasterA
 	if knownbug.Open(t, "W122", "a false page") {
 		return
 	}
-	checkAFasterRecorderPagesNobody(t, release.KnownResults, func(w *world, edit func()) string {
+	checkAFasterRecorderPagesNobody(t, release.V8, func(w *world, edit func()) string {
 		w.fail("headroom", false)
 		pages := w.runTo(252)
 		edit()
@@ -777,22 +683,10 @@ func TestAReaderWithAnOffsetWaitsThoughTheRecorderIsMadeFasterInAGap(t *testing.
 	if knownbug.Open(t, "W122", "a false page") {
 		return
 	}
-	checkAFasterRecorderPagesNobody(t, release.KnownResults, func(w *world, edit func()) string {
+	checkAFasterRecorderPagesNobody(t, release.V8, func(w *world, edit func()) string {
 		edit()
 		pages := w.runTo(300)
 		w.fail("headroom", false)
-		return pages
-	})
-}
-
-func TestAReaderWithAnOffsetWaitsThoughTheRecorderIsMadeFasterBeforeTheUpgrade(t *testing.T) {
-	if knownbug.Open(t, "W122", "a false page") {
-		return
-	}
-	checkAFasterRecorderPagesNobody(t, release.KnownResults-1, func(w *world, edit func()) string {
-		w.fail("headroom", false)
-		pages := w.runTo(252)
-		edit()
 		return pages
 	})
 }

@@ -9,13 +9,12 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 // An edit or a deletion takes effect at the time when it was made, however far behind its group is. The catalog keeps the
 // superseded revision, which evaluates the windows before that time and then gives way. So a hold changes nothing in which
-// definition judges which window. If the catalog has kept no such revision, the newest one takes over at once, but see unkept.go.
+// definition judges which window. If a recovered catalog lacks that revision, the newest takes over at once.
 
 const (
 	// never is the next window of a deleted group that has finished. It keeps no reader waiting.
@@ -74,7 +73,7 @@ func (s *step) load() error {
 		if err != nil {
 			g = &rules.Group{Interval: rules.DefaultInterval} // It has nothing to evaluate until the revision that mends it.
 		}
-		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn, seen: s.work.seen}
+		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn}
 		s.streak = streak{}
 		s.owner.parsed.Store(s.id, g)
 	}
@@ -140,7 +139,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 		}
 		return s.commit(ctx, rulestate.Define{
 			Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
-			KeepGaps: s.gapsToKeep(state), FormerGaps: s.cfg.allows(release.FormerGaps),
+			KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 		})
 	}
 	s.revisions = s.revisions[1:]

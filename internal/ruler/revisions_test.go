@@ -3,7 +3,6 @@ package ruler
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -224,80 +223,6 @@ func TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain(t *testing.T) {
 	})
 }
 
-// pagesOfAnUnkeptRevision has host b breach from 100 s to 160 s, in an outage, and host c only by a later threshold. The upgrade has not been finalized.
-func pagesOfAnUnkeptRevision(t *testing.T, meanwhile func(*world)) (pages string) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.fail("revisions", true)
-		w.send(`load{host="b"} 0-100=1 100-160=9 160-400=1` + "\n" + `load{host="c"} 0-100=1 100-160=4 160-300=1 300-400=4`)
-		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
-		w.runTo(60)
-		w.fail("agents", true)
-		w.runTo(200)
-		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 10}]}`, 0)
-		w.runTo(205)
-		meanwhile(w)
-		w.runTo(210)
-		w.fail("agents", false)
-		pages = w.runTo(400)
-	})
-	return pages
-}
-
-func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
-	assert.Contains(t, pagesOfAnUnkeptRevision(t, func(*world) {}), "fires", "a missed page")
-}
-
-func TestManyEditsInAHoldNeitherLoseNorAddAPageEvenIfNoRevisionIsKept(t *testing.T) {
-	pages := pagesOfAnUnkeptRevision(t, func(w *world) {
-		w.load(`{name: reader, interval: 10s, rules: [{alert: Any, expr: 'count(ALERTS{alertname="High"})'}]}`, 1)
-		for threshold := 9; threshold >= 3; threshold-- {
-			w.load(fmt.Sprintf(`{name: g, interval: 10s, rules: [{alert: High, expr: load > %d}]}`, threshold), 0)
-			time.Sleep(2 * tick)
-		}
-	})
-	assert.Contains(t, pages, `High{host="b"} fires from 100s`, "a missed page")
-	assert.Contains(t, pages, `High{host="c"} fires from 300s`, "the newest threshold never takes over")
-	assert.Contains(t, pages, `Any{} fires from 300s`, "the reader waits for good")
-	assert.NotContains(t, pages, `High{host="c"} fires from 100s`, "a false page")
-}
-
-func TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const group = `{name: %s, interval: 10s, rules: [{alert: %[1]s, expr: 'load > %d unless on () ALERTS{alertname="%s", host="none"}'}]}`
-		w := newWorld(t, "http://a")
-		w.fail("revisions", true)
-		w.send(`load{host="b"} 0-300=1 300-400=20`)
-		w.load(fmt.Sprintf(group, "g", 5, "h"), 0)
-		w.load(fmt.Sprintf(group, "h", 5, "g"), 1)
-		w.runTo(60)
-		w.fail("agents", true)
-		w.runTo(200)
-		w.load(fmt.Sprintf(group, "g", 10, "h"), 0)
-		w.runTo(210)
-		w.fail("agents", false)
-		assert.Contains(t, w.runTo(400), `g{host="b"} fires`, "a missed page")
-	})
-}
-
-// Each edit comes before the watermark has passed the last.
-func TestAReaderOfAlertsGoesOnThroughEndlessEditsOfWhichNoRevisionIsKept(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const group = `{name: g, interval: 10s, rules: [{alert: Never, expr: load > %d}]}`
-		w := newWorld(t, "http://a")
-		w.fail("revisions", true)
-		w.send(`load{host="b"} 0-100=1 100-300=9`)
-		w.load(fmt.Sprintf(group, 50), 0)
-		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: 'load > 5 unless on () ALERTS{alertname="Never"}'}]}`, 1)
-		pages := ""
-		for second := 60; second < 300; second += 5 {
-			pages += w.runTo(second)
-			w.load(fmt.Sprintf(group, second), 0)
-		}
-		assert.Contains(t, pages, `High{host="b"} fires`, "a missed page")
-	})
-}
-
 // The group is made, has a breach and is deleted while its partition has no leader.
 func TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -351,8 +276,7 @@ func TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval(t *testin
 		removals uint64
 		snapshot func(*rulestate.State) []byte
 	}{
-		"among too many":           {4097, (*rulestate.State).SnapshotWithRemovals},
-		"before cluster version 8": {1, (*rulestate.State).Snapshot},
+		"among too many": {4097, (*rulestate.State).SnapshotWithRemovals},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -384,25 +308,6 @@ func TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval(t *testin
 	}
 }
 
-func TestADeletionDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
-	if knownbug.Open(t, "W25", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.fail("revisions", true)
-		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
-		w.load(highGroup, 0)
-		w.runTo(50)
-		w.fail("agents", true)
-		w.runTo(200)
-		w.delete("g")
-		w.runTo(210)
-		w.fail("agents", false)
-		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
-	})
-}
-
 // The first revision ends before it has had a window.
 func TestALaterRevisionOfAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -417,13 +322,6 @@ func TestALaterRevisionOfAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIs
 		w.elect(0, 0, false)
 		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
 	})
-}
-
-func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts(t *testing.T) {
-	if knownbug.Open(t, "W25", "a missed page") {
-		return
-	}
-	assert.Contains(t, pagesOfAnUnkeptRevision(t, func(w *world) { w.restart(0) }), "fires", "a missed page")
 }
 
 // An edit in the hold adds an alert and changes the interval. Host b breaches before that and after it, and the group is then deleted.

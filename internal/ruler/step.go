@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -54,8 +53,6 @@ type work struct {
 	succession succession
 	// withdrawn is the latest change of the group for which withdraw has run.
 	withdrawn uint64
-	// seen are the revisions that withRecalled may need.
-	seen revisions
 
 	took time.Duration
 }
@@ -110,7 +107,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if state != nil && state.Next == never && state.Revision > s.listed.newest().Revision {
 		return never, nil
 	}
-	s.revisions = s.withRecalled(state)
+	s.revisions = s.listed.from(state)
 	if err := s.load(); err != nil {
 		return 0, err
 	}
@@ -205,7 +202,7 @@ func (s *step) remove(ctx context.Context) error {
 			return err
 		}
 	}
-	op := rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next, FormerGaps: s.cfg.allows(release.FormerGaps)}
+	op := rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next, FormerGaps: true}
 	if err := s.commit(ctx, op); err != nil {
 		return err
 	}
@@ -285,12 +282,10 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 func (s *step) showGaps(state *rulestate.Group) {
 	gaps := append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...)
 	s.work.window.SetDependencyGaps(gaps)
-	s.work.window.SetGapHistories(s.cfg.allows(release.GapHistories))
-	s.work.window.SetFailedRecorders(s.cfg.allows(release.FailedRecorders))
+	s.work.window.SetGapHistories(true)
+	s.work.window.SetFailedRecorders(true)
 	s.work.window.SetGapNames(s.gapName)
-	if s.cfg.allows(release.KnownResults) {
-		s.work.window.SetSuccessors(s.successors())
-	}
+	s.work.window.SetSuccessors(s.successors())
 	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
 		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
 	}

@@ -280,7 +280,7 @@ func (w *world) delete(name string) {
 	}
 }
 
-// supersede keeps a revision, unless revisions are out of order, as they are before cluster version 3.
+// supersede keeps a revision, unless revisions are out of order. A recovery of the catalog can lose one.
 func (w *world) supersede(g *catalog.RuleGroup) {
 	if !w.failing["revisions"] {
 		ended := *g

@@ -25,7 +25,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -37,9 +36,6 @@ type fake struct {
 	groups  []*catalog.RuleGroup
 	err     error
 	omitted int
-	// unfinalized puts the cluster at the version of release 0.1.0. Its groups are then on time, unless waitsFor is set.
-	unfinalized bool
-	waitsFor    *ruler.Wait
 }
 
 func (f *fake) Sync(context.Context) error                       { return f.err }
@@ -49,13 +45,6 @@ func (f *fake) BindTenant(context.Context, string) error         { return f.err 
 func (f *fake) RuleRevisions(tenant string) []*catalog.RuleGroup { return f.RuleGroups(tenant) }
 func (f *fake) Now() int64                                       { return 0 }
 func (f *fake) RuleGroups(string) []*catalog.RuleGroup           { return f.groups }
-
-func (f *fake) Versions() catalog.Versions {
-	if f.unfinalized {
-		return catalog.Versions{Current: release.FirstFormats}
-	}
-	return catalog.Versions{Current: release.Supported().Newest}
-}
 
 func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
 
@@ -81,9 +70,6 @@ func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string, _ int
 func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses []ruler.GroupStatus) {
 	for _, source := range groups {
 		status := ruler.GroupStatus{Source: source, Wait: &ruler.Wait{Reason: ruler.WaitLog, Detail: "no majority"}}
-		if f.unfinalized {
-			status.Wait = f.waitsFor
-		}
 		if source.Namespace != "lost" {
 			g, _ := rules.Parse(source.YAML)
 			status.Known, status.Confirmed = true, true
@@ -131,63 +117,6 @@ func TestAPI(t *testing.T) {
 		w := serve(f, d.Cmd, target, body)
 		return fmt.Sprintf("%d\n%s", w.Code, w.Body)
 	})
-}
-
-func TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized(t *testing.T) {
-	const path, edited = "/prometheus/config/v1/rules/ns", "{name: g, rules: [{alert: High, expr: up > 1}]}"
-	held := &ruler.Wait{Reason: ruler.WaitWatermark}
-	for name, c := range map[string]struct {
-		fake         fake
-		method, body string
-		status       int
-	}{
-		"in a hold":         {fake{unfinalized: true, waitsFor: held}, "POST", edited, 503},
-		"without a leader":  {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitLog}}, "POST", edited, 503},
-		"while catching up": {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitTurn}}, "POST", edited, 503},
-		"by its own fault":  {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitQuery}}, "POST", edited, 202},
-		"on time":           {fake{unfinalized: true}, "POST", edited, 202},
-		"after finalizing":  {fake{}, "POST", edited, 202},
-		"the same text":     {fake{unfinalized: true, waitsFor: held}, "POST", oneAlert, 202},
-		"another group":     {fake{unfinalized: true, waitsFor: held}, "POST", "{name: h, rules: [{alert: High, expr: up}]}", 202},
-	} {
-		require.Equal(t, http.StatusAccepted, serve(&c.fake, "POST", path, oneAlert).Code, name)
-		w := serve(&c.fake, c.method, path, c.body)
-		require.Equal(t, c.status, w.Code, name)
-		if c.status != http.StatusAccepted {
-			require.Contains(t, w.Body.String(), "upgrade finalize", name)
-			require.Len(t, c.fake.groups, 1, name)
-		}
-	}
-}
-
-func TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized(t *testing.T) {
-	const path = "/prometheus/config/v1/rules/ns"
-	waiting := func(reason string) fake { return fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: reason}} }
-	for name, c := range map[string]struct {
-		fake    fake
-		refused bool
-	}{
-		"in a hold":         {waiting(ruler.WaitWatermark), true},
-		"without a leader":  {waiting(ruler.WaitLog), true},
-		"while catching up": {waiting(ruler.WaitTurn), true},
-		"by its own fault":  {waiting(ruler.WaitQuery), false},
-		"on time":           {fake{unfinalized: true}, false},
-		"after finalizing":  {fake{}, false},
-	} {
-		for _, target := range []string{path, path + "/g"} {
-			f := c.fake
-			require.Equal(t, http.StatusAccepted, serve(&f, "POST", path, oneAlert).Code, name)
-			w := serve(&f, "DELETE", target, "")
-			if c.refused {
-				require.Equal(t, http.StatusServiceUnavailable, w.Code, name)
-				require.Contains(t, w.Body.String(), "?force=true", name)
-				require.Len(t, f.groups, 1, name)
-				w = serve(&f, "DELETE", target+"?force=true", "")
-			}
-			require.Equal(t, http.StatusAccepted, w.Code, name)
-			require.Empty(t, f.groups, name)
-		}
-	}
 }
 
 func TestAnOversizedGroupIsRefused(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -35,7 +33,6 @@ type Catalog interface {
 	ConfirmForAnswer(ctx context.Context) bool
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
-	Versions() catalog.Versions
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
@@ -175,10 +172,6 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	if err := a.checkEdit(r, &group); err != nil {
-		fail(w, err)
-		return
-	}
 	if err := a.catalog.PutRuleGroup(r.Context(), group); err != nil {
 		fail(w, err)
 		return
@@ -186,34 +179,6 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	// A new group has no old definition that could page, unless one of its name was deleted just before.
 	edited := slices.DeleteFunc(a.named(r, tenant), func(g *catalog.RuleGroup) bool { return g.Name != group.Name || g.Revision == g.Created })
 	accepted(w, a.bind(r, append(edited, a.unfinished(tenant, namespace, group.Name)...)))
-}
-
-// checkEdit is refuseInHold for the group that an edit would replace.
-func (a api) checkEdit(r *http.Request, edit *catalog.RuleGroup) error {
-	if a.catalog.Versions().Current >= release.SupersededRevisions {
-		return nil
-	}
-	if err := a.catalog.Sync(r.Context()); err != nil {
-		return err
-	}
-	replaced := slices.DeleteFunc(a.named(r, edit.Tenant), func(g *catalog.RuleGroup) bool { return g.Name != edit.Name || bytes.Equal(g.YAML, edit.YAML) })
-	return a.refuseInHold(r.Context(), replaced)
-}
-
-// refuseInHold fails if one of some groups is held, while the catalog would not keep the definition that its waiting windows need.
-// A group that waits by its own fault, as for a query that it cannot finish, can be changed, since that may be the cure.
-func (a api) refuseInHold(ctx context.Context, groups []*catalog.RuleGroup) error {
-	if len(groups) == 0 || a.catalog.Versions().Current >= release.SupersededRevisions {
-		return nil
-	}
-	for _, status := range a.reporter.Status(ctx, groups) {
-		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
-			return fmt.Errorf("group %q has windows that wait (%w), and until the cluster's upgrade is finalized a change would apply to those too; "+
-				"try again once `tidemark rules list` shows it on time, run `tidemark upgrade finalize`, "+
-				"or give up those windows with DELETE /prometheus/config/v1/rules/NAMESPACE/GROUP?force=true", status.Source.Name, wait)
-		}
-	}
-	return nil
 }
 
 // unfinished returns the superseded revisions of a group, or of a whole namespace if name is empty. Their leaders may not
@@ -271,13 +236,6 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 			rest.Fail(w, http.StatusNotFound, "no rule groups found")
 		}
 		return
-	}
-	// A rule that does harm may be the very cause of a hold, so there is always a way to stop it.
-	if r.URL.Query().Get("force") != "true" {
-		if err := a.refuseInHold(r.Context(), groups); err != nil {
-			fail(w, err)
-			return
-		}
 	}
 	if err := a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()); err != nil {
 		fail(w, err)

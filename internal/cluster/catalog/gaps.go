@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // Dropped gaps take none of the tenants' room, since no tenant could free it again. They have bounds of their own,
-// beyond which the oldest are merged, or forgotten before release.MergedGaps.
+// beyond which the oldest are merged, or forgotten by an entry without Merge.
 // These decide what applying an entry does, so they must not change.
 const (
 	// maxGapBytes bounds those of one tenant. Its merged gaps may take half as much again.
@@ -27,7 +26,7 @@ type DroppedGap struct {
 	From  int64 `json:"from"`
 	To    int64 `json:"to"`
 	Cause int64 `json:"cause"`
-	// Result, from release.KnownResults on, is too. A merged gap has none.
+	// Result is too. A merged gap has none.
 	Result int64 `json:"result,omitempty"`
 	// Interval is the group's, in milliseconds.
 	Interval int64 `json:"interval"`
@@ -53,9 +52,6 @@ func (c *Catalog) GapsAwaited() []model.Partition {
 }
 
 func (s Snapshot) gapsAwaitedAfterRestart() (all []model.Partition) {
-	if s.Versions.Current < release.FormerGaps {
-		return nil
-	}
 	for p := range model.Partition(s.InitialCluster.Cluster.Partitions) {
 		all = append(all, p)
 	}
@@ -74,8 +70,8 @@ func (s *state) stopAwaiting(handed []model.Partition) {
 }
 
 // fitted returns the change with no more gaps than a tenant can keep, since all of them might not fit into an entry.
-func (c FinishRevisions) fitted(v release.Version) FinishRevisions {
-	c.Merge = v >= release.MergedGaps && len(c.Gaps) > 0
+func (c FinishRevisions) fitted() FinishRevisions {
+	c.Merge = len(c.Gaps) > 0
 	record := TenantRecord{DroppedGaps: c.Gaps}.withGapsWithin(maxGapBytes, c.Merge)
 	c.Gaps, c.Merged = record.DroppedGaps, record.MergedGaps
 	return c

@@ -17,7 +17,7 @@ import (
 )
 
 func TestTheGapsOfAFinishedRevisionStayWithinTheirBound(t *testing.T) {
-	s := roomyState(t, release.DroppedGaps, 1<<30)
+	s := roomyState(t, release.V8, 1<<30)
 	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1))
 	finish := func(gaps ...DroppedGap) Change {
 		s.proposeKeeping(t, put("n", "g", fmt.Sprint(s.Version), 1))
@@ -64,7 +64,7 @@ func (s *state) relabel(t *testing.T, tenant string, gaps int) {
 
 func TestGapsTakeNoRoomFromRulesAndAreBoundedForAllTenantsTogether(t *testing.T) {
 	const room, tenants = 1 << 20, 60
-	s := roomyState(t, release.DroppedGaps, room*memoryParts)
+	s := roomyState(t, release.V8, room*memoryParts)
 	for i := range tenants {
 		id := fmt.Sprint("t", i)
 		require.NoError(t, s.proposeKeepingAll(configure(id, `{}`)))
@@ -106,12 +106,12 @@ func TestRevisionsAreFinishedHoweverManyGapsGoWithThem(t *testing.T) {
 func (s *state) handOver(t *testing.T, tenant string, gaps []DroppedGap) {
 	require.NoError(t, s.proposeKeepingAll(textGroup(tenant, "g", fmt.Appendf(nil, "%9d", s.Version))))
 	g := s.Superseded[tenant][0]
-	finish := FinishRevisions{Tenant: tenant, Through: map[uint64]uint64{g.Created: g.Revision}, Gaps: gaps}.fitted(s.Versions.Current)
+	finish := FinishRevisions{Tenant: tenant, Through: map[uint64]uint64{g.Created: g.Revision}, Gaps: gaps}.fitted()
 	require.NoError(t, s.proposeKeepingAll(Change{FinishRevisions: &finish}))
 }
 
-func stateWithGroups(t *testing.T, v release.Version, tenants int) *state {
-	s := roomyState(t, v, 1<<30)
+func stateWithGroups(t *testing.T, tenants int) *state {
+	s := roomyState(t, release.V8, 1<<30)
 	for i := range tenants {
 		require.NoError(t, s.proposeKeepingAll(configure(fmt.Sprint("t", i), `{}`)))
 		require.NoError(t, s.proposeKeepingAll(textGroup(fmt.Sprint("t", i), "g", make([]byte, 9))))
@@ -138,7 +138,7 @@ func (s *state) remembers(tenant string, gap DroppedGap) bool {
 // Recording rules, each with a hole of ten minutes, leave their group. A reader pages for any hole that is forgotten.
 func TestEveryGapOfALargeGroupIsRemembered(t *testing.T) {
 	for rules, spares := range map[int]bool{700: true, 5000: true, 20_000: false} {
-		s := stateWithGroups(t, release.MergedGaps, 1)
+		s := stateWithGroups(t, 1)
 		gaps := holesAt(1, rules)
 		gaps[1].Derived = true
 		s.handOver(t, "t0", gaps)
@@ -157,7 +157,7 @@ func TestEveryGapOfALargeGroupIsRemembered(t *testing.T) {
 
 func TestAnOldGapIsNotMergedWithNewOnes(t *testing.T) {
 	const day = 24 * 3_600_000
-	s := stateWithGroups(t, release.MergedGaps, 1)
+	s := stateWithGroups(t, 1)
 	old := holesAt(1, 3)
 	s.handOver(t, "t0", old)
 	for i := range int64(20) {
@@ -173,7 +173,7 @@ func TestAnOldGapIsNotMergedWithNewOnes(t *testing.T) {
 // Another daily one had its hole a day earlier, so that its readers are freed with those of the fast ones.
 func TestTheGapOfASlowGroupIsNotMergedWithThoseOfFastOnes(t *testing.T) {
 	const day = 24 * 3_600_000
-	s := stateWithGroups(t, release.MergedGaps, 1)
+	s := stateWithGroups(t, 1)
 	gaps := holesAt(70_001, 1)
 	for i := range int64(20) {
 		gaps = append(gaps, holesAt(day+i*1000, 1)...)
@@ -189,7 +189,7 @@ func TestTheGapOfASlowGroupIsNotMergedWithThoseOfFastOnes(t *testing.T) {
 
 func TestNoGapIsForgottenForThoseOfOtherTenants(t *testing.T) {
 	const tenants = 60
-	s := stateWithGroups(t, release.MergedGaps, tenants)
+	s := stateWithGroups(t, tenants)
 	gaps := holesAt(1, 700)
 	for i := range tenants {
 		s.handOver(t, fmt.Sprint("t", i), gaps)
@@ -213,15 +213,9 @@ func TestMergedGapsFitAnyBound(t *testing.T) {
 	}
 }
 
-func TestNoGapIsMergedBeforeTheUpgradeIsFinalized(t *testing.T) {
-	s := stateWithGroups(t, release.MergedGaps-1, 1)
-	s.handOver(t, "t0", holesAt(1, 700))
-	s.handOver(t, "t0", holesAt(2, 700))
-	require.Empty(t, s.Tenants["t0"].MergedGaps, "a node of the last release cannot decode that")
-}
 
 func TestALostGapIsKeptOnceAndNotForALaterTenantOfTheName(t *testing.T) {
-	s := stateWithGroups(t, release.FormerGaps, 1)
+	s := stateWithGroups(t, 1)
 	lost := Change{FinishRevisions: &FinishRevisions{Tenant: "t0", LostBy: s.RuleGroups["t0"][0].Created, Gaps: holesAt(1, 1)}}
 	s.proposeKeeping(t, lost, lost)
 	require.Equal(t, holesAt(1, 1), s.Tenants["t0"].DroppedGaps)
@@ -233,9 +227,8 @@ func TestALostGapIsKeptOnceAndNotForALaterTenantOfTheName(t *testing.T) {
 }
 
 func TestARevivedCatalogAwaitsEachPartitionUntilItHasHandedOverItsGaps(t *testing.T) {
-	require.Empty(t, stateWithGroups(t, release.FormerGaps-1, 1).Restarted(1).GapsAwaited, "a node of the last release cannot decode that")
 	var saved bytes.Buffer
-	require.NoError(t, stateWithGroups(t, release.FormerGaps, 1).Restarted(1).WriteJSON(&saved))
+	require.NoError(t, stateWithGroups(t, 1).Restarted(1).WriteJSON(&saved))
 	s, err := decodeState(saved.Bytes())
 	require.NoError(t, err)
 	all := s.GapsAwaited

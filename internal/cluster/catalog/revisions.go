@@ -13,7 +13,7 @@ import (
 // A rule group is behind the present by its tenant's lateness, or by a whole hold. So when it is edited or deleted, it still has
 // windows to evaluate by the revision that it had. The catalog keeps that revision as superseded until the group's leader says that
 // it is finished. Superseded revisions count towards their tenant's room. Once that is full, its groups can be deleted, but not made or
-// edited, until some are finished. Before release.LastingRevisions they were given up instead.
+// edited, until some are finished. An old entry without KeepAll gives them up instead.
 
 // ErrRevisionsKept refuses an edit for which there will be room later.
 var ErrRevisionsKept = errors.New("the tenant's room in the catalog is full of earlier definitions of groups, which have windows left to evaluate; " +
@@ -24,14 +24,14 @@ type FinishRevisions struct {
 	Tenant string `json:"tenant"`
 	// Through has, by each group's Created, the latest revision to forget.
 	Through map[uint64]uint64 `json:"through"`
-	// Gaps are those of the recording rules that go with them. They need release.DroppedGaps.
+	// Gaps are those of the recording rules that go with them.
 	Gaps []DroppedGap `json:"gaps,omitempty"`
-	// LostBy, from release.FormerGaps on, has the Gaps kept though nothing is finished. It is the Created of a group that had one of them.
+	// LostBy has the Gaps kept though nothing is finished. It is the Created of a group that had one of them.
 	LostBy uint64 `json:"lost_by,omitempty"`
 	// HandedBy are partitions of Snapshot.GapsAwaited that have no more gaps to hand over. Such a change names no tenant.
 	HandedBy []model.Partition `json:"handed_by,omitempty"`
 	// Merge has the gaps for which there is no room merged, and Merged are those that did not fit into the change.
-	// FinishRuleRevisions sets both from release.MergedGaps on.
+	// FinishRuleRevisions sets both.
 	Merge  bool         `json:"merge,omitempty"`
 	Merged []DroppedGap `json:"merged,omitempty"`
 }
@@ -68,7 +68,7 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
 func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
-	finish = finish.fitted(c.Versions().Current)
+	finish = finish.fitted()
 	return c.Apply(ctx, Change{FinishRevisions: &finish})
 }
 

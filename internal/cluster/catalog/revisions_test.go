@@ -27,7 +27,7 @@ func revisionTexts(s *state) (texts []string) {
 }
 
 func TestARevisionIsKeptUntilItIsFinished(t *testing.T) {
-	s := roomyState(t, release.SupersededRevisions, 1<<30)
+	s := roomyState(t, release.V8, 1<<30)
 	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1), put("n", "g", "second", 1), put("n", "g", "second", 1), put("n", "h", "other", 1),
 		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "g", At: 7}})
 	require.Equal(t, []string{"first", "second", "other"}, revisionTexts(s))
@@ -52,7 +52,7 @@ func TestARevisionIsKeptUntilItIsFinished(t *testing.T) {
 }
 
 func TestARecoveredCatalogKeepsItsRevisions(t *testing.T) {
-	s := roomyState(t, release.LastingRevisions, 1<<30)
+	s := roomyState(t, release.V8, 1<<30)
 	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1), put("n", "g", "second", 1), put("n", "h", "other", 1),
 		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "h", At: 7}})
 	var saved bytes.Buffer
@@ -68,7 +68,7 @@ func TestARecoveredCatalogKeepsItsRevisions(t *testing.T) {
 }
 
 func TestSupersededRevisionsStayWithinTheRoomAndCostNoChange(t *testing.T) {
-	s := roomyState(t, release.SupersededRevisions, 16<<20)
+	s := roomyState(t, release.V8, 16<<20)
 	s.proposeKeeping(t, configure("a", `{}`))
 	for i := range 100 {
 		s.proposeKeeping(t, put("n", "g", strings.Repeat("x", 50_000+i), 1))
@@ -88,7 +88,7 @@ func (s *state) proposeKeepingAll(c Change) error {
 }
 
 func TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished(t *testing.T) {
-	s := roomyState(t, release.LastingRevisions, 16<<20)
+	s := roomyState(t, release.V8, 16<<20)
 	require.NoError(t, s.proposeKeepingAll(configure("a", `{}`)))
 	edit := func(i int) Change { return put("n", "g", strings.Repeat("x", 50_000+i), 1) }
 	accepted := 0
@@ -108,7 +108,7 @@ func TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished(t *t
 }
 
 func TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom(t *testing.T) {
-	s := roomyState(t, release.LastingRevisions, 16<<20)
+	s := roomyState(t, release.V8, 16<<20)
 	require.NoError(t, s.proposeKeepingAll(configure("a", `{}`)))
 	require.NoError(t, s.proposeKeepingAll(configure("b", `{}`)))
 	group := func(tenant string, i int, fill string) Change {

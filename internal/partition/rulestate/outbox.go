@@ -131,7 +131,7 @@ type Deliver struct {
 	To               uint64
 	At               int64
 	Firing, Resolved []uint64
-	// Checked sets Delivery.Checked, and Unchecked takes it back. Both need release.CheckedTurns.
+	// Checked sets Delivery.Checked, and Unchecked takes it back.
 	Checked, Unchecked []uint64
 }
 

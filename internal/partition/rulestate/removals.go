@@ -31,7 +31,7 @@ func (s *State) remove(group, catalog uint64) {
 	}
 }
 
-// SnapshotWithRemovals is Snapshot with that list. It needs release.ListedRemovals.
+// SnapshotWithRemovals is Snapshot with that list.
 func (s *State) SnapshotWithRemovals() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

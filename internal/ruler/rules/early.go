@@ -40,8 +40,6 @@ type EarlyPass struct {
 	Expiry   Expiry
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64
-	// AwaitsSiblings says that every node understands watermark.Outlook.WithSiblings.
-	AwaitsSiblings bool
 	// DroppedGaps are those of recording rules that have left their groups.
 	DroppedGaps []ShortOutput
 	// Retry says that the rules which found awaited series are due another look.
@@ -172,7 +170,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 		return watermark.Outlook{}, false
 	}
 	o := e.Outlook
-	if e.AwaitsSiblings && r.analysis.aggregatesSources() {
+	if r.analysis.aggregatesSources() {
 		o = o.WithSiblings()
 	}
 	if !slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
