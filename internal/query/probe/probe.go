@@ -240,11 +240,6 @@ func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Positio
 	return ask(ctx, p.cfg.Network, node, slices.Compact(groups), asks)
 }
 
-// Positions sends one node a probe of its own. A replica whose position does not count yet is left out.
-func Positions(ctx context.Context, network rpc.Caller, node rpc.NodeID, groups []uint32) ([]quorum.Position, error) {
-	positions, _, err := ask(ctx, network, node, groups, false)
-	return positions, err
-}
 
 func ask(
 	ctx context.Context, network rpc.Caller, node rpc.NodeID, groups []uint32, withRetentions bool,
