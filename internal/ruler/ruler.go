@@ -75,9 +75,6 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-func (c *Config) allows(v release.Version) bool {
-	return c.ClusterVersion == nil || c.ClusterVersion() >= v
-}
 
 // Catalog is this node's copy of the catalog.
 type Catalog interface {
