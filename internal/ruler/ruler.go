@@ -75,7 +75,6 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-
 // Catalog is this node's copy of the catalog.
 type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)

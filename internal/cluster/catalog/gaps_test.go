@@ -213,7 +213,6 @@ func TestMergedGapsFitAnyBound(t *testing.T) {
 	}
 }
 
-
 func TestALostGapIsKeptOnceAndNotForALaterTenantOfTheName(t *testing.T) {
 	s := stateWithGroups(t, 1)
 	lost := Change{FinishRevisions: &FinishRevisions{Tenant: "t0", LostBy: s.RuleGroups["t0"][0].Created, Gaps: holesAt(1, 1)}}

@@ -240,7 +240,6 @@ func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Positio
 	return ask(ctx, p.cfg.Network, node, slices.Compact(groups), asks)
 }
 
-
 func ask(
 	ctx context.Context, network rpc.Caller, node rpc.NodeID, groups []uint32, withRetentions bool,
 ) (_ []quorum.Position, retentions uint64, _ error) {
