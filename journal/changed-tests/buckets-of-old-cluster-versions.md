@@ -1,0 +1,16 @@
+# Buckets of old cluster versions
+
+No node writes a cluster version below 8 any more, so the tests of `shard`, `backup` and `test/cluster` cannot ask for one.
+
+**Kept, with the same assertions.** An old bucket still has lists without milestones, and blocks without periods. The tests that ran at an old version to get those
+now get them from `milestoneFilter` and `forgetPeriods`. The case "and an upgrade" of `TestAPutFromBeforeARecoverySetsNothingBack` became
+`TestASaveRanksAboveOneOfAnEarlierReleaseThatHasNoEra`, which writes the old name itself.
+
+**Deleted with the writers that they tested:**
+
+- `TestALeaderThatHasYetToHearOfTheClusterVersionGoesOnWithMilestones`, `TestNoMilestoneIsWrittenBeforeTheClusterVersionAllowsIt` and `TestMilestonesDoNotBeginBehindAListThatWasSavedWhileThePointerWasRead`
+- `TestALeaderOfTheLastReleaseCollectsDeletedPointsAfterADoubt`, and the cases of a doubt that the list could not record, of which one was marked for D59
+- `TestASaveFromDisksThatAreOlderThanTheUpgradeIsRead`, and the saves without an era in `TestAFormerLeadersLatePutSetsNothingBackWhateverItsClock`
+- `TestARestoreThatFailsPutsTheLimitsBack`, and the restore into a cluster of version 1. A restore no longer lifts any limit.
+
+Second reading: pending.
