@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -78,18 +79,15 @@ func (s ruleSet) read(path string) error {
 	strict.KnownFields(true)
 	withLines := yaml.NewDecoder(bytes.NewReader(text))
 	for first := true; ; first = false {
-		var document struct {
-			Namespace string
-			Groups    []rules.Definition
-		}
-		var located struct{ Groups []yaml.Node }
+		var document ruleFile
+		var located ruleDocument[yaml.Node]
 		err := cmp.Or(strict.Decode(&document), withLines.Decode(&located))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		// An empty file stands for an empty namespace, but a separator at the end of a file does not.
-		if first || document.Namespace != "" || document.Groups != nil {
-			if err := s.addAll(cmp.Or(document.Namespace, ownNamespace), document.Groups, text, located.Groups); err != nil {
+		if first || !reflect.ValueOf(document).IsZero() {
+			if err := s.addDocument(document, located, ownNamespace, text); err != nil {
 				return err
 			}
 		}

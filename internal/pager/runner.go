@@ -41,8 +41,8 @@ type runner struct {
 	wake   wakeup.Signal
 	// source is the configuration that the latest plan went by.
 	source atomic.Pointer[catalog.Pager]
-	// finished takes the key of each notification that is over.
-	finished chan uint64
+	// finished takes the outcome of each attempt that is over.
+	finished chan outcome
 
 	// Only run uses these. config is nil while the tenant has no alerts.
 	config   *amconfig.Config
@@ -50,10 +50,19 @@ type runner struct {
 	underWay map[uint64]*amconfig.Integration
 }
 
+// An outcome is how an attempt has ended.
+type outcome struct {
+	key uint64
+	// source is the configuration that it went by.
+	source *catalog.Pager
+	// retryAfter is the pause that the receiver has asked for, if any.
+	retryAfter time.Duration
+}
+
 func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
 		Service: s, store: store, tenant: tenant, wake: wakeup.New(),
-		finished: make(chan uint64, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
+		finished: make(chan outcome, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
 	}
 }
 
@@ -68,7 +77,11 @@ func (r *runner) run(ctx context.Context) {
 	for r.store.lasts() {
 		// A notification is forgotten before the state is read, so the state has its record.
 		for len(r.finished) > 0 {
-			delete(r.underWay, <-r.finished)
+			ended := <-r.finished
+			delete(r.underWay, ended.key)
+			if ended.retryAfter > 0 && ended.source == r.source.Load() {
+				r.planner.Postpone(ended.key, r.Now(), ended.retryAfter)
+			}
 		}
 		state := r.store.read(r.tenant)
 		if state == nil {
@@ -205,13 +218,14 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		attempts[n.Integration]++
 		r.underWay[n.Key] = n.Integration
 		go func() {
-			if record := r.attemptGuarded(ctx, source, m); record != nil {
+			record, retryAfter := r.attemptGuarded(ctx, source, m)
+			if record != nil {
 				r.store.record(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created, Records: []*pagerstate.Record{record}})
 			} else {
 				clock.Sleep(ctx, troublePause)
 			}
 			end()
-			r.finished <- n.Key
+			r.finished <- outcome{n.Key, source, retryAfter}
 			r.wakeUp()
 		}()
 	}
@@ -221,20 +235,24 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 var errNotSent = errors.New("this node cannot send the notification just now")
 
 // attemptGuarded records a crash as a failure, which the tenant sees, and after which the notification is tried again.
-func (r *runner) attemptGuarded(ctx context.Context, source *catalog.Pager, m receiver.Message) (record *pagerstate.Record) {
+func (r *runner) attemptGuarded(
+	ctx context.Context, source *catalog.Pager, m receiver.Message,
+) (record *pagerstate.Record, retryAfter time.Duration) {
 	w := r.guarded("notification", source, fmt.Sprintf(", %s (%x)", m.Integration.Name, m.Key))
 	err := r.cfg.Guard.Run(ctx, w, func(ctx context.Context) error {
-		record = r.attempt(ctx, source, m)
+		record, retryAfter = r.attempt(ctx, source, m)
 		return nil
 	})
 	if err != nil {
-		return m.Failed(r.Now(), err.Error())
+		return m.Failed(r.Now(), err.Error()), 0
 	}
-	return record
+	return record, retryAfter
 }
 
 // attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
-func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.Message) *pagerstate.Record {
+func (r *runner) attempt(
+	ctx context.Context, source *catalog.Pager, m receiver.Message,
+) (_ *pagerstate.Record, retryAfter time.Duration) {
 	var thread *pagerstate.Thread
 	var templateError string
 	send := func(n *plan.Notification) error {
@@ -247,17 +265,20 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 		templateError = expanded.TemplateError()
 		started, err := r.send(ctx, source, m, expanded)
 		thread = cmp.Or(thread, started)
+		if busy, ok := errors.AsType[*receiver.BusyError](err); ok {
+			retryAfter = busy.RetryAfter
+		}
 		return err
 	}
 	switch err := send(m.Notification); {
 	case err == nil:
-		return m.Sent(thread, templateError)
+		return m.Sent(thread, templateError), 0
 	case errors.Is(err, errNotSent):
-		return nil
+		return nil, 0
 	case m.SendShorter(err, send):
-		return m.Sent(thread, err.Error()+", so it was sent a shorter message")
+		return m.Sent(thread, err.Error()+", so it was sent a shorter message"), 0
 	default:
-		return m.Failed(r.Now(), err.Error())
+		return m.Failed(r.Now(), err.Error()), retryAfter
 	}
 }
 

@@ -39,7 +39,7 @@ func Parser() parser.Parser { return promQL }
 
 // Parse parses PromQL in which names may have dots.
 func Parse(text string) (parser.Expr, error) {
-	if err := CheckSize(text); err != nil {
+	if err := CheckSize(1, text); err != nil {
 		return nil, err
 	}
 	expr, err := promQL.ParseExpr(text)
@@ -51,7 +51,7 @@ func Parse(text string) (parser.Expr, error) {
 
 // ParseSelectors parses series selectors, such as the match[] parameter holds.
 func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
-	if err := CheckSize(texts...); err != nil {
+	if err := CheckSize(1, texts...); err != nil {
 		return nil, err
 	}
 	selectors, err := promQL.ParseMetricSelectors(texts)
@@ -103,9 +103,10 @@ func totalLength(texts []string) (bytes int) {
 }
 
 // CheckSize checks what must be checked before parsing, which compiles the matchers.
-// Expressions that will be in memory together are checked together.
-func CheckSize(texts ...string) error {
-	_, err := checkSize(scan.MaxRegexSize, texts...)
+// Expressions that will be in memory together are checked together. Between them, they may have the regular
+// expressions of so many queries.
+func CheckSize(queries int, texts ...string) error {
+	_, err := checkSize(queries*scan.MaxRegexSize, texts...)
 	return err
 }
 
@@ -116,7 +117,7 @@ func checkSize(regexLimit int, texts ...string) (regexSize int, _ error) {
 		if len(text) > maxQueryBytes {
 			return 0, budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
 		}
-		terms, size := measure(text, regexLimit-regexSize)
+		terms, size := measure(text, min(regexLimit-regexSize, scan.MaxRegexSize))
 		bytes += len(text)
 		regexSize += size
 		switch {
@@ -124,7 +125,7 @@ func checkSize(regexLimit int, texts ...string) (regexSize int, _ error) {
 			return 0, budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
 		case bytes > maxTotalBytes:
 			return 0, budget.Exceeded("query_length", "its expressions have over %d bytes between them; split it up", maxTotalBytes)
-		case regexSize > regexLimit:
+		case size > scan.MaxRegexSize || regexSize > regexLimit:
 			return 0, scan.RegexTooLarge()
 		}
 	}

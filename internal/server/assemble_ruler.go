@@ -24,7 +24,8 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: n.time, Logger: n.cfg.Logger, Cluster: n.catalog.Cluster().ID,
-		TenantURLs: n.catalog.AlertmanagerURLs,
+		ClusterVersion: n.clusterVersion,
+		TenantURLs:     n.catalog.AlertmanagerURLs,
 		ExternalLabels: func(id string) map[string]string {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.ExternalLabels

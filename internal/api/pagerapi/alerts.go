@@ -3,7 +3,6 @@ package pagerapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -71,37 +70,6 @@ type group struct {
 	Receiver Receiver          `json:"receiver"`
 	Alerts   []Alert           `json:"alerts"`
 	order    model.Labels
-}
-
-func (a api) postAlerts(r *request) error {
-	if err := a.Pagers.AdmitAlerts(r.ctx, r.tenant, r.bodyBytes()); err != nil {
-		return fmt.Errorf("this node is too busy to take the alerts; try again: %w", err)
-	}
-	var posted []PostableAlert
-	if err := r.decode(&posted); err != nil {
-		return err
-	}
-	_, c, err := a.config(r)
-	if err != nil {
-		return err
-	}
-	now := a.Pagers.Now()
-	var alerts []*pagerstate.Alert
-	var invalid error
-	for _, p := range posted {
-		alert, err := p.stored(now, c.ResolveTimeout)
-		if err == nil {
-			alerts = append(alerts, alert)
-		}
-		invalid = cmp.Or(invalid, err)
-	}
-	// As in Alertmanager, the valid alerts beside an invalid one are taken.
-	result, err := a.Pagers.Put(r.ctx, r.tenant, alerts, nil)
-	if err == nil && result.RefusedAlerts > 0 {
-		return refuse(http.StatusBadRequest, "the pager has no room for %d of the alerts, and took the others; "+
-			"resolve some, or ask an administrator to raise max_alert_state_bytes", result.RefusedAlerts)
-	}
-	return cmp.Or(err, invalid)
 }
 
 func (p PostableAlert) stored(now int64, resolveTimeout time.Duration) (*pagerstate.Alert, error) {

@@ -30,7 +30,9 @@ const (
 	root = "/alertmanager"
 	v2   = root + "/api/v2"
 
-	maxBodyBytes   = 1 << 20
+	maxBodyBytes = 1 << 20
+	// bodyExpansion is how many times its size a body may take once it is decoded.
+	bodyExpansion  = 16
 	requestTimeout = 30 * time.Second
 	// syncTimeout is how long a request waits for the catalog before it makes do with this node's copy of the configuration.
 	syncTimeout = time.Second
@@ -39,6 +41,7 @@ const (
 // Catalog keeps the configurations.
 type Catalog interface {
 	Sync(ctx context.Context) error
+	Versions() catalog.Versions
 	Pager(tenant string) *catalog.Pager
 	PutPager(ctx context.Context, p catalog.Pager) error
 	Apply(ctx context.Context, change catalog.Change) error
@@ -195,9 +198,7 @@ func (r *request) bodyBytes() int64 {
 }
 
 func (r *request) body() ([]byte, error) {
-	// A body takes several times its size once it is decoded.
-	const expansion = 16
-	if err := r.take(expansion * r.bodyBytes()); err != nil {
+	if err := r.take(bodyExpansion * r.bodyBytes()); err != nil {
 		return nil, err
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, maxBodyBytes))
@@ -213,9 +214,13 @@ func (r *request) decode(v any) error {
 		return err
 	}
 	if err := json.Unmarshal(body, v); err != nil {
-		return refuse(http.StatusBadRequest, "the body is not the JSON that Alertmanager's API takes: %v", err)
+		return notAlertmanagerJSON(err)
 	}
 	return nil
+}
+
+func notAlertmanagerJSON(err error) error {
+	return refuse(http.StatusBadRequest, "the body is not the JSON that Alertmanager's API takes: %v", err)
 }
 
 func (r *request) answer(v any) error {

@@ -35,6 +35,7 @@ type Catalog interface {
 	BindTenant(ctx context.Context, tenant string) error
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
+	Versions() catalog.Versions
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
 }
@@ -208,6 +209,9 @@ func (a api) check(group *catalog.RuleGroup) error {
 		return errors.New("its YAML has too many keys and values for a node with this --memory: split it")
 	}
 	g, err := rules.Parse(group.YAML)
+	if err == nil && a.catalog.Versions().Current.WritesV8() {
+		err = rules.CheckForV8(group.YAML)
+	}
 	if err != nil {
 		return err
 	}

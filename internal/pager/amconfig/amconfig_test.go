@@ -138,7 +138,6 @@ func TestWhatIsRefused(t *testing.T) {
 		top("global: {smtp_auth_password_file: /etc/passwd}"):                                  "smtp_auth_password_file is not allowed",
 		top("global: {smtp_tls_config: {ca_file: /etc/passwd}}"):                               "ca_file is not allowed",
 		top("tracing: {endpoint: 'a:1'}"):                                                      "tracing is not allowed",
-		top("templates: [/etc/passwd]"):                                                        "nothing in template_files matches",
 		top("inhibit_rules: [{source_match_re: {a: '" + strings.Repeat(".{999}", 20) + "'}}]"): "too large",
 		"route: {receiver: a}\n\n\n# A comment.\nreceivers: [{name: a, typo: 1}]":              "line 5: field typo",
 		top("inhibit_rules: [" + strings.Repeat("{},", MaxInhibits+1) + "]"):                   "512 at most",

@@ -42,7 +42,9 @@ type Config struct {
 	// ResolveTimeout is how long an alert fires that is posted without an end.
 	ResolveTimeout time.Duration
 	Templates      map[string]string
-	Secrets        Secrets
+	// UnmatchedTemplates is the first pattern under "templates" that matches none of Templates, if there is one.
+	UnmatchedTemplates string
+	Secrets            Secrets
 
 	intervals map[string][]timeinterval.TimeInterval
 }
@@ -76,19 +78,17 @@ func Parse(d Document) (*Config, error) {
 	if err := refuseLocalAccess(reflect.ValueOf(loaded), ""); err != nil {
 		return nil, err
 	}
-	if err := checkTemplateNames(loaded.Templates, d.Templates); err != nil {
-		return nil, err
-	}
 	tree, err := parseTree(d.Config)
 	if err != nil {
 		return nil, err
 	}
 	c := &Config{ResolveTimeout: time.Duration(loaded.Global.ResolveTimeout), Templates: d.Templates, Secrets: secretValues(tree)}
+	c.UnmatchedTemplates = firstUnmatched(loaded.Templates, d.Templates)
 	c.addIntervals(loaded)
-	refuseRedirects(loaded, tree)
 	if err := c.addReceivers(loaded.Receivers); err != nil {
 		return nil, err
 	}
+	c.noteRedirects(tree)
 	if err := c.addInhibits(loaded.InhibitRules); err != nil {
 		return nil, err
 	}
@@ -129,8 +129,8 @@ func refuseLocalAccess(v reflect.Value, name string) error {
 	return err
 }
 
-// checkTemplateNames refuses a configuration that expects a template from a file. All of a document's templates are always loaded.
-func checkTemplateNames(patterns []string, templates map[string]string) error {
+// firstUnmatched goes by names alone. All of a document's templates are always loaded, and no file of the server's.
+func firstUnmatched(patterns []string, templates map[string]string) string {
 	for _, pattern := range patterns {
 		found := strings.Contains(pattern, "*") && !strings.Contains(pattern, "/")
 		for name := range templates {
@@ -138,10 +138,10 @@ func checkTemplateNames(patterns []string, templates map[string]string) error {
 			found = found || matched
 		}
 		if !found {
-			return fmt.Errorf("templates: nothing in template_files matches %q, and the server's files are never read", pattern)
+			return pattern
 		}
 	}
-	return nil
+	return ""
 }
 
 func (c *Config) addIntervals(loaded *config.Config) {

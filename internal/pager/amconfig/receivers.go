@@ -33,6 +33,9 @@ type Integration struct {
 	// Kind is like "webhook", and Name like "webhook[0]".
 	Kind, Name   string
 	SendResolved bool
+	// SetsRedirects says that the tenant has written follow_redirects. Otherwise only 307 and 308 are followed. The
+	// others turn a POST into a GET without a body, so the 200 of a login page would count as a notification.
+	SetsRedirects bool
 	// Templates are the settings that hold a template. Settings has the action "expanded N" in the place of Templates[N],
 	// opened by LeftDelimiter, so whoever runs the integration runs none of the tenant's templates.
 	Templates []string

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRedirectsAreFollowedOnlyWhereTheConfigurationSaysSo(t *testing.T) {
+func TestAllRedirectsAreFollowedOnlyWhereTheConfigurationSaysSo(t *testing.T) {
 	for global, want := range map[string][]bool{
 		"{}": {false, false, true, false},
 		"{http_config: {follow_redirects: true}}": {true, false, true, false},
@@ -17,7 +17,7 @@ func TestRedirectsAreFollowedOnlyWhereTheConfigurationSaysSo(t *testing.T) {
 		require.NoError(t, err)
 		var follows []bool
 		for _, in := range c.Receiver("a").Integrations {
-			follows = append(follows, in.Settings.WebhookConfigs[0].HTTPConfig.FollowRedirects)
+			follows = append(follows, in.SetsRedirects && in.Settings.WebhookConfigs[0].HTTPConfig.FollowRedirects)
 		}
 		require.Equal(t, want, follows, global)
 	}

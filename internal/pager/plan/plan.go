@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ import (
 const (
 	// A failed notification is tried again after firstRetry, and then after twice as long each time, up to lastRetry.
 	firstRetry, lastRetry = time.Second, 30 * time.Second
+	// longestPause bounds what a receiver may ask for instead, so that a wrong header cannot keep a page back for hours.
+	longestPause = 10 * time.Minute
 	// giveUpAfter is how long an alert that has ended is kept for an integration that fails.
 	giveUpAfter = time.Hour
 	// keepEndedFor is how long an alert that has ended is kept in any case, so that a late request cannot make it fire again.
@@ -123,6 +126,9 @@ type planning struct {
 func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBytes int64, busy func(key uint64) bool) (Plan, error) {
 	w := &planning{Plan: Plan{Next: math.MaxInt64}, unused: map[uint64]*pagerstate.Record{}, needed: map[*Alert]bool{}, busy: busy}
 	w.spareRecords = logBytes/amconfig.RecordBytes - int64(len(state.Records))
+	maps.DeleteFunc(p.postponed, func(_ uint64, until int64) bool {
+		return until <= now || until > now+longestPause.Milliseconds() // The date may have been set back.
+	})
 	for _, r := range state.Records {
 		w.unused[r.Key] = r
 	}
@@ -147,8 +153,14 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 		w.change.Epoch = state.Epoch
 		w.Change = &w.change
 	}
-	w.keepFirstNotifications()
+	w.limitNotifications()
 	return w.Plan, nil
+}
+
+// Postpone leaves a notification out of the plans for as long as its receiver has asked. Only this Planner knows of
+// that, so a new leader or configuration tries once, and is told again.
+func (p *Planner) Postpone(key uint64, now int64, pause time.Duration) {
+	p.postponed[key] = now + min(pause, longestPause).Milliseconds()
 }
 
 // admit sets room aside for the records that a group lacks. A group that has begun to notify is admitted whatever the room,
@@ -169,8 +181,9 @@ func (w *planning) admit(g *Group) bool {
 	return true
 }
 
-// keepFirstNotifications puts those first that have failed least, and drops those that could not be under way beside them.
-func (w *planning) keepFirstNotifications() {
+// limitNotifications keeps as many notifications as the tenant and each integration may send at once. It prefers the
+// fewest attempts, so that a failing notification cannot starve the others.
+func (w *planning) limitNotifications() {
 	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
 	counts := map[*amconfig.Integration]int{}
 	kept := 0
@@ -215,7 +228,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 		due = w.after(members[0].ReceivedAt, g.Route.GroupWait)
 		r = w.begin(r, members[0].ReceivedAt, due)
 	}
-	if !w.reached(max(due, w.retryAt(r.Failure))) {
+	if !w.reached(max(due, w.retryAt(r.Failure), w.planner.postponed[key])) {
 		return
 	}
 	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
@@ -297,7 +310,7 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 	}
 	w.Notifications = append(w.Notifications, n)
 	if len(w.Notifications) == 2*MaxTenantAttempts {
-		w.keepFirstNotifications()
+		w.limitNotifications()
 	}
 }
 

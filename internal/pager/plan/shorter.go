@@ -2,9 +2,12 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
@@ -81,23 +84,43 @@ func withoutAnnotations(alerts []*Alert) (bare []*Alert) {
 // It fires if any of them does, so it closes no incident early.
 func (n *Notification) standIn() *Notification {
 	all := slices.Concat(n.Firing, n.Resolved)
-	common := []string{"alertname", standInName}
-	for name, value := range model.Labels(all[0].Labels).All() {
-		switch {
-		case slices.ContainsFunc(all, func(a *Alert) bool { return !bytes.Equal(model.Labels(a.Labels).Get(string(name)), value) }):
-		case string(name) == "alertname":
-			common[1] = string(value)
-		default:
-			common = append(common, string(name), string(value))
-		}
-	}
 	summary := fmt.Sprintf("The receiver refused a notification of %d firing and %d resolved alerts. Tidemark's list of alerts has those that fire.",
 		len(n.Firing), len(n.Resolved))
-	one := []*Alert{all[0].restated(model.FromStrings(common...), model.FromStrings("summary", summary))}
+	one := []*Alert{all[0].restated(standInLabels(all), model.FromStrings("summary", summary))}
 	if len(n.Firing) == 0 {
 		return n.with(nil, one)
 	}
 	return n.with(one, nil)
+}
+
+// Abridged returns the notification with its first alerts, of which it must have more than most. One more alert
+// counts the others. It has only what all share, so the common labels and annotations stay those of the whole group.
+func (n *Notification) Abridged(most int) *Notification {
+	all := slices.Concat(n.Firing, n.Resolved)
+	annotations := shared(all, (*Alert).GetAnnotations)
+	annotations["omitted"] = fmt.Sprintf("This stands for %d more alerts. In all, %d fire and %d have resolved.",
+		len(all)-most, len(n.Firing), len(n.Resolved))
+	all[most] = all[most].restated(standInLabels(all), model.FromPrometheus(labels.FromMap(annotations)))
+	firing := min(len(n.Firing), most+1)
+	return n.with(all[:firing], all[firing:most+1])
+}
+
+func standInLabels(alerts []*Alert) model.Labels {
+	common := shared(alerts, (*Alert).GetLabels)
+	common["alertname"] = cmp.Or(common["alertname"], standInName)
+	return model.FromPrometheus(labels.FromMap(common))
+}
+
+// shared returns the labels, or the annotations, that all the alerts have.
+func shared(alerts []*Alert, of func(*Alert) []byte) map[string]string {
+	common := map[string]string{}
+	for name, value := range model.Labels(of(alerts[0])).All() {
+		differs := func(a *Alert) bool { return !bytes.Equal(model.Labels(of(a)).Get(string(name)), value) }
+		if !slices.ContainsFunc(alerts, differs) {
+			common[string(name)] = string(value)
+		}
+	}
+	return common
 }
 
 func (a *Alert) restated(labels, annotations model.Labels) *Alert {

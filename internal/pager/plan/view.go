@@ -52,6 +52,8 @@ type Planner struct {
 	configuredAt int64
 	routings     map[uint64]*routing
 	silences     map[*pagerstate.Silence]match.List
+	// postponed has, by its key, when each notification may be tried again whose receiver has asked for a pause.
+	postponed map[uint64]int64
 }
 
 // A routing is what the configuration makes of one alert's labels.
@@ -79,7 +81,7 @@ func (s *ruleSet) has(rule int) bool { return s[rule/64]&(1<<(rule%64)) != 0 }
 
 // New returns a Planner for a configuration that was made at a time.
 func New(c *amconfig.Config, configuredAt int64) *Planner {
-	return &Planner{config: c, configuredAt: configuredAt}
+	return &Planner{config: c, configuredAt: configuredAt, postponed: map[uint64]int64{}}
 }
 
 // An Alert is a stored alert, and what the configuration makes of it.

@@ -98,7 +98,10 @@ func accept(posted []byte, previous amconfig.Document) (Accepted, error) {
 	if err := tryOut(c); err != nil {
 		return Accepted{}, errors.New(c.Secrets.Hide(err.Error()))
 	}
-	return Accepted{Encoded: d.Encode(), ParsedBytes: parsedBytes + c.Root.SharedRecordBytes()}, nil
+	return Accepted{
+		Encoded: d.Encode(), ParsedBytes: parsedBytes + c.Root.SharedRecordBytes(),
+		UnmatchedTemplates: c.UnmatchedTemplates,
+	}, nil
 }
 
 // liveBytes measures the memory of a document once it is parsed.
@@ -121,8 +124,7 @@ func readMemory() (stats runtime.MemStats) {
 	return stats
 }
 
-// tryOut builds each integration, and runs its templates on a made-up alert. Only a template that does not parse is an
-// error, since one may well need a label that this alert lacks.
+// tryOut builds each integration, and runs its templates on a made-up alert.
 func tryOut(c *amconfig.Config) error {
 	templates, err := parseTemplates(c, "")
 	if err != nil {
@@ -145,11 +147,25 @@ func tryOut(c *amconfig.Config) error {
 					continue
 				}
 				tried[text] = true
-				if _, err := templates.ExecuteTextString(text, data); err != nil && !errors.As(err, new(texttemplate.ExecError)) {
+				_, err := templates.ExecuteTextString(text, data)
+				if err := blameConfiguration(err, c); err != nil {
 					return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
 				}
 			}
 		}
+	}
+	return nil
+}
+
+// blameConfiguration returns a template's error if no alert would fare better: the template does not parse, or the
+// tenant has forgotten to send its file. Any other error may be for a label that the made-up alert lacks.
+func blameConfiguration(err error, c *amconfig.Config) error {
+	switch {
+	case !errors.As(err, new(texttemplate.ExecError)):
+		return err
+	case c.UnmatchedTemplates != "" && strings.HasSuffix(err.Error(), " not defined"):
+		return fmt.Errorf("%w: nothing in template_files matches %q, and the server's files are never read",
+			err, c.UnmatchedTemplates)
 	}
 	return nil
 }
@@ -213,6 +229,7 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 	}
 	template.MarkRouteLabelsRendered(data)
 	for _, text := range in.Templates {
+		data := c.dataFor(text, templates, data)
 		e.Text = append(e.Text, keep(templates.ExecuteTextString(text, data)))
 		if slices.Contains([]string{"email", "pushover", "telegram"}, in.Kind) {
 			// Only the integration knows which of the two it will use, and plain text need not be valid HTML.
@@ -230,11 +247,29 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 	return e, nil
 }
 
+// dataFor lets a template that only counts an abridged group's alerts, as a subject does, count all of them. It
+// repeats the last alert, which stands for the omitted ones. A template that lists the alerts gets data as it is.
+func (c content) dataFor(text string, templates *template.Template, data *template.Data) *template.Data {
+	if c.OmittedFiring+c.OmittedResolved == 0 || len(data.Alerts) < len(c.Alerts) {
+		return data
+	}
+	const leastBytesOfAListedAlert = 4
+	if out, _ := templates.ExecuteTextString(text, data); len(out) > leastBytesOfAListedAlert*len(data.Alerts) {
+		return data
+	}
+	firing, resolved := data.Alerts[len(data.Alerts)-1], data.Alerts[len(data.Alerts)-1]
+	firing.Status, resolved.Status = string(model.AlertFiring), string(model.AlertResolved)
+	whole := *data
+	whole.Alerts = slices.Concat(data.Alerts,
+		slices.Repeat(template.Alerts{firing}, c.OmittedFiring), slices.Repeat(template.Alerts{resolved}, c.OmittedResolved))
+	return &whole
+}
+
 // waitingBytes measures the memory that an integration holds once it has made its request.
 func waitingBytes(in *amconfig.Integration, c content, e expansion) int64 {
 	before := liveHeap()
 	var held atomic.Int64
-	_ = run(context.Background(), understudy(in), c, e, func(ctx context.Context, network, address string) (net.Conn, error) {
+	_ = run(context.Background(), understudy(in), c, e, &answerReader{}, func(ctx context.Context, network, address string) (net.Conn, error) {
 		held.Store(liveHeap() - before)
 		return refuseToDial(ctx, network, address)
 	}) // It always fails.
@@ -251,7 +286,7 @@ func rehearse(in *amconfig.Integration, c content, e expansion) (bytes int64) {
 		return bytes
 	}
 	before := readMemory()
-	_ = run(context.Background(), understudy(in), c, e, refuseToDial) // It always fails.
+	_ = run(context.Background(), understudy(in), c, e, &answerReader{}, refuseToDial) // It always fails.
 	return int64(readMemory().TotalAlloc - before.TotalAlloc)
 }
 

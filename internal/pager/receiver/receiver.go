@@ -72,6 +72,8 @@ type content struct {
 	GroupLabels, RouteLabels                     model.LabelSet
 	Reason                                       notify.NotifyReason
 	Alerts                                       []contentAlert
+	// OmittedFiring and OmittedResolved count the group's alerts that are not in Alerts, if it has been abridged.
+	OmittedFiring, OmittedResolved int
 	// Bytes is what the alerts are expected to take in an attempt.
 	Bytes int64
 }
@@ -156,9 +158,13 @@ func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes i
 		store.SetStr(slackTimestamp, thread.Timestamp)
 	}
 	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take}
+	answers := &answerReader{anyRedirect: e.message.Integration.SetsRedirects}
 	settings, err := throughTunnel(withID(e.message.Integration.Settings, e.message.ID(e.message.Tenant)), f)
 	if err == nil {
-		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, f.dial)
+		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, answers, f.dial)
+	}
+	if err != nil && answers.retryAfter > 0 {
+		return nil, &BusyError{e.explain(ctx, err, f), answers.retryAfter}
 	}
 	if err != nil {
 		return nil, e.explain(ctx, err, f)
@@ -218,7 +224,10 @@ func throughTunnel(settings config.Receiver, f *firewall) (config.Receiver, erro
 }
 
 // run builds an integration and has it notify. Nothing of it is kept, not even a connection.
-func run(ctx context.Context, settings config.Receiver, c content, e expansion, dial httpconfig.DialContextFunc) (err error) {
+func run(
+	ctx context.Context, settings config.Receiver, c content, e expansion,
+	answers *answerReader, dial httpconfig.DialContextFunc,
+) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("the integration crashed: %v", cause)
@@ -228,6 +237,7 @@ func run(ctx context.Context, settings config.Receiver, c content, e expansion, 
 	if err != nil {
 		return err
 	}
+	answers.listenTo(integration)
 	ctx = notify.WithReceiverName(ctx, c.Receiver)
 	ctx = notify.WithGroupKey(ctx, c.GroupKey)
 	ctx = notify.WithGroupLabels(ctx, c.GroupLabels)

@@ -21,6 +21,8 @@ const (
 	// Work that takes a child longer than costly keeps its tenant's next work waiting for restFactor times as long.
 	costly     = 250 * time.Millisecond
 	restFactor = 4
+	// abridgedAlerts is how many alerts the templates are shown of a group that is too large for them.
+	abridgedAlerts = 100
 )
 
 // Invalid says what is wrong with a document, or with the work that it asks for.
@@ -65,6 +67,8 @@ type Accepted struct {
 	Encoded []byte
 	// ParsedBytes is its memory once it is parsed, and that of the records for which its pager always has room.
 	ParsedBytes int64
+	// UnmatchedTemplates is as in amconfig.Config.
+	UnmatchedTemplates string
 }
 
 // Accept checks a posted document. stored is what the catalog has now, or nil.
@@ -80,9 +84,22 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 	if len(m.Integration.Templates) == 0 && len(m.Group.Route.Labels) == 0 {
 		return e, nil
 	}
-	a, err := s.ask(ctx, scheduler.Flow{Tenant: m.Tenant, Group: expanding}, func() request { return request{Stored: m.Stored, Content: new(m.content())} })
+	flow := scheduler.Flow{Tenant: m.Tenant, Group: expanding}
+	makeRequest := func() request {
+		c := m.content()
+		c.OmittedFiring = len(e.message.Firing) - len(m.Firing)
+		c.OmittedResolved = len(e.message.Resolved) - len(m.Resolved)
+		return request{Stored: m.Stored, Content: &c}
+	}
+	a, err := s.ask(ctx, flow, makeRequest)
+	if invalid, ok := errors.AsType[*Invalid](err); ok && len(m.Firing)+len(m.Resolved) > abridgedAlerts {
+		// A body that lists every alert must not cost the page its address, which may come from a template too.
+		m.Notification = m.Abridged(abridgedAlerts)
+		a, err = s.ask(ctx, flow, makeRequest)
+		a.Expansion.Error = fmt.Sprintf("%s, so they were shown only %d alerts", invalid.Reason, abridgedAlerts)
+	}
 	if invalid, ok := errors.AsType[*Invalid](err); ok {
-		text := m.content().fallback(invalid.Reason)
+		text := e.message.content().fallback(invalid.Reason)
 		e.expansion.Text = slices.Repeat([]string{text}, len(m.Integration.Templates))
 		e.expansion.HTML = slices.Repeat([]string{html.EscapeString(text)}, len(m.Integration.Templates))
 		e.expansion.Error = invalid.Reason

@@ -42,6 +42,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 )
@@ -93,6 +94,8 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
+	// ClusterVersion returns the cluster's version. Without it, that is the newest.
+	ClusterVersion func() release.Version
 	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
 	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
@@ -129,12 +132,23 @@ func newHTTPClient(transport http.RoundTripper) *http.Client {
 	return &http.Client{
 		Transport:     transport,
 		Timeout:       postTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		CheckRedirect: followWithinAddress,
 	}
 }
 
-// NewClient returns a Client. It follows no redirect, since only the addresses
-// that an administrator has set may be called.
+// followWithinAddress follows a redirect that keeps the request and changes only its path. No address may be called
+// but those that an administrator has set.
+func followWithinAddress(next *http.Request, before []*http.Request) error {
+	const maxRedirects = 10
+	first := before[0]
+	sameAddress := next.URL.Scheme == first.URL.Scheme && next.URL.Host == first.URL.Host
+	if !sameAddress || next.Method != first.Method || len(before) >= maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
+// NewClient returns a Client.
 func NewClient(cfg Config) *Client {
 	metrics := promauto.With(cfg.Metrics)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -188,9 +202,9 @@ func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []
 	if IsPager(destination) {
 		err = c.postToPager(ctx, tenant, alerts)
 	} else if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
-		err = c.postThrough(ctx, relay, destination, tenant, c.encode(tenant, alerts))
+		err = c.postThrough(ctx, relay, destination, tenant, c.encode(destination, tenant, alerts))
 	} else {
-		err = c.postDirectly(ctx, destination, tenant, c.encode(tenant, alerts))
+		err = c.postDirectly(ctx, destination, tenant, c.encode(destination, tenant, alerts))
 		c.noteDirectPost(destination, err)
 	}
 	if err != nil {
@@ -259,7 +273,7 @@ type postable struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
-func (c *Client) encode(tenant string, alerts []Alert) []postable {
+func (c *Client) encode(destination, tenant string, alerts []Alert) []postable {
 	present := c.externalLabels(tenant)
 	list := make([]postable, len(alerts))
 	for i, a := range alerts {
@@ -276,11 +290,7 @@ func (c *Client) encode(tenant string, alerts []Alert) []postable {
 		if len(a.Labels) > maxLabelBytes {
 			shorten(ls)
 		}
-		// Routes trust the tenant label, so a tenant's own must not take its place.
-		if own, ok := ls["tenant"]; ok && own != tenant {
-			ls["exported_tenant"] = own
-		}
-		ls["tenant"] = tenant
+		nameTenant(ls, tenant, IsPager(destination))
 		list[i] = postable{
 			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.generatorURL(tenant, a),
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),

@@ -24,10 +24,13 @@ const (
 
 // externalLabels returns those that a tenant has now.
 func (c *Client) externalLabels(tenant string) (ls model.Labels) {
-	if c.cfg.ExternalLabels == nil {
-		return nil
+	external := map[string]string{}
+	if c.cfg.ExternalLabels != nil {
+		maps.Copy(external, c.cfg.ExternalLabels(tenant))
 	}
-	external := c.cfg.ExternalLabels(tenant)
+	if c.cfg.ClusterVersion == nil || !c.cfg.ClusterVersion().WritesV8() {
+		external[keepsTenantLabel] = "1"
+	}
 	for _, name := range slices.Sorted(maps.Keys(external)) {
 		if name != "" && external[name] != "" {
 			ls = model.AppendLabel(ls, name, external[name])

@@ -37,7 +37,7 @@ func TestShortenedLabelsTellAlertsApartAndKeepThoseThatRoutesUse(t *testing.T) {
 		for i := range 100 {
 			pairs = append(pairs, fmt.Sprint("l", i), strings.Repeat("x", 3000))
 		}
-		return newClient().encode("t", []Alert{{Labels: model.FromStrings(pairs...)}})[0].Labels
+		return newClient().encode("http://shared", "t", []Alert{{Labels: model.FromStrings(pairs...)}})[0].Labels
 	}
 	require.Equal(t, labelsOf("a"), labelsOf("a"))
 	require.NotEqual(t, labelsOf("a"), labelsOf("b"))

@@ -127,7 +127,7 @@ func judge(page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits 
 		case !n.isOf(page):
 		case !n.Taken:
 			waits = true
-		case !bytes.Equal(n.External, own.External):
+		case !sentAlike(n.Labels, n.External, own.External):
 		case n.ShownUntil == 0:
 			fires = true
 		case cmp.Or(cmp.Compare(n.ShownUntil, own.ShownUntil), cmp.Compare(n.Group, own.Group)) > 0:

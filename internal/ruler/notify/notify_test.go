@@ -46,7 +46,18 @@ func TestPostNamesTheTenantAndSuitsAnOldAlertmanager(t *testing.T) {
 	}
 }
 
-func TestPostFollowsNoRedirect(t *testing.T) {
+func TestPostFollowsARedirectToAnotherPathIfThatKeepsTheBody(t *testing.T) {
+	for status, followed := range map[int]bool{http.StatusPermanentRedirect: true, http.StatusFound: false} {
+		routes := http.NewServeMux()
+		routes.Handle("/api/v2/alerts", http.RedirectHandler("/moved", status))
+		routes.HandleFunc("/moved", func(http.ResponseWriter, *http.Request) {})
+		server := httptest.NewServer(routes)
+		defer server.Close()
+		require.Equal(t, followed, newClient().Post(t.Context(), server.URL, "acme", nil) == nil, status)
+	}
+}
+
+func TestPostFollowsNoRedirectToAnotherAddress(t *testing.T) {
 	internal := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the redirect was followed") }))
 	defer internal.Close()
 	server := httptest.NewServer(http.RedirectHandler(internal.URL, http.StatusTemporaryRedirect))

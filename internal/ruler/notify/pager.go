@@ -55,7 +55,7 @@ func firingUntil(destination string, now int64) int64 {
 // their repeats find room when there is some. An error would hold up the resolutions that make it.
 func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert) error {
 	stored := make([]*pagerstate.Alert, len(alerts))
-	for i, encoded := range c.encode(tenant, alerts) {
+	for i, encoded := range c.encode(pagerScheme, tenant, alerts) {
 		for name, text := range encoded.Annotations {
 			encoded.Annotations[name] = strings.ToValidUTF8(text[:min(len(text), maxPagerAnnotation)], "")
 		}

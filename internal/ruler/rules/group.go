@@ -36,6 +36,8 @@ const (
 	maxNameBytes  = 1024
 	maxFieldBytes = 8 << 20
 	maxTemplates  = 15_000
+	// A group may have the regular expressions of so many of the largest queries: about 1,000 classes such as [^/].
+	queriesOfPatterns = 5
 
 	maxParseErrorBytes = 2048
 )
@@ -95,7 +97,7 @@ func parseGroup(text []byte) (*Group, error) {
 	g := &Group{Name: head.Name, Interval: cmp.Or(time.Duration(head.Interval), DefaultInterval), Limit: head.Limit}
 	// A node has the text in its copy of the catalog, and perhaps in a replica of it.
 	g.Bytes = groupOverhead + 2*len(text)
-	if offset := cmp.Or(head.QueryOffset, head.EvaluationDelay); offset != nil {
+	if offset := cmp.Or(head.QueryOffset, head.EvaluationDelay, head.EvalDelay); offset != nil {
 		g.QueryOffset = time.Duration(*offset)
 	}
 	switch {
@@ -105,6 +107,9 @@ func parseGroup(text []byte) (*Group, error) {
 		return nil, fmt.Errorf("line %d: interval must be at least %v", nodes.Interval.Line, minInterval)
 	case g.Limit < 0:
 		return nil, fmt.Errorf("line %d: limit must not be negative", nodes.Limit.Line)
+	case head.Type != nil && *head.Type != "prometheus":
+		return nil, fmt.Errorf("line %d: group %q has the type %q, but rules must be in PromQL",
+			nodes.Name.Line, g.Name, *head.Type)
 	case len(head.SourceTenants) > 0:
 		return nil, fmt.Errorf("line %d: group %q has source_tenants, but a rule can read only its own tenant", nodes.Name.Line, g.Name)
 	}
@@ -147,11 +152,9 @@ func weighTogether(g rulefmt.RuleGroup) error {
 		}
 		return bytes
 	}
-	exprs := make([]string, len(g.Rules))
 	bytes := len(g.Rules) * size(g.Labels)
 	templates := len(g.Rules) * countTemplates(g.Labels)
-	for i, r := range g.Rules {
-		exprs[i] = r.Expr
+	for _, r := range g.Rules {
 		bytes += size(r.Labels) + size(r.Annotations)
 		templates += countTemplates(r.Labels) + countTemplates(r.Annotations)
 	}
@@ -161,7 +164,14 @@ func weighTogether(g rulefmt.RuleGroup) error {
 	if bytes > maxFieldBytes {
 		return fmt.Errorf("written out for each rule, its labels and annotations have over %d bytes: split it", maxFieldBytes)
 	}
-	return query.CheckSize(exprs...)
+	return query.CheckSize(queriesOfPatterns, expressions(g)...)
+}
+
+func expressions(g rulefmt.RuleGroup) (texts []string) {
+	for _, r := range g.Rules {
+		texts = append(texts, r.Expr)
+	}
+	return texts
 }
 
 func countTemplates(fields map[string]string) (n int) {

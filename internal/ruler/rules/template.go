@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/url"
 	"reflect"
 	"regexp"
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 )
@@ -39,6 +41,8 @@ const (
 )
 
 var valueWords = regexp.MustCompile(`\$value\b|\.Value\b|[{(| ](query|now)\b`)
+
+var plainVerb = regexp.MustCompile(`^([-+# .*0-9]|\[\d+\])*[a-zA-Z]`)
 
 var errTemplateLimit = errors.New("the template does too much work")
 
@@ -323,23 +327,48 @@ func (m *meter) take(steps, bytes int) error {
 func (m *meter) pass(v any) (any, error) { return v, m.take(1, weigh(v)) }
 
 func (m *meter) printf(format string, args ...any) (string, error) {
-	heaviest := 0
+	const maxWidth = 999
+	heaviest, largest := 0, 0
 	for _, arg := range args {
 		heaviest = max(heaviest, weigh(arg))
+		if v := reflect.ValueOf(arg); v.CanInt() || v.CanUint() {
+			largest = max(largest, widest(fmt.Sprintf("%d", arg)))
+		}
 	}
 	// Each verb may print the heaviest argument, and pad each byte of a composite one.
 	worst := 0
-	for _, verb := range strings.Split(format, "%")[1:] {
-		spec := verb[:len(verb)-len(strings.TrimLeft(verb, "+-# .*[]0123456789"))]
-		if strings.Contains(spec, "*") || widest(spec) > 999 {
+	for spec := range verbSpecs(format) {
+		width := widest(spec)
+		if strings.Contains(spec, "*") {
+			width = max(width, largest)
+		}
+		if width > maxWidth {
 			return "", errTemplateLimit
 		}
-		worst += heaviest * (1 + widest(spec))
+		worst += heaviest * (1 + width)
 	}
 	if worst > 64*maxTemplateText {
 		return "", errTemplateLimit
 	}
 	return fmt.Sprintf(format, args...), nil
+}
+
+// verbSpecs yields the flags, width and precision of each verb of a format. What follows "%%" is text. After a
+// malformed verb, fmt may pair the percent signs otherwise, so from there on each counts as beginning a verb.
+func verbSpecs(format string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		wellFormed := true
+		for _, rest, found := strings.Cut(format, "%"); found; _, rest, found = strings.Cut(rest, "%") {
+			if wellFormed && strings.HasPrefix(rest, "%") {
+				rest = rest[1:]
+				continue
+			}
+			wellFormed = wellFormed && plainVerb.MatchString(rest)
+			if !yield(rest[:len(rest)-len(strings.TrimLeft(rest, "+-# .*[]0123456789"))]) {
+				return
+			}
+		}
+	}
 }
 
 // widest returns the largest number in a printf verb.
@@ -352,13 +381,10 @@ func widest(spec string) (n int) {
 }
 
 func (m *meter) compile(pattern, text string) (*regexp.Regexp, error) {
-	size := len(pattern)
-	if strings.Contains(pattern, "{") {
-		size *= 1 + min(widest(pattern), 1000)
-	}
 	if len(pattern) > maxTemplatePattern {
 		return nil, errTemplateLimit
 	}
+	size := regex.Size(pattern, 16*maxTemplateSteps)
 	if err := m.take(size/16+size*len(text)/1024, 0); err != nil {
 		return nil, err
 	}

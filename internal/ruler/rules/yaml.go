@@ -24,7 +24,7 @@ const (
 
 var errTooManyNodes = fmt.Errorf("the group's YAML has over %d keys and values: split it", maxYAMLNodes)
 
-// A Definition is a rule group as it is written: Prometheus's fields, and those that Mimir adds.
+// A Definition is a rule group as it is written: Prometheus's fields, and those that other rulers add.
 type Definition struct {
 	rulefmt.RuleGroup `yaml:",inline"`
 	// EvaluationDelay is Mimir's older name for QueryOffset.
@@ -33,6 +33,21 @@ type Definition struct {
 	Aligned bool `yaml:"align_evaluation_time_on_interval,omitempty"`
 	// SourceTenants is known only so that it can be refused with a reason.
 	SourceTenants []string `yaml:"source_tenants,omitempty"`
+	ForeignFields `yaml:",inline"`
+}
+
+// ForeignFields are the fields of Thanos and vmalert that Tidemark can follow, or that change no result here.
+// The others, such as params and eval_offset, are refused as unknown.
+type ForeignFields struct {
+	// PartialResponseStrategy changes nothing, since no rule is evaluated on a partial answer.
+	PartialResponseStrategy *string `yaml:"partial_response_strategy,omitempty"`
+	// Type is the language of the expressions.
+	Type *string `yaml:"type,omitempty"`
+	// EvalDelay is vmalert's name for QueryOffset.
+	EvalDelay     *model.Duration `yaml:"eval_delay,omitempty"`
+	EvalAlignment *bool           `yaml:"eval_alignment,omitempty"`
+	Concurrency   *int            `yaml:"concurrency,omitempty"`
+	Debug         *bool           `yaml:"debug,omitempty"`
 }
 
 // groupNodes are the parts of a group, with their line numbers.
@@ -146,7 +161,7 @@ func badDuration(n *yaml.Node) *yaml.Node {
 			switch n.Content[i-1].Value {
 			case "labels", "annotations":
 				continue
-			case "interval", "query_offset", "evaluation_delay", "for", "keep_firing_for":
+			case "interval", "query_offset", "evaluation_delay", "eval_delay", "for", "keep_firing_for":
 				if child.Decode(new(model.Duration)) != nil {
 					return child
 				}

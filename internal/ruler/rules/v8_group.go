@@ -1,0 +1,24 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+// CheckForV8 refuses a valid group that the last release cannot parse, and so would not evaluate.
+func CheckForV8(text []byte) error {
+	group, _, err := decodeYAML(text)
+	if err != nil {
+		return err
+	}
+	err = query.CheckSize(1, expressions(group.RuleGroup)...)
+	if group.ForeignFields != (ForeignFields{}) {
+		err = errors.New("it has a field of Thanos's or vmalert's")
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster's upgrade must be finalized before it can take this group: %w", err)
+	}
+	return nil
+}
