@@ -40,10 +40,13 @@ type longHorizon struct{ horizon, since int64 }
 // noteLongHorizons has a new loss take over each such tenant's series from the losses that ended within its horizon.
 func (s *State) noteLongHorizons(l *loss) {
 	l.longHorizons = map[string]longHorizon{}
+	reached := l.clock - LongestOf(s.longHorizons)
+	recent := slices.DeleteFunc(slices.Clone(s.losses), func(o *loss) bool { return o.last <= reached || !l.mayTakeOver(o) })
 	for tenant, horizon := range s.longHorizons {
 		h := longHorizon{horizon: horizon, since: l.since}
-		for _, earlier := range s.losses {
-			if earlier.last <= l.clock-horizon || !l.mayTakeOver(earlier) {
+		s.lossesVisited += len(recent)
+		for _, earlier := range recent {
+			if earlier.last <= l.clock-horizon {
 				continue
 			}
 			if r := earlier.rolls[tenant]; r != nil && r.horizonFrom > l.clock-horizon {
@@ -65,16 +68,18 @@ func (s *State) takeOverOutages(l *loss) (taken map[string][]*loss) {
 		return nil
 	}
 	taken = map[string][]*loss{}
+	search := s.newOutageSearch(LongestOf(s.longHorizons))
 	for tenant, h := range l.longHorizons {
 		t := Terms{Tenant: tenant, Horizon: h.horizon}
 		bridge := chain{asOf: s.Clock(), clock: s.Clock()}
 		var losses []*loss
-		for o, later := range s.lossesHolding(t) {
+		for _, holder := range search.holders(t) {
+			o := holder.loss
 			bridge = bridge.with(o)
 			switch {
 			case o.kind == unreachable:
 				h.since = min(h.since, o.clock-Recent)
-			case len(losses) > 0 && o.joinsRuns() && later.awaitsRoamers && l.mayTakeOver(o) && o.holds(t, bridge.asOf-longestBridgeFor(t.Horizon)):
+			case len(losses) > 0 && o.joinsRuns() && holder.awaitsRoamers && l.mayTakeOver(o) && o.holds(t, bridge.asOf-longestBridgeFor(t.Horizon)):
 				h.since = min(h.since, o.sinceFor(tenant))
 				bridge.asOf = min(bridge.asOf, o.clock)
 			default:

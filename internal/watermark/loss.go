@@ -134,13 +134,18 @@ type sequel struct {
 // A later loss may have failed the very retries that an earlier one was waiting for.
 // Time then stands still for the earlier one, from the later one's start and for as long as that holds.
 func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, sequel] {
+	return s.holdingAmong(s.losses, t, noSuccessors().run)
+}
+
+// holdingAmong is lossesHolding for the oldest losses, given the run that the others make.
+func (s *State) holdingAmong(losses []*loss, t Terms, others run) iter.Seq2[*loss, sequel] {
 	return func(yield func(*loss, sequel) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
 		// A later loss that no longer awaits the series that roam keeps no earlier one waiting for them.
-		later, laterForRoamers := noSuccessors(), noSuccessors()
+		later, laterForRoamers := successors{run: others}, successors{run: others}
 		outages := chain{asOf: clock, clock: clock}
-		for _, l := range slices.Backward(s.losses) {
+		for _, l := range slices.Backward(losses) {
 			all := later.standing(l, t, clock)
 			if l.at <= released || !all.holds || (s.remembers() && outages.hasEnded(l, t.Horizon)) {
 				continue

@@ -81,6 +81,8 @@ type State struct {
 	longestHorizon int64                            // the last that a tick has named
 	// longHorizons are those of the tick that is being applied.
 	longHorizons map[string]int64
+	// lossesVisited counts how often recording a loss has looked at an earlier one for one tenant.
+	lossesVisited int
 }
 
 // New returns the state of a partition that has heard nothing yet.
