@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -35,7 +34,6 @@ type cluster struct {
 	began      time.Time
 	nodes      []*node
 	partitions []*partition
-	version    func() release.Version // nil for the newest
 
 	mu                  sync.Mutex
 	cuts                map[[2]*node]bool
@@ -214,7 +212,7 @@ func (n *node) start() {
 	n.draining = false
 	n.time = heartbeat.NewNodeTime(n, n.proven)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time, ClusterVersion: n.version,
+		Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
 	})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{

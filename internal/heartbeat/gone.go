@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -47,7 +46,7 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.fates, func(id rpc.NodeID, _ *inquiry) bool { return !slices.Contains(r.absent, id) })
-	if len(p.leaders) == 0 || r.version < release.PatientLosses {
+	if len(p.leaders) == 0 {
 		return
 	}
 	for _, id := range r.absent {
@@ -62,7 +61,7 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 		case id == p.cfg.Network.Self():
 		case in.fate == unknown:
 			in.fate = beingCalled
-			p.pings.Go(func() { p.ping(ctx, id, r.version, in) })
+			p.pings.Go(func() { p.ping(ctx, id, in) })
 		case in.fate == ended:
 			r.gone = append(r.gone, id)
 		case in.fate == refusing:
@@ -72,14 +71,14 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 	}
 }
 
-func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, version release.Version, in *inquiry) {
+func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, in *inquiry) {
 	call, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	_, err := p.cfg.Network.Call(call, id, rpc.Control, methodPing, nil)
 	found := fateOf(err)
 	var seen sighting
 	var unheard []rpc.NodeID
-	if found == refusing && version >= release.LifelineWitnesses {
+	if found == refusing {
 		seen, in.voucher, unheard = p.askWitnesses(ctx, id, in.voucher)
 	}
 	p.mu.Lock()

@@ -55,10 +55,9 @@ type round struct {
 	senders    []rpc.NodeID            // the keys of arrivals, sorted
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
-	gone            []rpc.NodeID    // those of absent whose processes have ended
-	refusing        []rpc.NodeID    // those of absent that refuse connections, and were never seen to run
-	running         []rpc.NodeID    // those of absent that refuse connections, though some node's lifeline has not seen them end
-	version         release.Version // the cluster's
+	gone            []rpc.NodeID // those of absent whose processes have ended
+	refusing        []rpc.NodeID // those of absent that refuse connections, and were never seen to run
+	running         []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
 	// horizons and longHorizons, if they are set, return those of each partition's tenants. They read all tenants, so they are called only for losses.
 	horizons, longHorizons func() map[model.Partition]map[string]int64
 }
@@ -106,8 +105,8 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 
 	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
-	if r.version >= release.LastingWaits && r.version > state.Version() {
-		tick.Version = r.version
+	if state.Version() < release.V8 {
+		tick.Version = release.V8
 	}
 	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {
@@ -116,10 +115,8 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		}
 	}
 	tick.Gone = l.newsOfGone(r, state, tick.Lost)
-	if r.version >= release.LateWitnesses {
-		tick.PresumedGone = slices.DeleteFunc(slices.Clone(tick.Gone), func(id rpc.NodeID) bool { return !slices.Contains(r.refusing, id) })
-		tick.Running = l.newsOfRunning(r, state)
-	}
+	tick.PresumedGone = slices.DeleteFunc(slices.Clone(tick.Gone), func(id rpc.NodeID) bool { return !slices.Contains(r.refusing, id) })
+	tick.Running = l.newsOfRunning(r, state)
 	mayRecordLoss := len(tick.Lost) > 0
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
@@ -149,17 +146,11 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 
 // nameHorizons adds what the tick needs of the tenants' settings, since applying it must not depend on the catalog.
 func (l *leaderState) nameHorizons(r *round, state *watermark.State, tick *watermark.Tick, mayRecordLoss bool) {
-	if max(r.version, state.Version()) < release.RememberedLosses {
-		if mayRecordLoss && r.version >= release.LongHorizons {
-			tick.LongHorizons = r.longHorizons()[l.partition]
-		}
-		return
-	}
 	mayBeginOutage := slices.ContainsFunc(tick.Heartbeats, func(hb watermark.Heartbeat) bool { return state.MayBeginOutage(hb.Ingress) })
 	if mayRecordLoss || mayBeginOutage || len(tick.Running) > 0 || state.HasManyLosses() {
 		tick.LongHorizons = r.horizons()[l.partition]
 	}
-	if r.version >= release.RememberedLosses && state.HasLosses() {
+	if state.HasLosses() {
 		if longest := watermark.LongestOf(r.longHorizons()[l.partition]); longest != state.LongestHorizon() {
 			tick.LongestHorizon = longest
 		}

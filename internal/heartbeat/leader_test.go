@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -17,12 +16,11 @@ type loneLeader struct {
 	t         *testing.T
 	leader    leaderState
 	state     *watermark.State
-	version   release.Version
 	heartbeat watermark.Heartbeat
 }
 
-func newLoneLeader(t *testing.T, version release.Version) *loneLeader {
-	l := &loneLeader{t: t, state: watermark.New(), version: version, heartbeat: watermark.Heartbeat{Intake: 1, Epoch: 1, At: 1_800_000_000 * second}}
+func newLoneLeader(t *testing.T) *loneLeader {
+	l := &loneLeader{t: t, state: watermark.New(), heartbeat: watermark.Heartbeat{Intake: 1, Epoch: 1, At: 1_800_000_000 * second}}
 	l.tick()
 	l.tick()
 	return l
@@ -36,7 +34,7 @@ func (l *loneLeader) tick() *watermark.Tick {
 	a := &arrival{heartbeat: l.heartbeat}
 	a.complete.add(0)
 	r := &round{
-		verdict: verdict{now: l.heartbeat.At}, version: l.version,
+		verdict:  verdict{now: l.heartbeat.At},
 		arrivals: map[rpc.NodeID]*arrival{1: a}, senders: []rpc.NodeID{1}, members: []rpc.NodeID{1},
 		horizons: func() map[model.Partition]map[string]int64 {
 			return map[model.Partition]map[string]int64{0: {"usual": 90 * second, "patient": 4000 * second}}
@@ -52,7 +50,7 @@ func (l *loneLeader) tick() *watermark.Tick {
 }
 
 func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
-	l := newLoneLeader(t, release.RememberedLosses)
+	l := newLoneLeader(t)
 	assert.Empty(t, l.tick().LongHorizons, "in good health")
 	l.heartbeat.Unreachable = true
 	assert.Len(t, l.tick().LongHorizons, 2, "as an outage begins")
@@ -62,14 +60,4 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 	assert.Zero(t, l.tick().LongestHorizon, "it has not changed")
 	l.heartbeat.Epoch++
 	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
-}
-
-func TestALeaderTellsNothingNewBeforeTheUpgradeIsFinalized(t *testing.T) {
-	l := newLoneLeader(t, release.RememberedLosses-1)
-	for range 2 {
-		l.heartbeat.Epoch++
-		tick := l.tick()
-		assert.Len(t, tick.LongHorizons, 1)
-		assert.Zero(t, tick.LongestHorizon)
-	}
 }

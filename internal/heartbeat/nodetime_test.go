@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // suspend stops a node and its monotonic time. Its wall clock is right again when it resumes.
@@ -98,10 +97,9 @@ func TestANodeWithoutReplicasGoesByTheClustersTime(t *testing.T) {
 }
 
 // A query that names no time goes by that node's time, and is marked only if the time is in doubt.
-func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized(t *testing.T) {
+func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClock(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 4, func(c *cluster) {
-			c.version = func() release.Version { return release.WitnessedClocks - 1 }
 			for _, p := range c.partitions {
 				p.replicas = c.nodes[:3]
 			}
@@ -117,11 +115,10 @@ func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized(t
 func TestANodeWithOnlyTheQueryRoleDoubtsItsClockUntilAnotherCanTellItTheTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 1, func(c *cluster) {
-			c.version = func() release.Version { return release.FirstFormats }
 			c.partitions[0].replicas = c.nodes[:1]
 			c.nodes[1].intake = false
 		})
-		delete(c.nodes[0].handlers, "heartbeat.time") // It runs release 0.1.0.
+		delete(c.nodes[0].handlers, "heartbeat.time")
 		c.run(15 * sec)
 		require.ErrorIs(t, c.nodes[1].time.Doubt(), heartbeat.ErrUncompared)
 		c.nodes[0].restart(0)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -40,9 +39,7 @@ type ProposerConfig struct {
 	Tenants func() []*tenant.Tenant
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
-	// ClusterVersion says by which rules the partitions may apply their entries. Nil means the newest.
-	ClusterVersion func() release.Version
-	Network        rpc.Caller
+	Network   rpc.Caller
 	// Clock is the machine's. Time is the node's, which the Proposer helps to keep, or nil if nobody else reads it.
 	Clock   clock.Clock
 	Time    *NodeTime
@@ -95,9 +92,6 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
 	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = newestVersion
-	}
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
 	p.fates = map[rpc.NodeID]*inquiry{}
 	if cfg.Time == nil {
@@ -113,8 +107,6 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	rpc.HandleJSON(cfg.Network, methodTime, p.tellTime)
 	return p
 }
-
-func newestVersion() release.Version { return release.Supported().Newest }
 
 func (p *Proposer) mono() int64 { return p.cfg.Clock.Mono().Milliseconds() }
 
@@ -178,7 +170,6 @@ func (p *Proposer) Run(ctx context.Context) error {
 // runRound runs one round, and returns the cluster's time at its start.
 func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
-	version := p.cfg.ClusterVersion()
 	replicas := p.cfg.Replicas.All()
 	p.borrowTime(ctx, len(replicas) > 0)
 	var recorded int64
@@ -189,7 +180,6 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	result := p.next
 	result.began = p.mono()
 	round := p.beginRound(members, result.began, recorded)
-	round.version = version
 	if p.cfg.Tenants != nil {
 		round.horizons = horizonsOf(p.cfg.Tenants, func(watermark.Terms) bool { return true })
 		round.longHorizons = horizonsOf(p.cfg.Tenants, watermark.Terms.HasLongHorizon)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -60,9 +59,7 @@ type SenderConfig struct {
 	CatchUp func(context.Context) bool
 	// Ingress reports whether senders seem able to reach the cluster. Nil means that they always can.
 	Ingress func() watermark.Ingress
-	// ClusterVersion says what heartbeats may carry. Nil means the newest.
-	ClusterVersion func() release.Version
-	Network        rpc.Caller
+	Network rpc.Caller
 	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
 	NotBefore time.Time
 	// Clock is the machine's. Time is the node's, which the Sender helps to keep, or nil if nobody else reads it.
@@ -117,9 +114,6 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
-	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = newestVersion
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock, 0)
@@ -325,13 +319,7 @@ func (s *Sender) ingress() watermark.Ingress {
 	if s.cfg.Ingress == nil {
 		return watermark.Ingress{}
 	}
-	in := s.cfg.Ingress()
-	if s.cfg.ClusterVersion() < release.LastingWaits {
-		// Until then a partition holds every tenant for as long as it is told to, so a sign that is wrong has to end here.
-		const longestSign = 60 * minute
-		return watermark.Ingress{Unreachable: in.Unreachable && !in.Unvisited && in.SignAge < longestSign}
-	}
-	return in
+	return s.cfg.Ingress()
 }
 
 // complete returns a heartbeat's message for every node that holds a replica.

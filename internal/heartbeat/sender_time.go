@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -76,13 +75,10 @@ func (s *Sender) outvoted() error {
 	return fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(s.skew) * time.Millisecond).Round(time.Second))
 }
 
-// testify adds to the messages what the senders say of the time, for the nodes that can read it.
+// testify adds to the messages what the senders say of the time.
 func (s *Sender) testify(messages map[rpc.NodeID]*message, senders testimony) {
-	everyone := s.cfg.ClusterVersion() >= release.WitnessedClocks
-	for to, m := range messages {
-		if everyone || to == s.cfg.Network.Self() {
-			m.senders = senders
-		}
+	for _, m := range messages {
+		m.senders = senders
 	}
 	if len(messages) == 1 && messages[s.cfg.Network.Self()] != nil {
 		s.cfg.Time.answered.Store(true) // There is nobody else to ask.

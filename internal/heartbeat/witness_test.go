@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -40,7 +39,7 @@ func inquire(t *testing.T, network rpc.Caller) (takenForEnded func() bool) {
 	return func() bool {
 		var r *round
 		for range 2 {
-			r = &round{members: members[:12], senders: members[2:12], absent: members[1:2], version: release.LifelineWitnesses}
+			r = &round{members: members[:12], senders: members[2:12], absent: members[1:2]}
 			p.findGone(t.Context(), r)
 			p.pings.Wait()
 		}

@@ -13,7 +13,7 @@ import (
 func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 	local := heartbeat.Local(n.replicas)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: local, Intakes: n.intakes, Placement: n.catalog, ClusterVersion: n.clusterVersion,
+		Replicas: local, Intakes: n.intakes, Placement: n.catalog,
 		Members: n.memberIDs, Tenants: n.catalog.Tenants, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{

@@ -24,8 +24,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
-			ClusterVersion: n.clusterVersion,
-			Network:        n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)

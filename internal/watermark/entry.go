@@ -22,7 +22,7 @@ type Tick struct {
 	// PresumedGone are those of Gone that are only known to refuse connections. Running are those of earlier ticks that may be running after all.
 	PresumedGone, Running []rpc.NodeID
 	// LongHorizons has the partition's tenants for which Terms.HasLongHorizon, if the tick may record a loss.
-	// From release.RememberedLosses on it has all of them, and is also set if Running is, or if State.HasManyLosses.
+	// From versionRememberedLosses on it has all of them, and is also set if Running is, or if State.HasManyLosses.
 	LongHorizons map[string]int64
 	// LongestHorizon, unless it is zero, is the new value of State.LongestHorizon.
 	LongestHorizon int64

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A sender is within its retry horizon of 90 s when it waits for a minute after a node's short absence.
@@ -47,7 +46,7 @@ func TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 // The restarts are less than the tenant's horizon apart, and the second run lasts for longer than losses are remembered.
 func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T) {
 	for horizon, apart := range map[int]int{300: 240, 900: 800, 4000: 3900} {
-		s := newScenarioAt(t, release.LongHorizons)
+		s := newScenarioAt(t, versionLongHorizons)
 		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20")
 		for i := range 7 {
 			s.playAll(fmt.Sprint("start ", 1+i%3), fmt.Sprint("wait ", apart), "roam 1 2 20")
@@ -62,7 +61,7 @@ func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T)
 
 // A tenant may set a horizon of up to a day.
 func TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
-	s := newScenarioAt(t, release.LongHorizons)
+	s := newScenarioAt(t, versionLongHorizons)
 	s.playAll("horizon 4000", "roam 1 1 20", "start 1", "wait 3500", "roam 1 2 20")
 	require.Less(t, markOfASilentRoamer(s), 15.0)
 	s.playAll("wait 300")
@@ -73,7 +72,7 @@ func TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
 
 // A sender that has never been seen leaves no series for whose sake the loss would be kept.
 func TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
-	s := newScenarioAt(t, release.RememberedLosses)
+	s := newScenarioAt(t, versionRememberedLosses)
 	s.playAll("horizon 4000", "wait 20", "start 1", "wait 3500")
 	require.Less(t, relative(s.state.MarkFor(s.terms)), 30.0)
 	s.playAll("wait 300")
@@ -91,7 +90,7 @@ func TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage(t *testing.T) {
 		"a restart before it":       {"horizon 3000", "start 1", "wait 1000"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioAt(t, release.RememberedLosses)
+			s := newScenarioAt(t, versionRememberedLosses)
 			s.playAll("roam 1 1 20")
 			s.playAll(story...)
 			s.playAll("unreachable 1", "wait 100", "reachable 1")
@@ -174,7 +173,7 @@ func TestALongOutageKeepsTheShortOnesBeforeItHolding(t *testing.T) {
 // The first try meets an outage of the load balancer, and each later one the restart of another node.
 func TestAKnownSenderIsAwaitedThroughRestartsThatFollowAnOutage(t *testing.T) {
 	for horizon, apart := range map[int]int{90: 60, 1500: 1400} {
-		s := newScenarioAt(t, release.RememberedLosses)
+		s := newScenarioAt(t, versionRememberedLosses)
 		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20", "unreachable 1", "wait 30", "reachable 1", fmt.Sprint("wait ", apart))
 		s.hurried = true
 		expected := s.state.Expected()
@@ -191,7 +190,7 @@ func TestAKnownSenderIsAwaitedThroughRestartsThatFollowAnOutage(t *testing.T) {
 
 // The sender's first try meets a restart, and the next ones a long outage and restarts in turn.
 func TestAKnownSenderIsAwaitedThroughRestartsAndOutagesInTurn(t *testing.T) {
-	s := newScenarioAt(t, release.RememberedLosses)
+	s := newScenarioAt(t, versionRememberedLosses)
 	s.playAll("roam 1 1 20", "start 1", "wait 80")
 	for i := range 3 {
 		s.playAll("roam 1 2 20", "unreachable 1", "wait 300", "reachable 1", "wait 60")
@@ -211,7 +210,7 @@ func TestALossTakesOverNoOutageThatHasLeftNobodySilent(t *testing.T) {
 		"the outage is over":       {"roam 1 2 20", "wait 100"},
 		"every sender got through": {"wait 20", "roam 1 1 20", "wait 20"},
 	} {
-		s := newScenarioAt(t, release.RememberedLosses)
+		s := newScenarioAt(t, versionRememberedLosses)
 		s.playAll("roam 1 1 20", "unreachable 1", "wait 30", "reachable 1")
 		s.playAll(story...)
 		s.playAll("roam 1 2 20", "lose 2", "wait 20", "roam 1 2 20", "wait 400")
@@ -222,7 +221,7 @@ func TestALossTakesOverNoOutageThatHasLeftNobodySilent(t *testing.T) {
 // A pod ends some time after a restart. Over a horizon after that restart, a node is cut off.
 func TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody(t *testing.T) {
 	for _, horizon := range []int{90, 300} {
-		s := newScenarioAt(t, release.LongHorizons)
+		s := newScenarioAt(t, versionLongHorizons)
 		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20", "start 1", "wait 100", "roam 1 2 20", "wait 210", "roam 1 3 20", "lose 2", "wait 20")
 		s.playAll("roam 1 3 20", fmt.Sprint("wait ", horizon+30))
 		assert.Greater(t, relative(s.state.MarkFor(s.terms)), 400.0, "with a horizon of %d s", horizon)
@@ -355,6 +354,6 @@ func TestAnOutageThatIsTakenUpAgainMovesNoWatermarkBack(t *testing.T) {
 	if knownbug.Open(t, "F39", "the watermark went back") {
 		return
 	}
-	s := newScenarioAt(t, release.RememberedLosses)
+	s := newScenarioAt(t, versionRememberedLosses)
 	s.playAll("horizon 10", "unreachable 1", "wait 30", "reachable 1", "wait 12", "unreachable 1", "wait 1")
 }

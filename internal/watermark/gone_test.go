@@ -26,7 +26,7 @@ func TestAnEndThatWasOnlyPresumedIsTakenBackWithinTheHorizon(t *testing.T) {
 		"it returns":                       {[]string{"presume 1", "wait 20", "running 1", "wait 20", "return 1"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioAt(t, release.LateWitnesses)
+			s := newScenarioAt(t, release.V8)
 			s.playAll("roam 1 1 20", "lose 1")
 			s.playAll(c.story...)
 			s.playAll("wait 5", "roam 2 2 20", "wait 900")
@@ -40,7 +40,7 @@ func TestEndsThatAreTakenBackNeverMoveTheWatermarkBack(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, s := rand.New(rand.NewPCG(seed, 6)), newScenarioAt(t, release.LateWitnesses)
+			random, s := rand.New(rand.NewPCG(seed, 6)), newScenarioAt(t, release.V8)
 			s.playAll("horizon 30", "roam 1 1 6")
 			for range 30 {
 				id := 1 + random.IntN(2)

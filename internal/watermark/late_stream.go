@@ -3,8 +3,6 @@ package watermark
 import (
 	"maps"
 	"slices"
-
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 const (
@@ -38,7 +36,7 @@ func (t Terms) sameAge(age, known int64) bool {
 
 // asLateAs reports whether a stream's age is like one that it has had. Any two will do if the watermark can wait for both.
 func (s *State) asLateAs(t Terms, age, known int64) bool {
-	return t.sameAge(age, known) || (s.version >= release.TrailingWatermarks && known != 0 && max(age, known) <= t.Horizon)
+	return t.sameAge(age, known) || (s.version >= versionTrailingWatermarks && known != 0 && max(age, known) <= t.Horizon)
 }
 
 // behind errs towards no, since a hold is seen no earlier than any of its streams.
@@ -58,7 +56,7 @@ func (s *State) isUsuallyLate(h *Hold, mark int64) bool {
 // trails reports whether the watermark is to stay behind a hold's points, because some always come late, but within a horizon.
 func (s *State) trails(h *Hold) bool {
 	known := s.lateStreams[h.Tenant]
-	return s.version >= release.TrailingWatermarks && slices.ContainsFunc(h.Streams, func(stream Stream) bool {
+	return s.version >= versionTrailingWatermarks && slices.ContainsFunc(h.Streams, func(stream Stream) bool {
 		usual := known[stream.ID].usual
 		return usual <= h.Horizon && s.asLateAs(h.Terms, stream.Age, usual)
 	})

@@ -16,10 +16,10 @@ func TestTheWatermarkStaysBehindASenderThatIsAlwaysLate(t *testing.T) {
 		age     int64
 		awaited bool
 	}{
-		"by 40 s":                         {release.TrailingWatermarks, 40 * second, true},
-		"by a horizon":                    {release.TrailingWatermarks, 90 * second, true},
-		"by more":                         {release.TrailingWatermarks, 100 * second, false},
-		"before the upgrade is finalized": {release.LastingWaits, 40 * second, false},
+		"by 40 s":                         {versionTrailingWatermarks, 40 * second, true},
+		"by a horizon":                    {versionTrailingWatermarks, 90 * second, true},
+		"by more":                         {versionTrailingWatermarks, 100 * second, false},
+		"before the upgrade is finalized": {versionLastingWaits, 40 * second, false},
 	} {
 		s := newScenarioAt(t, c.version)
 		for request := range 10 {
@@ -63,7 +63,7 @@ func TestTheWatermarkFollowsManySendersThatStayBehind(t *testing.T) {
 }
 
 func TestTheWatermarkStaysBehindALateSenderWhoseAgeWanders(t *testing.T) {
-	s := newScenarioAt(t, release.TrailingWatermarks)
+	s := newScenarioAt(t, versionTrailingWatermarks)
 	for request, age := range []int64{40, 25, 50, 30, 60, 45, 20, 55} {
 		at := s.now - age*second
 		if request > 2 {

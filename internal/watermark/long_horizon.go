@@ -13,7 +13,7 @@ import (
 // Applying the log must not depend on the catalog, so a tick that may record a loss names those tenants. Doing the same for all
 // tenants would strand the pods that had ended in between.
 //
-// From release.RememberedLosses on it names every tenant, so that a run can also begin with an outage that still holds one.
+// From versionRememberedLosses on it names every tenant, so that a run can also begin with an outage that still holds one.
 
 // HasLongHorizon reports whether a tick that may record a loss must name the tenant.
 func (t Terms) HasLongHorizon() bool { return t.Horizon > reachBack }

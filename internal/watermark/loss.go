@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -51,9 +50,9 @@ type loss struct {
 	// total says that no intake was left, or that the partition stood still, so that nobody
 	// who was waiting out an earlier loss could have got through since.
 	total bool
-	// lasting says that it was recorded by the rules of release.LastingWaits, under which no timer ends it while its sign lasts.
+	// lasting says that it was recorded by the rules of versionLastingWaits, under which no timer ends it while its sign lasts.
 	lasting bool
-	// patient says that it was recorded by the rules of release.PatientLosses. Then it takes nothing for granted of senders:
+	// patient says that it was recorded by the rules of versionPatientLosses. Then it takes nothing for granted of senders:
 	// neither that they back off in proportion to an absence, nor that they try another node, nor that their next try succeeds.
 	patient bool
 	// narrowed says that senders have been unable to reach the cluster for so long that only the tenants with rolls are held.
@@ -341,7 +340,7 @@ func (s *State) recordLoss(how lossKind) *loss {
 	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
 	total := !s.anySurvivor() || s.now-s.Clock() > minOutage
 	l := &loss{
-		kind: how, total: total, lasting: s.lasts(), patient: s.version >= release.PatientLosses,
+		kind: how, total: total, lasting: s.lasts(), patient: s.version >= versionPatientLosses,
 		clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now,
 	}
 	for id, troubles := range s.troubles {
@@ -370,7 +369,7 @@ func (s *State) insertLoss(i int, l *loss) {
 }
 
 // expireLosses forgets the losses whose last sign was before a time, unless a long one that followed closely may still extend them.
-// From release.RememberedLosses on any outage counts as long, since each extends those before it, and many can make a chain.
+// From versionRememberedLosses on any outage counts as long, since each extends those before it, and many can make a chain.
 func (s *State) expireLosses(before int64) {
 	longBegan := int64(never)
 	for i, l := range slices.Backward(s.losses) {

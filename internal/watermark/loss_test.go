@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -188,7 +187,7 @@ func TestLossesFarApartNeverMoveTheWatermarkBack(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, release.LongHorizons)
+			random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, versionLongHorizons)
 			s.playAll("horizon 240")
 			for range 16 {
 				id := 1 + random.IntN(3)
@@ -207,7 +206,7 @@ func TestLossesAmongOutagesNeverMoveTheWatermarkBack(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, s := rand.New(rand.NewPCG(seed, 7)), newScenarioAt(t, release.RememberedLosses)
+			random, s := rand.New(rand.NewPCG(seed, 7)), newScenarioAt(t, versionRememberedLosses)
 			s.playAll("horizon 30", "roam 1 1 6")
 			for range 25 {
 				id := 1 + random.IntN(3)

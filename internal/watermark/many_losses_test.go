@@ -8,12 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 func newHurriedScenario(t *testing.T) *scenario {
-	s := newScenarioAt(t, release.RememberedLosses)
+	s := newScenarioAt(t, versionRememberedLosses)
 	s.hurried = true
 	return s
 }

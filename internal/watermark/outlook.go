@@ -246,7 +246,7 @@ func (o *Outlook) Append(b []byte) []byte {
 	})
 }
 
-// The flags of a trouble. All but the first came with release.LastingWaits.
+// The flags of a trouble. All but the first came with versionLastingWaits.
 const (
 	flagStuck = 1 << iota
 	flagStrangers

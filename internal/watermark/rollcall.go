@@ -19,7 +19,7 @@ import (
 //     Series that roam, which is to say that they often change intakes, are usually left out of that count.
 //  3. It is closed when nine tenths have turned up, when the node is back (markReturned), or at a deadline.
 //     It then holds for one more retry horizon, in which the senders' older requests arrive.
-//     Before release.PatientLosses, a clean stop could hold for less.
+//     Before versionPatientLosses, a clean stop could hold for less.
 //
 // So this wait is bounded. stranded.go goes on waiting, more narrowly, for the series that stay silent.
 // testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.

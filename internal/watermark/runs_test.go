@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // restart stops a node cleanly, starts it again, and returns when some seconds have passed in all.
@@ -19,7 +18,7 @@ func (s *scenario) restart(id, seconds int) {
 
 // A roll-back ends with the node with which the next upgrade begins. The sender's tries are 75 s apart, and each meets another node's restart.
 func TestANodeThatRestartsTwiceDoesNotEndARunThatOthersGoOnWith(t *testing.T) {
-	s := newScenarioAt(t, release.UnbrokenRuns)
+	s := newScenarioAt(t, versionUnbrokenRuns)
 	s.playAll("roam 1 1 20")
 	s.restart(1, 75)
 	s.restart(2, 15)
@@ -34,7 +33,7 @@ func TestANodeThatRestartsTwiceDoesNotEndARunThatOthersGoOnWith(t *testing.T) {
 
 // Node 2 keeps ending throughout. Another's restart prolongs the run by one horizon, and does not bring it back later.
 func TestOneProcessThatKeepsEndingDoesNotCarryOnARun(t *testing.T) {
-	s := newScenarioAt(t, release.UnbrokenRuns)
+	s := newScenarioAt(t, versionUnbrokenRuns)
 	s.playAll("roam 1 1 20")
 	for _, id := range []int{1, 2, 2, 3, 2, 2, 2, 2} {
 		s.restart(id, 30)
@@ -52,7 +51,7 @@ func TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen(t *testing.T) {
 		"it hangs first":      {"lose 2", "wait 12", "gone 2", "wait 2", "start 2", "wait 16"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioAt(t, release.UnbrokenRuns)
+			s := newScenarioAt(t, versionUnbrokenRuns)
 			s.playAll("roam 1 1 20")
 			for range 3 {
 				s.playAll(slices.Concat(seen, seen, unseen)...)
@@ -85,7 +84,7 @@ func TestANodeThatRestartsTwiceAndIsThenCutOffDoesNotEndARun(t *testing.T) {
 	if knownbug.Open(t, "F43", "given up though the node may be running") {
 		return
 	}
-	s := newScenarioAt(t, release.UnbrokenRuns)
+	s := newScenarioAt(t, versionUnbrokenRuns)
 	s.playAll("roam 1 1 20")
 	s.restart(1, 75)
 	s.restart(2, 15)
@@ -99,7 +98,7 @@ func TestASenderThatMeetsANodesSecondRestartIsAwaitedForAHorizonAfterIt(t *testi
 	if knownbug.Open(t, "F14", "given up before its next try") {
 		return
 	}
-	s := newScenarioAt(t, release.UnbrokenRuns)
+	s := newScenarioAt(t, versionUnbrokenRuns)
 	s.playAll("roam 1 1 20")
 	s.restart(1, 20)
 	s.restart(2, 55)
@@ -109,7 +108,7 @@ func TestASenderThatMeetsANodesSecondRestartIsAwaitedForAHorizonAfterIt(t *testi
 
 func TestRestartsInAnyOrderBringBackNoWait(t *testing.T) {
 	for seed := range uint64(40) {
-		random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, release.UnbrokenRuns)
+		random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, versionUnbrokenRuns)
 		s.hurried = true
 		s.playAll("horizon 30", "roam 1 1 20")
 		id, mark := 1, markOfASilentRoamer(s)
@@ -132,7 +131,7 @@ func TestASenderIsAwaitedThroughTheFailuresOfANodeThatIsBackTooSoon(t *testing.T
 		"another node began the run": slices.Concat([]string{"goodbye 1", "wait 2", "start 1", "wait 18"}, kill, []string{"wait 51"}, kill),
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioAt(t, release.UnbrokenRuns)
+			s := newScenarioAt(t, versionUnbrokenRuns)
 			s.playAll("roam 1 1 20")
 			s.playAll(history...)
 			s.playAll("wait 71")

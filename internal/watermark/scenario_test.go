@@ -23,7 +23,7 @@ const zero = 1_800_000_000 * second
 // TestScenarios runs testdata/. Each block starts a partition with intakes 1, 2
 // and 3, and a tenant with 15 s of lateness and a horizon of 90 s, and plays one
 // line after another. Times are seconds from the start. A block that begins with
-// "partition old" is at a cluster version before release.LastingWaits, and one that begins with
+// "partition old" is at a cluster version before versionLastingWaits, and one that begins with
 // "partition version3" is at that version. The line "finalize" takes either to the next version that has other rules.
 //
 //	wait S              one tick a second, with a heartbeat from each running intake
@@ -58,7 +58,7 @@ func TestScenarios(t *testing.T) {
 				s = newScenarioAt(t, 0)
 			}
 			if d.HasArg("version3") {
-				s = newScenarioAt(t, release.LastingWaits)
+				s = newScenarioAt(t, versionLastingWaits)
 			}
 			for line := range strings.Lines(d.Input) {
 				s.play(strings.Fields(line))
@@ -92,7 +92,10 @@ type lastWrite struct {
 	roams bool
 }
 
-func newScenario(t testing.TB) *scenario { return newScenarioAt(t, release.PatientLosses) }
+// From versionLongHorizons on, a leader named the tenants with long horizons.
+const versionLongHorizons = 7
+
+func newScenario(t testing.TB) *scenario { return newScenarioAt(t, versionPatientLosses) }
 
 func newScenarioAt(t testing.TB, version release.Version) *scenario {
 	s := &scenario{
@@ -149,7 +152,7 @@ func (s *scenario) play(words []string) {
 	case "unvisited":
 		s.intakes[id].Unvisited = true
 	case "finalize":
-		s.version = max(s.version+1, release.LastingWaits)
+		s.version = max(s.version+1, versionLastingWaits)
 	case "goodbye":
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
@@ -197,10 +200,10 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 func (s *scenario) tick() {
 	s.now += second
 	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Gone: s.gone, PresumedGone: s.presumed, Running: s.running, Version: s.version}
-	if s.version >= release.LongHorizons && s.terms.HasLongHorizon() {
+	if s.version >= versionLongHorizons && s.terms.HasLongHorizon() {
 		tick.LongHorizons = map[string]int64{s.terms.Tenant: s.terms.Horizon}
 	}
-	if s.version >= release.RememberedLosses {
+	if s.version >= versionRememberedLosses {
 		tick.LongestHorizon = LongestOf(tick.LongHorizons)
 		tick.LongHorizons = map[string]int64{s.terms.Tenant: s.terms.Horizon}
 	}

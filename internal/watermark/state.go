@@ -21,7 +21,7 @@ const (
 	// request wait about this long, so a shorter one has refused nobody.
 	minOutage = 10 * second
 	// retention is how long losses and releases are remembered after their last sign. From
-	// release.RememberedLosses on, losses are kept for the longest retry horizon beyond that.
+	// versionRememberedLosses on, losses are kept for the longest retry horizon beyond that.
 	retention = 60 * minute
 	// MaxClockLead is how far the clock must be ahead of everyone to be set back.
 	MaxClockLead = minute
@@ -93,23 +93,23 @@ func New() *State {
 // Clock returns the partition's clock, which is zero until the first heartbeat.
 func (s *State) Clock() int64 { return s.clock.Load() }
 
-// Version returns the cluster version by whose rules the partition applies its log, or zero before release.LastingWaits.
+// Version returns the cluster version by whose rules the partition applies its log, or zero before versionLastingWaits.
 func (s *State) Version() release.Version {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.version
 }
 
-// Lasts reports whether the log has switched the partition to the rules of release.LastingWaits.
+// Lasts reports whether the log has switched the partition to the rules of versionLastingWaits.
 func (s *State) Lasts() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.lasts()
 }
 
-func (s *State) lasts() bool { return s.version >= release.LastingWaits }
+func (s *State) lasts() bool { return s.version >= versionLastingWaits }
 
-func (s *State) remembers() bool { return s.version >= release.RememberedLosses }
+func (s *State) remembers() bool { return s.version >= versionRememberedLosses }
 
 // LastTick returns the time at which the partition's leader last wrote a tick.
 func (s *State) LastTick() int64 {
@@ -383,7 +383,7 @@ func (s *State) expire() {
 		s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
 	}
 	// An intake may go on reporting a wait that has been released for any length of time, so a tenant's last release stays.
-	if s.version < release.LastingReleases {
+	if s.version < versionLastingReleases {
 		maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
 			return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
 		})

@@ -37,7 +37,7 @@ func TestRandomHistories(t *testing.T) {
 
 func TestEverythingButATenantsLastReleaseIsForgottenInTheEnd(t *testing.T) {
 	// At an earlier version the release is forgotten too, since replicas that run an older program must agree.
-	for version, kept := range map[release.Version]int{release.LastingReleases - 1: 0, release.LastingReleases: 1} {
+	for version, kept := range map[release.Version]int{versionLastingReleases - 1: 0, versionLastingReleases: 1} {
 		s := newScenarioAt(t, version)
 		fresh := len(s.state.Snapshot())
 		s.playAll("start 4", "wait 1", "write 4 1 10", "refuse 4", "wait 1", "lose 4", "wait 1", "release", "write 1 1 10", "wait 5", "remove 4", "gap 3700", "wait 1")

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -21,7 +20,7 @@ import (
 // may fail the same senders again, and so takes over the series that are still silent.
 // testdata/scenarios/stranded has an example of each.
 
-// lookBack is PromQL's own. Before release.PatientLosses, a series had to be written so lately to be stranded.
+// lookBack is PromQL's own. Before versionPatientLosses, a series had to be written so lately to be stranded.
 const lookBack = History + 2*second
 
 // recordStranded adds the second loss for the one that has just been recorded, if that has stranded any series.
@@ -211,7 +210,7 @@ func (s *State) lastSilentSince(tenant string, lost uint32) int64 {
 		if r == nil || !l.joinsRuns() {
 			continue
 		}
-		if last == nil && (s.version < release.UnbrokenRuns || l.address == lost) {
+		if last == nil && (s.version < versionUnbrokenRuns || l.address == lost) {
 			return r.silentSince
 		}
 		if last != nil && (!r.closed || !r.holds(t, s.Clock())) {

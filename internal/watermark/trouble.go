@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -204,7 +203,7 @@ func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 		if compareCauses(a, b) != 0 {
 			distance += retention
 		}
-		if span := max(a.to, b.to) - a.from.lower(b.from).watermark(terms); a.kind != Refused && span > terms.Horizon && s.version >= release.ShortMerges {
+		if span := max(a.to, b.to) - a.from.lower(b.from).watermark(terms); a.kind != Refused && span > terms.Horizon && s.version >= versionShortMerges {
 			distance = 2*retention + span
 		}
 		if a.kind == b.kind && distance < least {

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+)
+
+// This file keeps the evidence about each series' sender, by which a watermark tells late data from missing data.
+
+// Origin says how and when a batch arrived.
+type Origin struct {
+	Via uint32 // stands for the intake; 0 is none
+	At  int64  // the partition's clock, in milliseconds
+	// Sender counts only for points that came through an intake.
+	Sender model.SenderTag
+	// Lasting says that the log has reached cluster version 3, which changes what a series remembers of a write.
+	Lasting bool
+}
+
+// noteOn updates what a series' record says of its sender, given a write with points from minT to maxT.
+func (from Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT int64) {
+	at := seconds(from.At)
+	switch {
+	case minT > maxT: // It has no points.
+		rec.Note(from.Via, at)
+	case from.Via != 0:
+		rec.NoteSender(from.Sender)
+		rec.NoteLag(at, int64(at)-minT/1000)
+		rec.Note(from.Via, at)
+		if from.Lasting && endsStale(s, maxT) {
+			rec.Via = seriestable.Ended
+		}
+	case from.Lasting && from.Sender.IsBackfill() && rec.Via != 0:
+		// History says nothing of where a live series' sender is, or how far it has got.
+	default:
+		rec.NoteLag(at, 0) // Only a live sender can be catching up.
+		rec.Note(0, at)
+	}
+}
+
+// endsStale reports whether a series' newest point, whose time is given, is a stale marker.
+func endsStale(s *model.Series, newest int64) bool {
+	n := len(s.Points)
+	return n > 0 && value.IsStaleNaN(s.Points[n-1].V) && s.Points[n-1].T == newest
+}
+
+// A SeriesCount is a number of series, and how many of them seem to have a sender that knows no other intake.
+// Oldest is the start of the second in which the one that has been silent longest was last written.
+type SeriesCount = struct {
+	All, Sticky int
+	Oldest      int64
+}
+
+// CountSeries counts, by tenant, the known series last written through via in the second of since or later.
+// If via is 0, any intake will do.
+func (sh *Shard) CountSeries(via uint32, since int64) map[string]SeriesCount {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	tallies := make([]seriestable.Tally, len(sh.tenantsByNumber))
+	limit := seconds(since)
+	for _, rec := range sh.table.All() {
+		if !rec.Forgotten {
+			tallies[rec.Tenant].Add(rec, rec.Running() && (rec.Via == via || via == 0) && rec.At >= limit)
+		}
+	}
+	census := map[string]SeriesCount{}
+	for number, tally := range tallies {
+		if tally.Through > 0 {
+			census[sh.tenantsByNumber[number].name] = SeriesCount{All: tally.Through, Sticky: tally.Sticky(), Oldest: int64(tally.Oldest) * 1000}
+		}
+	}
+	return census
+}
+
+// LastWritten returns the start of the second in which a known series was last written.
+func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	t := sh.tenants[tenant]
+	if t == nil {
+		return 0, false
+	}
+	slot, known := sh.table.Find(t.number, id, 0)
+	if !known {
+		return 0, false
+	}
+	return int64(sh.table.Get(slot).At) * 1000, true
+}

@@ -1,0 +1,12 @@
+package watermark
+
+// The versions of the rules by which a partition applies its log. A tick names them, so an old log replays as it first did.
+const (
+	versionLastingWaits       = 3
+	versionPatientLosses      = 4
+	versionTrailingWatermarks = 4
+	versionShortMerges        = 4
+	versionLastingReleases    = 4
+	versionRememberedLosses   = 8
+	versionUnbrokenRuns       = 8
+)
