@@ -51,6 +51,9 @@ type Outlook struct {
 	Refused []Refusal
 	// Refusal names the sender and the reason of the earliest request that is awaited because it failed, if there is one.
 	Refusal string
+	// Waits name the senders that are silent and may be dead. GivenUp has those that were given up in the last hour:
+	// by patience, by a release, or because their nodes were declared dead. Append leaves both out.
+	Waits, GivenUp []Wait `json:",omitempty"`
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
@@ -92,6 +95,8 @@ func (o Outlook) Merge(other Outlook) Outlook {
 		Horizon:  max(o.Horizon, other.Horizon),
 		Troubles: union(slices.Concat(o.Troubles, other.Troubles)),
 		Refused:  withRefusals(o.Refused, other.Refused),
+		Waits:    mergeWaits(o.Waits, other.Waits),
+		GivenUp:  mergeWaits(o.GivenUp, other.GivenUp),
 	}
 }
 

@@ -1,0 +1,81 @@
+package watermark
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The reasons for which Tidemark cannot tell late senders from dead ones.
+const (
+	// ReasonSourceSilent says that nothing arrives from a whole source.
+	ReasonSourceSilent = "source_silent"
+	// ReasonLostWithNodes says that series fell silent just as several nodes, or a zone, were lost.
+	ReasonLostWithNodes = "lost_with_nodes"
+	// ReasonTokenExpired says that a sender is being turned away because its token has expired.
+	ReasonTokenExpired = "token_expired"
+)
+
+// A Wait tells people of senders that are awaited although they may be dead.
+type Wait struct {
+	Reason string
+	// Source is the source's name. It is empty if the senders may be any of the tenant's.
+	Source string
+	// Token is the ID of the token that has expired.
+	Token string
+	// Nodes are the addresses of the nodes that the senders were lost with, and Zones the zones that have no node left.
+	Nodes, Zones []string
+	// Since is when the wait began.
+	Since int64
+	// Until is when the tenant's patience runs out, or zero while no timer runs. In Outlook.GivenUp, it is when the wait ended.
+	Until int64
+	// Trouble is the wait's part of Outlook.Troubles: which series it holds, and from when.
+	Trouble Trouble
+}
+
+// String says who is awaited, as in "source eu-1 is silent".
+func (w Wait) String() string {
+	nodes := strings.Join(w.Nodes, ", ")
+	switch {
+	case w.Reason == ReasonTokenExpired:
+		return fmt.Sprintf("a sender of source %s is turned away because its token %s has expired", w.Source, w.Token)
+	case w.Reason == ReasonLostWithNodes && len(w.Zones) > 0:
+		return fmt.Sprintf("some series fell silent as zone %s was lost (%s)", strings.Join(w.Zones, ", "), nodes)
+	case w.Reason == ReasonLostWithNodes:
+		return fmt.Sprintf("some series fell silent as nodes were lost (%s)", nodes)
+	case w.Source == "":
+		return "all of the tenant's senders are silent"
+	case nodes != "":
+		return fmt.Sprintf("source %s is silent, and the only node that it writes to is away (%s)", w.Source, nodes)
+	}
+	return fmt.Sprintf("source %s is silent", w.Source)
+}
+
+func (w Wait) compareCause(other Wait) int {
+	return cmp.Or(cmp.Compare(w.Reason, other.Reason), cmp.Compare(w.Source, other.Source), cmp.Compare(w.Token, other.Token))
+}
+
+// mergeWaits lists each cause once, since all of a tenant's partitions may know it. It changes nothing in place.
+func mergeWaits(known, more []Wait) []Wait {
+	if len(more) == 0 {
+		return known
+	}
+	known = slices.Clone(known)
+	for _, w := range more {
+		i, found := slices.BinarySearchFunc(known, w, Wait.compareCause)
+		if !found {
+			known = slices.Insert(known, i, w)
+			continue
+		}
+		k := &known[i]
+		k.Nodes, k.Zones = sortedUnion(k.Nodes, w.Nodes), sortedUnion(k.Zones, w.Zones)
+		k.Since, k.Until = min(k.Since, w.Since), max(k.Until, w.Until)
+		k.Trouble.Span = Span{From: min(k.Trouble.From, w.Trouble.From), To: max(k.Trouble.To, w.Trouble.To)}
+	}
+	return known
+}
+
+func sortedUnion(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
