@@ -18,7 +18,8 @@ Replicas of 8159ec6b apply the same log during an upgrade, so the fix had to giv
   If the newest holds by itself, later losses matter only through their run. So the earlier ones are walked twice, with no
   run and with the strictest, and all are walked only if the two differ.
 
-`TestCostOfFlappingIntakes` counts the losses visited in a minute, in thousands, for one partition's 468 tenants:
+`TestCostOfFlappingIntakes` counts the losses visited in a minute, in thousands. It was run here with one
+partition's 468 tenants, and is kept with 15:
 
 | Minute | 1 | 3 | 5 | 10 |
 |---|---|---|---|---|

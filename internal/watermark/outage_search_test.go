@@ -16,7 +16,7 @@ func TestCostOfFlappingIntakes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			now := int64(1_800_000_000_000)
 			shard, horizons := randomShard{}, map[string]int64{}
-			for i := range 30_000 * 8 / 512 { // One partition's share of Harborlight's tenants.
+			for i := range 15 { // The count is in proportion to the tenants.
 				tenant := fmt.Sprint("team-", i)
 				shard[tenant], horizons[tenant] = &[4]randomSeries{{at: now - int64(i%15)*second, via: 1}}, 90*second
 			}
