@@ -2,172 +2,240 @@ package cluster
 
 import (
 	"archive/zip"
-	"flag"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
-	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
-var recordRelease = flag.String("release.record", "", "first add this build's data folder to testdata/releases, under this release number")
-
-// A fixture has one point of each series in a block, one in a snapshot and one in the write-ahead log. Its tenant keeps them for a century.
 const (
-	sealedAt int64 = 1_700_000_000_123 + iota*60_000
-	savedAt
-	loggedAt
-	// upgradedAt is the time of a point that the test adds.
-	upgradedAt
-
-	fixtureTenant = "fixture"
-	fixtureRange  = "&start=1700000000&end=1700001000"
+	fixtureFile  = "fixture.json"
+	fixtureNodes = 3
+	// gapTenant has a recording rule with a gap.
+	gapTenant = "gap"
+	// heldTenant has lost the node through which it wrote.
+	heldTenant = "held"
 )
 
-func TestTheDataFolderOfEachReleaseIsStillRead(t *testing.T) {
+// A fixture is what a release left behind: the data folders of a killed cluster, a backup and a bucket. With them
+// come the answers that the release gave, which every later release must give too.
+type fixture struct {
+	// dir is where the fixture is unpacked.
+	dir       string
+	Version   release.Version
+	Token     string
+	HeldSince time.Time
+	Ended     time.Time
+	Questions []question
+}
+
+// A medium is one of the places where a fixture has data. Each holds all that the ones before it do.
+type medium int
+
+const (
+	inBucket medium = iota
+	inBackup
+	inFolders
+)
+
+// A question is a GET request, with the release's answer. Only the named fields of the answer count, at any depth.
+type question struct {
+	Needs        medium
+	Tenant, Path string
+	Fields       []string
+	Answer       json.RawMessage
+}
+
+func TestTheDataOfEachReleaseIsStillRead(t *testing.T) {
 	t.Parallel()
 	if *recordRelease != "" {
 		recordFixture(t, "testdata/releases/"+*recordRelease+".zip")
 	}
-	fixtures, err := filepath.Glob("testdata/releases/*.zip")
+	paths, err := filepath.Glob("testdata/releases/*.zip")
 	require.NoError(t, err)
-	require.NotEmpty(t, fixtures)
-	for _, path := range fixtures {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			n := startOnFixture(t, path)
-			f := &feed{tenant: fixtureTenant, acked: []int64{sealedAt, savedAt, loggedAt}}
-			checkFixture(t, n, f)
-
-			finalized := fmt.Sprintf("The cluster is at version %d.\n", release.Supported().Newest)
-			eventually(t, func(t *assert.CollectT) { require.Equal(t, finalized, shell{node: n}.run(t, "upgrade finalize", 0)) })
-			backfill(t, n, f, upgradedAt)
-			takeSnapshot(t, n, 0)
-			n.Kill()
-			manifest, err := snapshot.Folder{FS: logsOf(n), Path: "groups/0"}.Read()
-			require.NoError(t, err)
-			require.EqualValues(t, partition.CompressedVersion, manifest.State[0], "the new format is in use")
-			require.NoError(t, n.Restart(patiently(t)))
-			checkFixture(t, n, f)
-		})
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		for name, test := range map[string]func(fixture, *testing.T){
+			"folders": fixture.testFolders, "backup": fixture.testBackup, "bucket": fixture.testBucket,
+		} {
+			t.Run(strings.TrimSuffix(filepath.Base(path), ".zip")+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				test(unpackFixture(t, path), t)
+			})
+		}
 	}
 }
 
-func startOnFixture(t *testing.T, path string) *localcluster.Node {
-	folder, err := zip.OpenReader(path)
+func unpackFixture(t *testing.T, path string) fixture {
+	packed, err := zip.OpenReader(path)
 	require.NoError(t, err)
-	defer folder.Close()
+	defer packed.Close()
+	f := fixture{dir: t.TempDir()}
+	require.NoError(t, os.CopyFS(f.dir, packed))
+	text, err := os.ReadFile(filepath.Join(f.dir, fixtureFile))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &f))
+	return f
+}
+
+func (f fixture) bucket() string { return "file://" + filepath.Join(f.dir, "bucket") }
+
+// start runs this build on the fixture's folders. The nodes' clocks go on from the end of the recording, so that the
+// hold is still open, and the rules have no years to catch up on, whenever the test runs.
+func (f fixture) start(t *testing.T) *localcluster.Cluster {
+	behind := filepath.Join(f.dir, "clock")
+	require.NoError(t, os.WriteFile(behind, []byte(time.Since(f.Ended.Add(time.Second)).String()), 0o644))
+	return clustertest.Start(t, localcluster.Config{
+		Dir: f.dir, Nodes: fixtureNodes, Env: []string{"TIDEMARK_FAST_CLOCK=" + behind},
+		Args: func(int) []string { return []string{"--bucket", f.bucket()} },
+	})
+}
+
+func (f fixture) testFolders(t *testing.T) {
+	c := f.start(t)
+	n := c.Nodes[0]
+	f.check(t, inFolders, c.Nodes...)
+	f.checkHold(t, n)
+
+	finalized := fmt.Sprintf("The cluster is at version %d.\n", release.Supported().Newest)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, finalized, shell{node: n}.run(t, "upgrade finalize", 0)) })
+	added := &feed{tenant: fixtureTenant}
+	backfill(t, n, added, sealedRound)
+	takeSnapshot(t, n, 0)
+	takeSnapshot(t, n, 1)
+	killAndRestart(t, c)
+	f.check(t, inFolders, c.Nodes...)
+	m := team{t: t, id: fixtureTenant, url: n.URL}
+	require.True(t, added.judge(t, m.must("GET", strictQuery("cpu.load[1h]", savedRound), "")))
+	f.checkHold(t, n)
+
+	held := team{t: t, id: heldTenant, url: n.URL}
+	eventually(t, func(t *assert.CollectT) {
+		held.call("POST", "/admin/tenants/"+held.id+"/release", "")
+		require.Contains(t, held.call("GET", "/api/v1/alerts", "").body, `"Silent"`, "the page never came")
+	})
+	f.checkToken(t, n)
+}
+
+func (f fixture) testBackup(t *testing.T) {
 	n := start(t, 1).Nodes[0]
-	n.Kill()
-	require.NoError(t, n.Wipe())
-	require.NoError(t, os.CopyFS(n.Data, folder))
-	require.NoError(t, n.Restart(patiently(t)))
-	return n
+	shell{node: n}.run(t, "restore "+filepath.Join(f.dir, "backup"), 0)
+	f.check(t, inBackup, n)
 }
 
-func checkFixture(t *testing.T, n *localcluster.Node, f *feed) {
+func (f fixture) testBucket(t *testing.T) {
+	n := start(t, 1).Nodes[0]
+	shell{node: n}.run(t, "restore --from-bucket "+f.bucket(), 0)
+	f.check(t, inBucket, n)
+}
+
+func killAndRestart(t *testing.T, c *localcluster.Cluster) {
+	c.Kill()
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(patiently(t)))
+}
+
+// check requires the recorded answer to each question that the medium has the data for.
+func (f fixture) check(t *testing.T, from medium, nodes ...*localcluster.Node) {
+	for _, n := range nodes {
+		for _, q := range f.Questions {
+			if q.Needs > from {
+				continue
+			}
+			want := fieldsOf(decode[any](t, answer{status: http.StatusOK, body: string(q.Answer)}), q.Fields)
+			require.NotEmpty(t, want, q.Path)
+			eventually(t, func(t *assert.CollectT) {
+				got := decode[any](t, call("GET", n.URL+q.Path, "", "X-Scope-OrgID", q.Tenant))
+				require.Equal(t, want, fieldsOf(got, q.Fields), q.Path)
+			})
+		}
+		checkHalves(t, from, n)
+	}
+}
+
+// checkHalves requires each point of each half of the pair. The oldest releases had no query for that.
+func checkHalves(t *testing.T, from medium, n *localcluster.Node) {
 	m := team{t: t, id: fixtureTenant, url: n.URL}
-	points := m.must("GET", "/api/v1/query?query=cpu.load[1h]&time=1700001000&partial_response=false", "")
-	require.True(t, f.judge(t, points))
-	for path, want := range map[string]string{
-		"/api/v1/query?query=histogram_sum(latency)&time=1700000001": `"12.5"`,
-		"/api/v1/series?match[]={job=\"shop\"}" + fixtureRange:       `"data":[{"__name__":"latency","job":"shop"}]`,
-		"/api/v1/query_exemplars?query=latency" + fixtureRange:       `"trace_id":"abc"`,
-		"/api/v1/metadata":                `"help":"Time to answer."`,
-		"/api/v1/rules":                   `"name":"Always"`,
-		"/api/v1/dashboards/shop":         `"title": "The shop"`,
-		"/alertmanager/config":            "nobody",
-		"/alertmanager/api/v2/silences":   `"comment":"for a century"`,
-		"/admin/tenants/" + fixtureTenant: `"retention_days":36500`,
-		"/admin/tokens":                   `"name":"reader"`,
-	} {
-		eventually(t, func(t *assert.CollectT) { require.Contains(t, m.call("GET", path, "").body, want, path) })
+	for _, round := range []int64{sealedRound, savedRound, loggedRound}[:from+1] {
+		for half, seconds := range pairScrapes() {
+			var want [][2]any
+			for _, point := range scrapes(round, seconds...) {
+				want = append(want, [2]any{float64(point.Timestamp) / 1000, fmt.Sprint(point.Value)})
+			}
+			got := decode[reading](t, m.must("GET", strictQuery(`paired{__replica__="`+half+`"}[5m]`, round+120_000), ""))
+			require.Len(t, got.Data.Result, 1)
+			require.Equal(t, want, got.Data.Result[0].Values)
+		}
 	}
 }
 
-func backfill(t *testing.T, n *localcluster.Node, f *feed, at int64) {
-	eventually(t, func(t *assert.CollectT) {
-		a := f.send(n.URL, at)
-		require.Equal(t, 2, a.status/100, a.body)
-	})
+func strictQuery(expr string, at int64) string {
+	params := url.Values{"query": {expr}, "time": {fmt.Sprint(at / 1000)}, "partial_response": {"false"}}
+	return "/api/v1/query?" + params.Encode()
 }
 
-// recordFixture fills a node with some of all that it can store, kills it, and packs its folder.
-func recordFixture(t *testing.T, path string) {
-	const blockDuration = 2 * time.Second
-	args := func(int) []string { return []string{"--block-duration", blockDuration.String()} }
-	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2, Args: args}).Nodes[0]
-	takeSnapshots := func() {
-		takeSnapshot(t, n, 0)
-		takeSnapshot(t, n, 1)
+// fieldsOf returns each of the named fields in a JSON value, with its name.
+func fieldsOf(value any, names []string) (found [][2]any) {
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			found = append(found, fieldsOf(element, names)...)
+		}
+	case map[string]any:
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			if slices.Contains(names, name) {
+				found = append(found, [2]any{name, value[name]})
+			} else {
+				found = append(found, fieldsOf(value[name], names)...)
+			}
+		}
 	}
-	f := &feed{tenant: fixtureTenant}
-	fillFixture(t, n)
-	backfill(t, n, f, sealedAt)
-	// The points' period must end and be sealed, and only a snapshot puts the blocks among the replicas' files.
-	time.Sleep(3 * blockDuration)
-	awaitSealed(t, n)
-	takeSnapshots()
+	return found
+}
 
-	n.Stop()
-	n.Command = append(n.Command, "--block-duration", "1h")
-	require.NoError(t, n.Restart(patiently(t)))
-	backfill(t, n, f, savedAt)
-	takeSnapshots()
-	backfill(t, n, f, loggedAt)
-	team{t: t, id: fixtureTenant, url: n.URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
+// checkHold requires that the held tenant's watermark stays before the loss of its node, and that nobody is paged.
+func (f fixture) checkHold(t *testing.T, n *localcluster.Node) {
+	m := team{t: t, id: heldTenant, url: n.URL}
+	for range 4 {
+		time.Sleep(500 * time.Millisecond)
+		a := m.must("GET", "/api/v1/watermark", "")
+		mark := decode[struct{ Data struct{ Watermark *float64 } }](t, a).Data.Watermark
+		require.NotNil(t, mark, a.body)
+		require.LessOrEqual(t, *mark, float64(f.HeldSince.Unix()+1), a.body)
+		require.NotContains(t, m.must("GET", "/api/v1/alerts", "").body, `"Silent"`)
+	}
+}
+
+// checkToken turns authentication on, and requires that the recorded token reads and does nothing else.
+func (f fixture) checkToken(t *testing.T, n *localcluster.Node) {
 	n.Kill()
-
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
-	require.NoError(t, err, "a release's fixture is never replaced")
-	packed := zip.NewWriter(file)
-	require.NoError(t, packed.AddFS(os.DirFS(n.Data)))
-	require.NoError(t, packed.Close())
-	require.NoError(t, file.Close())
+	n.Command = append(n.Command, "--admin-token", "the-administrator's-long-token")
+	require.NoError(t, n.Restart(patiently(t)))
+	bearer := []string{"Authorization", "Bearer " + f.Token}
+	eventually(t, func(t *assert.CollectT) {
+		a := call("GET", n.URL+strictQuery(`count({"disk.used"})`, sealedRound+60_000), "", bearer...)
+		require.Contains(t, a.body, `"20"`)
+	})
+	require.Equal(t, http.StatusForbidden, call("POST", n.URL+"/api/v2/write", "m value=1", bearer...).status)
 }
 
-func fillFixture(t *testing.T, n *localcluster.Node) {
-	m := team{t: t, id: fixtureTenant, url: n.URL}
-	m.must("PUT", "/admin/tenants/"+fixtureTenant, `{"retention_days": 36500, "lateness_seconds": 1}`)
-	m.must("POST", "/admin/tokens", `{"name": "reader", "tenant": "fixture", "scopes": ["read"]}`)
-	m.must("PUT", "/api/v1/dashboards/shop", `{"title": "The shop"}`)
-	m.must("POST", "/api/v1/alerts", "alertmanager_config: |\n  route: {receiver: nobody}\n  receivers: [{name: nobody}]\n")
-	m.must("POST", "/alertmanager/api/v2/silences", fmt.Sprintf(`{"matchers": [{"name": "job", "value": "shop"}], "comment": "for a century", "endsAt": %q}`,
-		time.Now().AddDate(100, 0, 0).Format(time.RFC3339)))
-	m.must("POST", "/prometheus/config/v1/rules/shop", "name: g\ninterval: 1s\nrules: [{alert: Always, expr: vector(1)}]")
-	eventually(t, func(t *assert.CollectT) {
-		require.Contains(t, m.call("GET", "/alertmanager/api/v2/alerts", "").body, "Always")
-	})
-
-	named := func(name string) []prompb.Label {
-		return []prompb.Label{{Name: "__name__", Value: name}, {Name: "job", Value: "shop"}}
-	}
-	observed := &histogram.Histogram{Count: 3, Sum: 12.5, PositiveSpans: []histogram.Span{{Offset: 2, Length: 1}}, PositiveBuckets: []int64{3}}
-	body, err := (&prompb.WriteRequest{
-		Metadata: []prompb.MetricMetadata{{MetricFamilyName: "latency", Type: prompb.MetricMetadata_HISTOGRAM, Help: "Time to answer."}},
-		Timeseries: []prompb.TimeSeries{
-			{Labels: named("deleted"), Samples: []prompb.Sample{{Timestamp: sealedAt, Value: 1}}},
-			{
-				Labels:     named("latency"),
-				Histograms: []prompb.Histogram{prompb.FromIntHistogram(sealedAt, observed)},
-				Exemplars:  []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "abc"}}, Value: 4, Timestamp: sealedAt}},
-			},
-		},
-	}).Marshal()
-	require.NoError(t, err)
-	a := post(n.URL, string(snappy.Encode(nil, body)), "X-Scope-OrgID", fixtureTenant)
-	require.Equal(t, http.StatusNoContent, a.status, a.body)
+func upgradeOf(t require.TestingT, n *localcluster.Node) adminapi.Upgrade {
+	return decode[adminapi.Upgrade](t, call("GET", n.URL+"/admin/upgrade", ""))
 }

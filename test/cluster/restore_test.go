@@ -122,7 +122,7 @@ func TestADeletedTenantThatHadGrownCanBeRestored(t *testing.T) {
 // A restore fails because the cluster stops taking its points. That is of version 1, so the limits have been lifted by then.
 func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
 	t.Parallel()
-	n := startOnFixture(t, "testdata/releases/0.1.0.zip")
+	n := startOnFixture(t, "testdata/releases/lone/0.1.0.zip")
 	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
 	writeHosts(t, n, "a", "m", 1, time.Now())
 	place := t.TempDir()
@@ -171,7 +171,7 @@ func TestARestoreLoadsWhatIsBeyondTheTenantsLimitsAndLeavesThemInForce(t *testin
 	shell{node: n}.run(t, "backup "+place, 0)
 
 	for name, target := range map[string]*localcluster.Node{
-		"of the newest version": start(t, 1).Nodes[0], "of version 1": startOnFixture(t, "testdata/releases/0.1.0.zip"),
+		"of the newest version": start(t, 1).Nodes[0], "of version 1": startOnFixture(t, "testdata/releases/lone/0.1.0.zip"),
 	} {
 		shell{node: target}.run(t, "restore "+place, 0, "1 rule group")
 		require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"), name)

@@ -39,7 +39,9 @@ func Start(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	if cfg.Binary == "" {
 		cfg.Binary = Binary(t)
 	}
-	cfg.Dir = t.TempDir()
+	if cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := localcluster.Start(ctx, cfg)
