@@ -45,6 +45,9 @@ import (
 )
 
 const (
+	// prereleaseFormat is that of commit b60e70b, whose backups only its own program reads.
+	prereleaseFormat = 1
+
 	formatVersion = 2
 	manifestName  = "manifest.json"
 	catalogPath   = "/admin/backup/catalog"
@@ -296,7 +299,12 @@ func readManifest(ctx context.Context, from Store, name string) (m Manifest, err
 
 // decodeManifest refuses that of a later release. Those of earlier releases can always be restored.
 func decodeManifest(data []byte) (m Manifest, err error) {
-	if err := json.Unmarshal(data, &m); err != nil || m.Format != formatVersion {
+	err = json.Unmarshal(data, &m)
+	if m.Format == prereleaseFormat {
+		return m, errors.New("the backup was made by Tidemark b60e70b; run that program's `tidemark restore` " +
+			"with the same arguments, which loads it into this cluster. See docs/upgrading.md")
+	}
+	if err != nil || m.Format != formatVersion {
 		return m, fmt.Errorf("the backup has format %d, and this build reads %d", m.Format, formatVersion)
 	}
 	if version, newest := m.Catalog.Versions.Target, release.Supported().Newest; version > newest {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 func tokenCommand(c *invocation) *cobra.Command {
@@ -29,6 +31,7 @@ func tokenCommand(c *invocation) *cobra.Command {
 		create,
 		action("list", "List the tokens; with --tenant, only that tenant's", 0, 0, c.listTokens),
 		action("revoke ID", "Revoke a token", 1, 1, c.revokeToken),
+		action("import FOLDER", "Import the tokens from a data folder of Tidemark b60e70b", 1, 1, c.importTokens),
 	)
 	return cmd
 }
@@ -82,4 +85,21 @@ func (c *invocation) revokeToken(args []string) error {
 		return err
 	}
 	return c.show(map[string]string{"revoked": id}, func(t table) { t.printf("Token %s is revoked.", id) })
+}
+
+// importTokens may be run again after a failure, since the cluster takes the same token twice.
+func (c *invocation) importTokens(args []string) error {
+	tokens, err := datadir.Dir{FS: vfs.OS(args[0])}.PrereleaseTokens()
+	if err != nil {
+		return fmt.Errorf("cannot read %s as a data folder of Tidemark b60e70b: %w", args[0], err)
+	}
+	if c.tenantFlag {
+		tokens = slices.DeleteFunc(tokens, func(t catalog.Token) bool { return t.Tenant != c.cluster.Tenant })
+	}
+	for _, token := range tokens {
+		if _, err := call[catalog.Token](c, http.MethodPost, "/admin/tokens/import", token); err != nil {
+			return fmt.Errorf("token %s: %w", token.ID, err)
+		}
+	}
+	return c.show(map[string]int{"imported": len(tokens)}, func(t table) { t.printf("Tokens imported: %d.", len(tokens)) })
 }

@@ -15,6 +15,13 @@ import (
 // start truncates, deletes and rewrites files.
 func checkFormats(data string) error {
 	dir := datadir.Dir{FS: vfs.OS(data)}
+	if dir.IsPrerelease() {
+		return fmt.Errorf("%s was written by Tidemark b60e70b, and has been left untouched. To migrate it: "+
+			"(1) serve it with that program, and run that program's `tidemark backup PLACE`; "+
+			"(2) stop that cluster, and start this release with an empty --data; "+
+			"(3) run this release's `tidemark token import %[1]s`; "+
+			"(4) run the old program's `tidemark restore PLACE` on the new cluster. See docs/upgrading.md", data)
+	}
 	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Snapshot: checkSnapshot}); err != nil {
 		return fmt.Errorf("%s was written by another release of Tidemark, and has been left untouched (%w); "+
 			"run the release that wrote it", data, err)

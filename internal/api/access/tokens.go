@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,7 @@ func (a *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: a.list},
 		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: a.issue},
+		{Pattern: "POST /admin/tokens/import", Scope: rest.Admin, Serve: a.adopt},
 		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: a.revoke},
 	}
 }
@@ -90,6 +92,41 @@ func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	token.Hash = nil
 	rest.JSON(w, http.StatusCreated, Issued{token, secret})
+}
+
+// adopt stores the record of a token that another cluster has issued, so that its holders need no new token.
+func (a *Authorizer) adopt(w http.ResponseWriter, r *http.Request, _ string) {
+	var token catalog.Token
+	err := rest.ReadJSON(w, r, &token)
+	if err == nil {
+		err = checkRecord(token)
+	}
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	rest.Describe(r, "token", token.ID, "name", token.Name, "tenant", token.Tenant, "scopes", token.Scopes)
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	if present, taken := a.catalog.Token(token.ID); taken && !reflect.DeepEqual(present, token) {
+		rest.Fail(w, http.StatusConflict, "another token has the id %q; revoke it first", token.ID)
+		return
+	}
+	if err := a.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	token.Hash = nil
+	rest.JSON(w, http.StatusCreated, token)
+}
+
+func checkRecord(token catalog.Token) error {
+	if len(token.ID) != idLength || len(token.Hash) != sha256.Size {
+		return fmt.Errorf("a token needs an id of %d characters, and its SHA-256 in base64 as hash", idLength)
+	}
+	return Grant{Tenant: token.Tenant, Scopes: token.Scopes}.check()
 }
 
 // sign appends a signature that every node of the cluster can check by itself. The cluster's

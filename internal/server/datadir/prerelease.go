@@ -1,0 +1,27 @@
+package datadir
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+)
+
+// prereleaseVersion is the envelope's version in the folders of commit b60e70b, which came before the first release.
+// No node opens such a folder. Its data is migrated, as docs/upgrading.md describes.
+const prereleaseVersion = 1
+
+// IsPrerelease reports whether commit b60e70b has written the folder.
+func (d Dir) IsPrerelease() bool {
+	return d.loadAs(catalogFile, new(json.RawMessage), prereleaseVersion) == nil
+}
+
+// PrereleaseTokens returns the tokens in such a folder's catalog, which its backups lack.
+func (d Dir) PrereleaseTokens() ([]catalog.Token, error) {
+	var saved struct {
+		Tokens map[string]catalog.Token `json:"tokens"`
+	}
+	err := d.loadAs(catalogFile, &saved, prereleaseVersion)
+	return slices.Collect(maps.Values(saved.Tokens)), err
+}
