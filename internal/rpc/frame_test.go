@@ -28,7 +28,7 @@ func TestEveryFlippedBitIsFound(t *testing.T) {
 
 func TestAnotherProtocolVersionIsNamed(t *testing.T) {
 	b := hello{cluster: 1, from: 2, to: 3}.encode()
-	b[0]++
+	b[0] = exclusiveVersion + 1
 	_, err := decodeHello(b)
 	require.ErrorContains(t, err, "run the same release")
 }

@@ -18,6 +18,9 @@ import (
 // when a message changes: the cluster version says which messages may be sent.
 const protocolVersion = 9
 
+// exclusiveVersion is the same protocol under a number that older releases turn away. See Config.RefusesOlder.
+const exclusiveVersion = 10
+
 const (
 	handshakeTimeout = 3 * time.Second
 	maxHello         = 4 << 10
@@ -33,6 +36,8 @@ type hello struct {
 	via, relayTo NodeID
 	// confirms says that the caller answers kindAsk.
 	confirms bool
+	// exclusive has the caller speak exclusiveVersion. older says that the caller's release does not know that version.
+	exclusive, older bool
 }
 
 // encode puts the protocol version in front of the protobuf message, so that any two releases can tell that they differ.
@@ -45,8 +50,14 @@ func (h hello) encode() []byte {
 		Via:      uint64(h.via),
 		RelayTo:  uint64(h.relayTo),
 		Confirms: h.confirms,
+
+		KnowsExclusive: !h.older,
 	}
-	b, _ := proto.MarshalOptions{}.MarshalAppend([]byte{protocolVersion}, msg) // Only a message with strings can fail to encode.
+	version := byte(protocolVersion)
+	if h.exclusive {
+		version = exclusiveVersion
+	}
+	b, _ := proto.MarshalOptions{}.MarshalAppend([]byte{version}, msg) // Only a message with strings can fail to encode.
 	return b
 }
 
@@ -54,7 +65,7 @@ func decodeHello(b []byte) (hello, error) {
 	if len(b) == 0 {
 		return hello{}, errors.New("the caller's hello is empty")
 	}
-	if b[0] != protocolVersion {
+	if b[0] != protocolVersion && b[0] != exclusiveVersion {
 		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
 			b[0], protocolVersion)
 	}
@@ -70,6 +81,7 @@ func decodeHello(b []byte) (hello, error) {
 		via:      NodeID(msg.Via),
 		relayTo:  NodeID(msg.RelayTo),
 		confirms: msg.Confirms,
+		older:    !msg.KnowsExclusive,
 	}, nil
 }
 
@@ -88,6 +100,7 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 		conn = n.cfg.Wrap(conn, h.to)
 	}
 	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	h.exclusive = n.refusesOlder()
 	var answer frame
 	err = writeHandshakeFrame(conn, frame{kind: kindHello, body: h.encode()})
 	if err == nil {
@@ -131,9 +144,14 @@ func (n *Network) acceptHello(conn net.Conn) (hello, error) {
 	return h, writeHandshakeFrame(conn, frame{kind: kindHello})
 }
 
+func (n *Network) refusesOlder() bool { return n.cfg.RefusesOlder != nil && n.cfg.RefusesOlder() }
+
 // checkHello returns an error unless the caller belongs to this cluster and wants this node, or is looking
 // for a cluster.
 func (n *Network) checkHello(h hello) error {
+	if h.older && n.refusesOlder() {
+		return errors.New("the caller runs an older release, from which this upgrade cannot roll; upgrade all nodes at once")
+	}
 	listed, known := n.cfg.Resolve(h.from)
 	if h.to != 0 && (!known || h.cluster != n.cluster.Load()) {
 		select {

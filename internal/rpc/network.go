@@ -23,6 +23,8 @@ type Config struct {
 	// RunsAt, if set, reports whether a member still runs at an address. A caller that claims to be that member
 	// at another address is then turned away.
 	RunsAt func(ctx context.Context, n *Network, id NodeID, address string) bool
+	// RefusesOlder, if set, reports whether no connection may be made with a node of an older release, either way.
+	RefusesOlder func() bool
 	// Keyring, if set, authenticates and encrypts every connection.
 	Keyring *Keyring
 	Logger  *slog.Logger

@@ -208,6 +208,11 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 
 func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time) error {
 	self := s.report.Node
+	if s.saved.Versions.NeedsFullStop() {
+		if err := s.dir.BarOlderReleases(); err != nil {
+			return err
+		}
+	}
 	if len(lost) > 0 {
 		if err := s.dir.SaveLost(lost); err != nil {
 			return err

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"archive/zip"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A fixture has one point of each series in a block, one in a snapshot and one in the write-ahead log. Its tenant keeps them for a century.
@@ -40,8 +38,7 @@ func TestTheDataFolderOfALoneNodeIsStillRead(t *testing.T) {
 			f := &feed{tenant: fixtureTenant, acked: []int64{sealedAt, savedAt, loggedAt}}
 			checkFixture(t, n, f)
 
-			finalized := fmt.Sprintf("The cluster is at version %d.\n", release.Supported().Newest)
-			eventually(t, func(t *assert.CollectT) { require.Equal(t, finalized, shell{node: n}.run(t, "upgrade finalize", 0)) })
+			awaitFinalized(t, n)
 			backfill(t, n, f, upgradedAt)
 			takeSnapshot(t, n, 0)
 			n.Kill()

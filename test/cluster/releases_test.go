@@ -112,8 +112,11 @@ func (f fixture) testFolders(t *testing.T) {
 	f.check(t, inFolders, c.Nodes...)
 	f.checkHold(t, n)
 
-	finalized := fmt.Sprintf("The cluster is at version %d.\n", release.Supported().Newest)
-	eventually(t, func(t *assert.CollectT) { require.Equal(t, finalized, shell{node: n}.run(t, "upgrade finalize", 0)) })
+	if f.Version >= release.V8 {
+		eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
+		eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0) })
+	}
+	awaitFinalized(t, n)
 	added := &feed{tenant: fixtureTenant}
 	backfill(t, n, added, sealedRound)
 	takeSnapshot(t, n, 0)
@@ -216,7 +219,7 @@ func (f fixture) checkHold(t *testing.T, n *localcluster.Node) {
 	for range 4 {
 		time.Sleep(500 * time.Millisecond)
 		a := m.must("GET", "/api/v1/watermark", "")
-		mark := decode[struct{ Data struct{ Watermark *float64 } }](t, a).Data.Watermark
+		mark := decode[struct{ Watermark *float64 }](t, a).Watermark
 		require.NotNil(t, mark, a.body)
 		require.LessOrEqual(t, *mark, float64(f.HeldSince.Unix()+1), a.body)
 		require.NotContains(t, m.must("GET", "/api/v1/alerts", "").body, `"Silent"`)
@@ -238,4 +241,10 @@ func (f fixture) checkToken(t *testing.T, n *localcluster.Node) {
 
 func upgradeOf(t require.TestingT, n *localcluster.Node) adminapi.Upgrade {
 	return decode[adminapi.Upgrade](t, call("GET", n.URL+"/admin/upgrade", ""))
+}
+
+func awaitFinalized(t *testing.T, n *localcluster.Node) {
+	newest := release.Supported().Newest
+	want := adminapi.Upgrade{ClusterVersion: newest, NewestVersion: newest, Stage: adminapi.Finalized}
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, want, upgradeOf(t, n)) })
 }

@@ -49,6 +49,10 @@ func describeUpgrade(versions catalog.Versions, members []catalog.Member) Upgrad
 	case versions.Current < versions.Target:
 		u.Stage = Finalizing
 		u.WaitingFor = unconfirmed
+	case versions.NeedsFullStop():
+		// The nodes finalize by themselves, and already cannot go back.
+		u.Stage = Finalizing
+		u.WaitingFor = older
 	case older != nil:
 		u.Stage = Mixed
 		u.WaitingFor = older

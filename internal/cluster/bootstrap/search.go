@@ -39,7 +39,7 @@ func (b *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, e
 		var s catalog.Snapshot
 		var tryErr error
 		if i := slices.IndexFunc(responses, inCluster); i >= 0 {
-			if err := responses[i].Versions.Admit(b.cfg.Self.Supports); err != nil {
+			if err := responses[i].Versions.AdmitBeside(b.cfg.Self.Supports, responses[i].Member.Supports); err != nil {
 				return catalog.Snapshot{}, fmt.Errorf("cannot join: %w; run the same release as %s", err, responses[i].Member.Peer)
 			}
 			s, tryErr = b.join(ctx, responses[i].Member.Peer)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/release"
 )
@@ -45,7 +46,24 @@ func (v Versions) Admit(r release.Range) error {
 	return nil
 }
 
-// Versions returns the cluster's versions. A format may be written once Current has reached the one that introduced it.
+// NeedsFullStop reports whether the cluster is below the oldest version that this release writes. This release then
+// cannot share it with an older one.
+func (v Versions) NeedsFullStop() bool { return v.Current < release.V8 }
+
+// AdmitBeside is Admit for a node that is about to join the cluster through a member with the other range.
+func (v Versions) AdmitBeside(r, other release.Range) error {
+	if v.NeedsFullStop() && other.Newest < r.Newest {
+		return fmt.Errorf("the cluster is at version %d, from which an upgrade must stop all nodes", v.Current)
+	}
+	return v.Admit(r)
+}
+
+// AllSupport reports whether every member last ran a release that supports a version.
+func (c *Catalog) AllSupport(version release.Version) bool {
+	return !slices.ContainsFunc(c.Members(), func(m Member) bool { return m.Supports.Newest < version })
+}
+
+// Versions returns the cluster's versions. A writer asks only whether Current.WritesV8.
 func (c *Catalog) Versions() Versions { return read(c, func(s *state) Versions { return s.Versions }) }
 
 func (s *state) finalize(target release.Version) error {

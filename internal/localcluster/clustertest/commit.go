@@ -1,0 +1,38 @@
+package clustertest
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// BuildCommit builds the program as it was at a commit of this repository.
+func BuildCommit(t testing.TB, commit string) (binary string) {
+	git := func(args ...string) []byte {
+		var complaint bytes.Buffer
+		cmd := exec.Command("git", args...)
+		cmd.Stderr = &complaint
+		out, err := cmd.Output()
+		require.NoError(t, err, "%sThis test needs the repository's history; in a shallow clone, run git fetch --unshallow.",
+			&complaint)
+		return out
+	}
+	root := string(bytes.TrimSpace(git("rev-parse", "--show-toplevel")))
+	packed := git("-C", root, "archive", "--format=zip", commit, "go.mod", "go.sum", "cmd", "internal")
+	files, err := zip.NewReader(bytes.NewReader(packed), int64(len(packed)))
+	require.NoError(t, err)
+	source := t.TempDir()
+	require.NoError(t, os.CopyFS(source, files))
+
+	binary = filepath.Join(t.TempDir(), "tidemark")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/tidemark")
+	build.Dir = source
+	out, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	return binary
+}

@@ -1,0 +1,169 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+const (
+	prereleaseCommit = "b60e70bf07b678001509799b8247fd8e01471d6d"
+	version1Commit   = "88d8257e380f87423f6bf7301d19555eb28ca98d"
+	version8Commit   = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
+)
+
+func startWith(t *testing.T, n *localcluster.Node, program string) {
+	n.Kill()
+	n.Command[0] = program
+	require.NoError(t, n.Start())
+}
+
+// requireRefusal requires that a program exits on a stopped node's folder with some words, and changes nothing.
+func requireRefusal(t *testing.T, n *localcluster.Node, program string, says ...string) {
+	before := contents(t, n.Data)
+	output, err := n.Try(patiently(t), program)
+	require.Error(t, err)
+	for _, text := range says {
+		require.Contains(t, output, text)
+	}
+	require.Equal(t, before, contents(t, n.Data))
+}
+
+// The operator tries to roll a cluster of version 1. Two of its nodes have gone on to the last release, unfinalized.
+func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
+	t.Parallel()
+	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, version8Commit)
+	current := clustertest.Binary(t)
+	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
+	a, b, straggler := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	for _, n := range []*localcluster.Node{a, straggler} {
+		startWith(t, n, last)
+		require.NoError(t, n.WaitReady(patiently(t)))
+	}
+	f := &feed{tenant: "a"}
+	f.write(t, a.URL)
+	requireCutOff := func(n *localcluster.Node) {
+		for range 3 {
+			time.Sleep(time.Second)
+			require.NotEqual(t, 2, f.send(n.URL, time.Now().UnixMilli()).status/100, "two releases have formed a majority")
+		}
+	}
+
+	startWith(t, a, current)
+	eventually(t, func(c *assert.CollectT) { require.Contains(c, logOf(t, a), "this upgrade cannot roll or go back") })
+	requireCutOff(a)
+	f.write(t, b.URL)
+	a.Kill()
+	requireRefusal(t, a, first, "written by another release")
+	requireRefusal(t, a, last, "written by another release")
+
+	startWith(t, a, current)
+	startWith(t, b, current)
+	f.write(t, a.URL)
+	requireCutOff(straggler)
+	eventually(t, func(t *assert.CollectT) {
+		shell{node: a}.run(t, "upgrade", 0, "at version 1. It is being finalized, and waits for "+straggler.URL+".")
+	})
+
+	startWith(t, straggler, current)
+	require.NoError(t, c.WaitReady(patiently(t)))
+	awaitFinalized(t, a)
+	f.write(t, straggler.URL)
+	f.check(t, c.Nodes...)
+}
+
+func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion8(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, version1Commit), Nodes: 3, Partitions: 4})
+	n := c.Nodes[2]
+	n.Kill()
+	require.NoError(t, n.Wipe())
+	output, err := n.Try(patiently(t), clustertest.Binary(t))
+	require.Error(t, err)
+	require.Contains(t, output, "an upgrade must stop all nodes")
+}
+
+func TestARecoveryBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
+	t.Parallel()
+	old := clustertest.BuildCommit(t, version1Commit)
+	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
+	n := c.Nodes[0]
+	c.Kill()
+	n.Command[0] = clustertest.Binary(t)
+	shell{node: n}.run(t, fmt.Sprintf("recover --data %s --lost %s,%s --accept-loss",
+		n.Data, c.Nodes[1].ID(), c.Nodes[2].ID()), 0)
+	requireRefusal(t, n, old, "written by another release")
+	require.NoError(t, n.Restart(patiently(t)))
+	awaitFinalized(t, n)
+}
+
+// The steps are those of docs/upgrading.md.
+func TestTheDataOfB60e70bIsMigrated(t *testing.T) {
+	t.Parallel()
+	const admin = "the-administrator's-long-token"
+	guarded := func(int) []string { return []string{"--admin-token", admin} }
+	asAdmin := func(n *localcluster.Node) shell { return shell{node: n, env: []string{"TIDEMARK_TOKEN=" + admin}} }
+	ask := func(n *localcluster.Node, token, method, path, body string) (a answer) {
+		eventually(t, func(t *assert.CollectT) {
+			a = call(method, n.URL+path, body, "Authorization", "Bearer "+token)
+			require.NotContains(t, []int{0, http.StatusServiceUnavailable}, a.status, a.body)
+		})
+		return a
+	}
+	program := clustertest.BuildCommit(t, prereleaseCommit)
+	source := clustertest.Start(t, localcluster.Config{Binary: program, Nodes: 3, Partitions: 4, Args: guarded})
+	old := source.Nodes[0]
+	asAdmin(old).run(t, "tenant set _default lateness_seconds=2", 0)
+	asAdmin(old).run(t, "tenant set a retention_days=400 max_series=12345", 0)
+	token := strings.TrimSpace(asAdmin(old).run(t, "token create --tenant a --scopes read,write,rules", 0))
+	revoked := strings.TrimSpace(asAdmin(old).run(t, "token create --tenant a --scopes read", 0))
+	asAdmin(old).run(t, "token revoke "+strings.Split(revoked, "_")[1], 0)
+	now := time.Now()
+	var lines strings.Builder
+	for i := range 300 {
+		fmt.Fprintf(&lines, "disk,host=h%d used=%d.5 %d\n", i%10, i, now.AddDate(0, 0, -i).UnixNano())
+	}
+	require.Equal(t, http.StatusNoContent, ask(old, token, "POST", "/api/v2/write", lines.String()).status)
+	const group = "name: g\ninterval: 1s\nrules: [{alert: Always, expr: vector(1)}]\n"
+	require.Equal(t, 2, ask(old, token, "POST", "/prometheus/config/v1/rules/n", group).status/100)
+	points := func(n *localcluster.Node) [][2]any {
+		a := ask(n, token, "GET", strictQuery(`{host=~".+"}[365d]`, now.UnixMilli()+1000), "")
+		require.Equal(t, 300, strings.Count(a.body, `.5"]`), a.body)
+		return fieldsOf(decode[any](t, a), []string{"result"})
+	}
+	want := points(old)
+
+	place := filepath.Join(t.TempDir(), "backup")
+	asAdmin(old).run(t, "backup "+place, 0)
+	source.Stop()
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16, Args: guarded}).Nodes[0]
+	requireRefusal(t, old, n.Command[0], "tidemark backup", "tidemark token import "+old.Data, "tidemark restore")
+	asAdmin(n).run(t, "restore "+place, 1, "run that program's `tidemark restore`")
+	asAdmin(n).run(t, "token import "+n.Data, 1, "as a data folder of Tidemark b60e70b")
+	for range 2 {
+		asAdmin(n).run(t, "token import "+old.Data, 0, "Tokens imported: 1.")
+	}
+	asAdmin(old).run(t, "restore --url "+n.URL+" "+place, 0)
+
+	require.Equal(t, want, points(n))
+	settings := decode[map[string]any](t, ask(n, admin, "GET", "/admin/tenants/a", ""))
+	require.Subset(t, settings, map[string]any{"retention_days": 400.0, "max_series": 12345.0, "lateness_seconds": 2.0})
+	require.ElementsMatch(t, []string{"retention_days", "max_series"}, settings["overridden"])
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, ask(n, token, "GET", "/api/v1/alerts", "").body, "Always")
+	})
+	require.Equal(t, http.StatusNoContent, ask(n, token, "POST", "/api/v2/write", "m value=1").status)
+	require.Equal(t, http.StatusForbidden, ask(n, token, "GET", "/admin/tokens", "").status)
+	require.Equal(t, http.StatusUnauthorized, ask(n, revoked, "GET", "/api/v1/labels", "").status)
+}
