@@ -41,6 +41,7 @@
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
+- [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [Hedging on silence](hedging.md)

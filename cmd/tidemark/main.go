@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cli"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
 func main() {
@@ -40,7 +41,7 @@ the command worked and found something that needs attention.`,
 		}
 	}
 	group("Run it:", serveCommand(), clusterCommand(), recoverCommand())
-	group("Use it:", cli.Commands()...)
+	group("Use it:", cli.Commands(datadir.PrereleaseTokens)...)
 	return root
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 // The exit codes of the program, beside 0.
@@ -47,14 +48,17 @@ func attention(format string, args ...any) error {
 
 func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(format, args...)} }
 
+// A TokenReader returns the tokens in a data folder, for "tidemark token import".
+type TokenReader func(folder string) ([]catalog.Token, error)
+
 // Commands returns the commands.
-func Commands() []*cobra.Command {
+func Commands(readTokens TokenReader) []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
 		nodeCommand, upgradeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
-		c := &invocation{}
+		c := &invocation{readTokens: readTokens}
 		cmd := build(c)
 		c.bind(cmd)
 		commands = append(commands, cmd)
@@ -71,6 +75,7 @@ type invocation struct {
 	json    bool
 	// tenantFlag is true if --tenant was given. TIDEMARK_TENANT is only a default, which a command may have no use for.
 	tenantFlag bool
+	readTokens TokenReader
 
 	ctx      context.Context
 	out, log io.Writer

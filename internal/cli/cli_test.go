@@ -49,7 +49,7 @@ func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
 func (s *script) run(t *testing.T, line string) string {
 	s.out.Reset()
 	root := &cobra.Command{Use: "tidemark", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(Commands()...)
+	root.AddCommand(Commands(nil)...)
 	root.SetArgs(strings.Fields(line))
 	root.SetOut(&s.out)
 	root.SetErr(&s.out)

@@ -12,8 +12,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/server/datadir"
-	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 func tokenCommand(c *invocation) *cobra.Command {
@@ -89,7 +87,7 @@ func (c *invocation) revokeToken(args []string) error {
 
 // importTokens may be run again after a failure, since the cluster takes the same token twice.
 func (c *invocation) importTokens(args []string) error {
-	tokens, err := datadir.Dir{FS: vfs.OS(args[0])}.PrereleaseTokens()
+	tokens, err := c.readTokens(args[0])
 	if err != nil {
 		return fmt.Errorf("cannot read %s as a data folder of Tidemark b60e70b: %w", args[0], err)
 	}

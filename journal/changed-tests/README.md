@@ -6,3 +6,4 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
+- [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)

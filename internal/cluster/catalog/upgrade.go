@@ -52,10 +52,13 @@ func (v Versions) NeedsFullStop() bool { return v.Current < release.V8 }
 
 // AdmitBeside is Admit for a node that is about to join the cluster through a member with the other range.
 func (v Versions) AdmitBeside(r, other release.Range) error {
+	if err := v.Admit(r); err != nil {
+		return err
+	}
 	if v.NeedsFullStop() && other.Newest < r.Newest {
 		return fmt.Errorf("the cluster is at version %d, from which an upgrade must stop all nodes", v.Current)
 	}
-	return v.Admit(r)
+	return nil
 }
 
 // AllSupport reports whether every member last ran a release that supports a version.

@@ -14,7 +14,7 @@ import (
 // start truncates, deletes and rewrites files.
 func CheckFormats(data string) error {
 	dir := Dir{FS: vfs.OS(data)}
-	if dir.IsPrerelease() {
+	if dir.isPrerelease() {
 		return fmt.Errorf("%s was written by Tidemark b60e70b, and has been left untouched. To migrate it: "+
 			"(1) serve it with that program, and run that program's `tidemark backup PLACE`; "+
 			"(2) stop that cluster, and start this release with an empty --data; "+
