@@ -91,14 +91,15 @@ func (p *pagers) Call(_ context.Context, node rpc.NodeID, _ rpc.Class, m rpc.Met
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	name := fmt.Sprint("memory", uint64(node))
-	if m == methodChange {
-		name = "log"
+	var answer []byte
+	if m == methodChange+".of_tenant" {
+		name, answer = "log", []byte{0} // The tenant still exists.
 	}
 	if slices.Contains(p.down, name) {
 		return nil, rpc.ErrUnreachable
 	}
 	p.took = append(p.took, name)
-	return nil, nil
+	return answer, nil
 }
 
 // A pager that takes an alert for the first time pages, and one that no longer hears of it resolves it.

@@ -7,3 +7,4 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
+- [The tests of writes without a stamp](writes-without-a-stamp.md)
