@@ -21,6 +21,9 @@ The old programs cannot be changed, so each barrier has to be one that they alre
 | | Protocol 10 below version 8, and 9 from then on, each accepting only itself | Nodes learn of the new version at different moments. The first to learn would be cut off from the rest, who need it to tell them. |
 | | **Say 10 below version 8, accept both, and turn away callers without a new field** | Old programs refuse the number, new ones refuse the missing field, and new ones always hear each other. |
 
+The first build exited at its start while the other nodes ran the old release. A node that all its seeds turn away takes them for another cluster.
+Two upgraded nodes that started together both died of that. So a refusal of protocol 10 now counts as silence, and the node waits.
+
 An empty node has no catalog to go by. It asks the member that it joins through for its release, and exits if that is an older one below version 8.
 
 ## Finalizing by itself

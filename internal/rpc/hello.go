@@ -21,6 +21,9 @@ const protocolVersion = 9
 // exclusiveVersion is the same protocol under a number that older releases turn away. See Config.RefusesOlder.
 const exclusiveVersion = 10
 
+// callerSpeaksAnother begins every release's refusal of an unknown protocol version.
+const callerSpeaksAnother = "the caller speaks peer protocol"
+
 const (
 	handshakeTimeout = 3 * time.Second
 	maxHello         = 4 << 10
@@ -66,8 +69,8 @@ func decodeHello(b []byte) (hello, error) {
 		return hello{}, errors.New("the caller's hello is empty")
 	}
 	if b[0] != protocolVersion && b[0] != exclusiveVersion {
-		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
-			b[0], protocolVersion)
+		return hello{}, fmt.Errorf("%s %d and this node speaks %d; run the same release on both",
+			callerSpeaksAnother, b[0], protocolVersion)
 	}
 	var msg rpcpb.Hello
 	if err := proto.Unmarshal(b[1:], &msg); err != nil {
@@ -111,6 +114,9 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 		err = fmt.Errorf("%s did not answer", address)
 	case err != nil:
 		err = fmt.Errorf("%s hung up; check that both nodes have the same --cluster-secret: %w", address, err)
+	case h.exclusive && bytes.HasPrefix(answer.body, []byte(callerSpeaksAnother)):
+		// This is not ErrRejected, since the other node is probably a member that has yet to be upgraded.
+		err = fmt.Errorf("%s runs another release; upgrade all nodes at once", address)
 	case answer.kind != kindHello:
 		err = fmt.Errorf("%s %w: %s", address, ErrRejected, answer.body)
 		if bytes.HasSuffix(answer.body, []byte(callerIsDuplicate)) {

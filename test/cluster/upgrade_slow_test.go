@@ -58,6 +58,7 @@ func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 			time.Sleep(time.Second)
 			require.NotEqual(t, 2, f.send(n.URL, time.Now().UnixMilli()).status/100, "two releases have formed a majority")
 		}
+		require.True(t, n.Running())
 	}
 
 	startWith(t, a, current)
