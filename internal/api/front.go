@@ -10,8 +10,12 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
-// startupTimeout is how long a request waits for a node that is still starting.
-const startupTimeout = 5 * time.Second
+const (
+	// startupTimeout is how long a request waits for a node that is still starting.
+	startupTimeout = 5 * time.Second
+	// readinessLasts is how long requests go by one look at the node's readiness, which is too costly for each write.
+	readinessLasts = 100 * time.Millisecond
+)
 
 // A Backend is what a FrontHandler passes requests to, once the node has joined its cluster.
 type Backend struct {
@@ -27,8 +31,17 @@ type Backend struct {
 // A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
 // its cluster. It answers health checks itself, and passes all other requests to the Backend, waiting a few seconds
 // for one if need be. The zero value is ready to use.
+//
+// A node that is not ready closes each connection after its answer. A TCP load balancer moves only new connections,
+// so a sender would otherwise go on retrying at a node that is cut off, for as long as that lasts.
 type FrontHandler struct {
-	backend atomic.Pointer[Backend]
+	backend   atomic.Pointer[Backend]
+	readiness atomic.Pointer[readiness]
+}
+
+type readiness struct {
+	at    time.Time
+	ready bool
 }
 
 // SetBackend passes requests to b from now on. With nil, they wait again.
@@ -45,6 +58,9 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		for deadline := time.Now().Add(startupTimeout); b == nil && time.Now().Before(deadline); b = f.backend.Load() {
 			time.Sleep(50 * time.Millisecond)
 		}
+		if b == nil || !f.isReady(b) {
+			conntrack.CloseAfterAnswer(w, r)
+		}
 		if b == nil {
 			rest.Fail(w, http.StatusServiceUnavailable,
 				"this node is still looking for its cluster; its log says what it waits for")
@@ -52,6 +68,15 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		b.Handler.ServeHTTP(w, r)
 	}
+}
+
+func (f *FrontHandler) isReady(b *Backend) bool {
+	known := f.readiness.Load()
+	if known == nil || time.Since(known.at) >= readinessLasts {
+		known = &readiness{at: time.Now(), ready: b.Ready() == nil}
+		f.readiness.Store(known)
+	}
+	return known.ready
 }
 
 func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {

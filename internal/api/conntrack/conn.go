@@ -25,6 +25,8 @@ type conn struct {
 	secure  bool
 	// tenant is changed only by the connection's handler, which holds the Listener's mu to do so.
 	tenant string
+	// spent says that the next answer is its last. Only its handler uses it.
+	spent bool
 	// cancel ends the context of its requests.
 	cancel atomic.Pointer[context.CancelFunc]
 

@@ -72,10 +72,18 @@ func headerBytes(r *http.Request) int64 {
 // setKeepAlive decides whether the answer is the last on its connection. While a connection is idle, net/http keeps the
 // first line of its last request. It is not charged for that, so the line must be short.
 func (c *conn) setKeepAlive(w http.ResponseWriter, r *http.Request) {
-	if len(r.Method)+len(r.RequestURI) <= largestWriteHeader && c.listener.mayKeepAlive(c.tenant) {
+	if !c.spent && len(r.Method)+len(r.RequestURI) <= largestWriteHeader && c.listener.mayKeepAlive(c.tenant) {
 		w.Header().Del("Connection")
 	} else {
 		w.Header().Set("Connection", "close")
+	}
+}
+
+// CloseAfterAnswer makes the answer to a request the last on its connection. Call it before writing the answer.
+func CloseAfterAnswer(w http.ResponseWriter, r *http.Request) {
+	if c, ok := r.Context().Value(key{}).(*conn); ok {
+		c.spent = true
+		c.setKeepAlive(w, r)
 	}
 }
 

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/writeloop"
+)
+
+func TestOnlyANodeThatIsNotReadyClosesEachConnectionAfterItsAnswer(t *testing.T) {
+	var unready atomic.Bool
+	var front FrontHandler
+	front.SetBackend(&Backend{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			conntrack.Identify(w, r, "acme")
+			w.WriteHeader(http.StatusNoContent)
+		}),
+		Ready: func() error {
+			if unready.Load() {
+				return errors.New("cut off")
+			}
+			return nil
+		},
+	})
+	limits := conntrack.Limits{Connections: func() int { return 100 }, Bytes: func() int64 { return 1 << 30 }}
+	listener, err := conntrack.Listen("127.0.0.1:0", limits)
+	require.NoError(t, err)
+	plain := &http.Server{Handler: &front, ReadTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Hour}
+	conntrack.ConfigureServer(plain)
+	server := writeloop.New(plain, func(path string) bool { return path == "/write" })
+	go func() { _ = server.Serve(listener) }() // Returns only when closed.
+	defer server.Close()
+
+	for _, cutOff := range []bool{false, true, false} {
+		unready.Store(cutOff)
+		time.Sleep(readinessLasts)
+		for _, path := range []string{"/write", "/write", "/query", "/write"} {
+			answer, err := http.Post("http://"+listener.Addr().String()+path, "text/plain", strings.NewReader("x"))
+			require.NoError(t, err)
+			require.NoError(t, answer.Body.Close())
+			require.Equal(t, http.StatusNoContent, answer.StatusCode)
+			require.Equal(t, cutOff, answer.Close, path)
+		}
+	}
+}
