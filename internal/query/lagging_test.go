@@ -1,12 +1,14 @@
 package query_test
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -87,6 +89,33 @@ func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 			require.NotNil(w, a, batch[i].Expr)
 			require.Equal(w, alone[i].Value, a.Value, batch[i].Expr)
 			require.Equal(w, hostsOf(alone[i]), hostsOf(a), "%s has its own lagging series in a batch, and no others", batch[i].Expr)
+		}
+	})
+}
+
+func TestAnAnswerCanOmitTheSeriesThatLag(t *testing.T) {
+	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
+		const held, limit = epoch + 600_000, epoch + 700_000
+		for v, through := range []int64{limit, held + 60_000, held} {
+			s := model.Series{Labels: model.FromStrings("__name__", "load", "host", fmt.Sprint(v))}
+			for at := int64(held - 100_000); at <= through; at += 10_000 {
+				s.Points = append(s.Points, model.Point{T: at, V: float64(v)})
+			}
+			w.Write("t", s)
+		}
+		outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit}
+		at := time.UnixMilli(held + 50_000)
+		for _, expr := range []string{`max(load)`, `count(load) - 1`, `max(max_over_time(load[1m:10s]))`} {
+			for omitted, beyond := range []int64{0, held + 50_000, held + 90_000} {
+				options := query.Options{Outlook: &outlook, CompleteBeyond: beyond, Background: true}
+				a, err := w.Nodes[0].Range(w.Context(), "t", expr, at, at, time.Second, options)
+				require.NoError(w, err)
+				require.EqualValues(w, 2-omitted, a.Value.(promql.Matrix)[0].Floats[0].F, expr)
+				require.Len(w, a.Lagging, 2, expr)
+				for _, d := range a.Lagging {
+					require.Equal(w, d.Watermark <= beyond, d.Omitted, expr)
+				}
+			}
 		}
 	})
 }

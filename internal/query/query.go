@@ -82,6 +82,9 @@ type Options struct {
 	HoldMemory bool
 	// Outlook, if set, has every selected series checked against it, which gives Coverage.Lagging.
 	Outlook *watermark.Outlook
+	// CompleteBeyond, if set with an Outlook, asks for an answer without the series whose watermarks are not beyond
+	// that time. The caller must check that each of those is listed as Omitted.
+	CompleteBeyond int64
 	// Asker, if set, names background work that is repeated. If that work has crashed most replicas of a partition, it fails with ErrBug.
 	Asker string
 

@@ -205,6 +205,14 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	return pick(results, places), lagging, nil
 }
 
+// completeBeyond asks for no omissions across a resharding, where one node might omit its part of a series alone.
+func (r *read) completeBeyond() int64 {
+	if r.straddles {
+		return 0
+	}
+	return r.options.CompleteBeyond
+}
+
 func pick(results [][][]byte, places []int) [][][]byte {
 	picked := make([][][]byte, len(places))
 	for i, place := range places {
@@ -397,10 +405,12 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	q := scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
-		Retention:     r.retentionInForce(),
-		SureTime:      r.sureTime,
-		Generation:    &r.tenant.Generation,
-		WasQuick:      r.options.wasQuick,
+		Retention:      r.retentionInForce(),
+		SureTime:       r.sureTime,
+		Generation:     &r.tenant.Generation,
+		WasQuick:       r.options.wasQuick,
+		CompleteBeyond: r.completeBeyond(),
+
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,

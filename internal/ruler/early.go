@@ -113,16 +113,18 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 // earlyStore implements rules.EarlyStore.
 type earlyStore struct{ *step }
 
-func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error) {
-	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
+func (s earlyStore) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matrix, []query.LaggingSeries, error) {
+	if costly := s.work.costly[q.Expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, errors.Join(query.ErrTooCostly, costly.err)
 	}
-	options, err := s.options(ctx, "early pass of "+expr.String(), o)
+	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
 	}
+	options.CompleteBeyond = q.CompleteBeyond
 	s.metrics.earlyEvaluations.Inc()
-	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, expr, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond, options)
+	first, last, step := time.UnixMilli(q.First), time.UnixMilli(q.Last), time.Duration(q.Step)*time.Millisecond
+	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, q.Expr, first, last, step, options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -160,7 +160,9 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	coverage := query.Coverage{Complete: true}
 	q, err := w.prepare(ctx, r, querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
-		coverage.Lagging = append(coverage.Lagging, querytest.Lagging(o.Outlook, found, w.isRecorded)...)
+		lagging := querytest.Lagging(o.Outlook, found, w.isRecorded)
+		found = querytest.Omit(found, lagging, o.CompleteBeyond)
+		coverage.Lagging = append(coverage.Lagging, lagging...)
 		return found
 	}))
 	if err != nil {

@@ -1,6 +1,8 @@
 package querytest
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -32,4 +34,16 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		}
 	}
 	return lagging
+}
+
+// Omit returns the selected series that query.Options.CompleteBeyond leaves, and marks the others among the lagging ones.
+func Omit(selected promql.Matrix, lagging []query.LaggingSeries, completeBeyond int64) promql.Matrix {
+	omitted := map[string]bool{}
+	for i, d := range lagging {
+		lagging[i].Omitted = completeBeyond != 0 && d.Watermark <= completeBeyond
+		omitted[string(d.Labels)] = lagging[i].Omitted
+	}
+	return slices.DeleteFunc(slices.Clone(selected), func(s promql.Series) bool {
+		return omitted[string(model.FromPrometheus(s.Metric))]
+	})
 }

@@ -45,6 +45,7 @@ type execution struct {
 	downsampled, disputed atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
+	omitted omission
 }
 
 // begin returns an execution, and the context for its work.
@@ -274,6 +275,10 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 		if w.at >= w.prefetched {
 			w.set.Prefetch(w.at)
 			w.prefetched = w.at + shard.PrefetchBatch
+		}
+		if w.omitted.has(c) {
+			effort += seriesEffort
+			continue
 		}
 		more, err := w.visitor.visit(ctx, c)
 		if c.samples.Disputed {

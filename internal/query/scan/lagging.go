@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -23,13 +24,41 @@ type LaggingSeries struct {
 	Awaited bool
 	// Vouches is as in watermark.Outlook.Vouches.
 	Vouches bool `json:",omitempty"`
+	// Omitted says that the results lack the series, as Request.CompleteBeyond has asked.
+	Omitted bool `json:"-"`
 }
 
-// The flags of a lagging series. The second is set only for an outlook with strangers, which an older node never sends.
+// The flags of a lagging series.
 const (
 	flagAwaited = 1 << iota
 	flagVouches
+	flagOmitted
 )
+
+// An omission is the series that the tasks pass over. It is filled before they run, and then sealed.
+type omission struct {
+	mu     sync.Mutex
+	labels map[string]bool
+	sealed bool
+}
+
+// add reports false for a series that has been found too late, since the tasks may have read it.
+func (o *omission) add(c *cursor) bool {
+	if o.sealed {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.labels == nil {
+		o.labels = map[string]bool{}
+	}
+	o.labels[string(c.labels())] = true
+	return true
+}
+
+func (o *omission) has(c *cursor) bool {
+	return o.sealed && len(o.labels) > 0 && o.labels[string(c.labels())]
+}
 
 // runWithLagging runs the tasks, and adds to their results the lagging series among those that they select.
 //
@@ -47,6 +76,7 @@ func (x *execution) runWithLagging(ctx context.Context) ([]pieces, error) {
 			return nil, err
 		}
 	}
+	x.omitted.sealed = true
 	results, err := x.run(ctx)
 	if err != nil {
 		return nil, err
@@ -109,6 +139,9 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	}
 	if d.Vouches {
 		flags |= flagVouches
+	}
+	if x.CompleteBeyond != 0 && d.Watermark <= x.CompleteBeyond && x.omitted.add(c) {
+		flags |= flagOmitted
 	}
 	dst = append(binary.AppendVarint(dst, d.Watermark), flags)
 	return codec.AppendBytes(dst, c.labels()), nil
@@ -189,6 +222,7 @@ func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, err
 	for r.Err() == nil && r.Len() > 0 {
 		mark, flags := r.Varint(), r.Byte()
 		d := LaggingSeries{Watermark: mark, Awaited: flags&flagAwaited != 0, Vouches: flags&flagVouches != 0, Labels: r.Bytes()}
+		d.Omitted = flags&flagOmitted != 0
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")
 		}

@@ -59,6 +59,8 @@ type Request struct {
 	Tasks        []Task
 	// Outlook, if set, asks for one more result after those of the tasks: see AppendLagging.
 	Outlook *watermark.Outlook
+	// CompleteBeyond, unless it is 0, has the tasks pass over the series whose watermarks are not beyond that time.
+	CompleteBeyond int64
 	// LaggingByTask asks for one such result for each task instead. See release.LaggingByTask.
 	LaggingByTask bool
 	// Irreplaceable is what the node is told of Outlook.Irreplaceable. See release.IrreplaceableSeries.
@@ -131,7 +133,7 @@ func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
-		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
+		Retention: int64(q.Retention), SureTime: q.SureTime, CompleteBeyond: q.CompleteBeyond, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: q.WithoutJunctions,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
@@ -169,7 +171,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	if len(m.Outlook) > 0 {
 		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
-		q.Outlook.Irreplaceable = m.Irreplaceable
+		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}

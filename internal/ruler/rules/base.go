@@ -19,6 +19,8 @@ type base struct {
 	next    int64
 	alerts  map[string]rulestate.Alert
 	outputs map[string]struct{}
+	// breachedSince is inevitability.since.
+	breachedSince map[string]int64
 	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
 	lagging map[string]int64
 	refused []watermark.Refusal
@@ -57,8 +59,14 @@ func (e *replay) chooseBase() {
 
 func (e *replay) committedBase() *base {
 	committed := e.State.Rule(e.rule.Key)
+	breachedSince := map[string]int64{}
+	for key, a := range committed.Alerts {
+		if !a.Firing() {
+			breachedSince[key] = a.ActiveAt
+		}
+	}
 	return &base{
-		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs,
+		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs, breachedSince: breachedSince,
 		unseen: math.MaxInt64, strangers: math.MaxInt64, replayedAt: e.outlook.Limit,
 	}
 }

@@ -14,11 +14,20 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
+// A RangeQuery asks for a rule's result in some windows.
+type RangeQuery struct {
+	Expr              *query.Prepared
+	First, Last, Step int64
+	// Outlook and CompleteBeyond are as in query.Options.
+	Outlook        *watermark.Outlook
+	CompleteBeyond int64
+}
+
 // An EarlyStore is a tenant's data and a group's log, as an early evaluation sees them.
 type EarlyStore interface {
 	Store
 	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
-	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error)
+	QueryRange(ctx context.Context, q RangeQuery) (promql.Matrix, []query.LaggingSeries, error)
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
 	// Gaps returns the gaps that other groups have by now in what a rule may read, and those that they or its own may be about to note.
@@ -180,12 +189,11 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if slices.ContainsFunc(r.reads, func(s selector) bool { return e.Graph.changesHands(s, e.State.Last) }) {
 		return watermark.Outlook{}, false
 	}
-	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
-	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
+	// Recorded series are complete up to the group's last window, or it would not have been evaluated.
 	o.Recorded = e.State.Last
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
-	return o, o.Recorded != 0 && !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed })
+	return o, o.Recorded != 0 && !r.analysis.withoutHarmless().isExposed()
 }
 
 // recordsEarly reports whether a rule should write ahead of its group. That is of use only if another rule reads

@@ -77,7 +77,12 @@ type influence struct {
 	exposure exposure
 	// partner says that the series is matched by only some of its labels, so that another could take its place.
 	partner bool
+	// survives are the moves of the selector's result that leave every alert standing.
+	survives moves
 }
+
+// isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join them.
+func (in influence) isHarmless() bool { return in.exposure != unexposed && in.survives.has(appears) }
 
 func (in influence) selects(ls model.Labels) bool {
 	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return string(ls.Get(m.Name)) != m.Value })
@@ -135,7 +140,7 @@ type analysis struct {
 
 // keepsSeriesApart reports whether each output depends only on series with its own labels.
 func (a *analysis) keepsSeriesApart() bool {
-	return a.keepsLabels && !a.opaque && !slices.ContainsFunc(a.influences, func(in influence) bool { return in.exposure != unexposed })
+	return a.keepsLabels && !a.opaque && !a.isExposed()
 }
 
 // replacedLabels are those that a rule's outputs do not take from its result.
@@ -149,7 +154,13 @@ func (r *Rule) replacedLabels() []string {
 func analyse(r *Rule, expr parser.Expr) analysis {
 	var a analysis
 	replaced := r.replacedLabels()
-	a.walk(expr, influence{kept: labelFilter{names: replaced}})
+	root := influence{kept: labelFilter{names: replaced}}
+	// A recorded point needs its exact value, and so does an alert that may put the value in a label.
+	mayUseValue := func(f field) bool { return f.printsValue || f.program != "" }
+	if !r.Recording && !slices.ContainsFunc(r.labels, mayUseValue) {
+		root.survives = anyMove
+	}
+	a.walk(expr, root)
 	a.keepsLabels = !slices.ContainsFunc(a.influences, func(in influence) bool {
 		namesMetric := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == model.MetricName })
 		return !namesMetric || in.kept.only || len(in.kept.names) > len(replaced)
@@ -173,6 +184,12 @@ func (a *analysis) walk(node parser.Node, in influence) {
 		a.walkBinary(n, in)
 	case *parser.Call:
 		a.walkCall(n, in)
+	case *parser.UnaryExpr:
+		in.survives &^= yields
+		if n.Op == parser.SUB {
+			in.survives = in.survives.mirrored()
+		}
+		a.walk(n.Expr, in)
 	case *parser.SubqueryExpr:
 		a.opaque = a.opaque || n.StartOrEnd != 0 || dependsOnSteps(n.RangeExpr) || dependsOnSteps(n.StepExpr) || dependsOnSteps(n.OriginalOffsetExpr)
 		a.walk(n.Expr, in)
@@ -207,16 +224,22 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 		a.walk(n.Param, everywhere())
 	}
 	in.exposure = max(in.exposure, aggregated)
+	in.survives = in.survives.ofAggregated(n.Op.String(), n.Expr)
 	a.walk(n.Expr, in)
 }
 
 func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
+	left, right := in.ofOperands(n)
+	left.survives, right.survives = in.survives.ofOperands(n)
+	a.walk(n.LHS, left)
+	a.walk(n.RHS, right)
+}
+
+func (in influence) ofOperands(n *parser.BinaryExpr) (left, right influence) {
 	m := n.VectorMatching
 	if m == nil || n.LHS.Type() != parser.ValueTypeVector || n.RHS.Type() != parser.ValueTypeVector {
 		// The series under a scalar are dealt with at the call of scalar().
-		a.walk(n.LHS, in)
-		a.walk(n.RHS, in)
-		return
+		return in, in
 	}
 	// A series on the side that supplies the output's labels keeps its own. Any other is known by the labels that are matched.
 	own, matched := in, in
@@ -230,7 +253,7 @@ func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	if n.Op.IsSetOperator() && (m.On || len(m.MatchingLabels) > 0) {
 		matched.exposure = max(matched.exposure, aggregated)
 	}
-	left, right := matched, matched
+	left, right = matched, matched
 	switch {
 	case m.FillValues.LHS != nil || m.FillValues.RHS != nil:
 		left.exposure, right.exposure = exposed, exposed
@@ -245,8 +268,7 @@ func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	case m.Card == parser.CardOneToMany:
 		right = own
 	}
-	a.walk(n.LHS, left)
-	a.walk(n.RHS, right)
+	return left, right
 }
 
 func (a *analysis) walkCall(n *parser.Call, in influence) {
@@ -257,14 +279,16 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 		in.kept = a.withoutNamed(in.kept, n.Args[1])
 	case "histogram_quantile", "histogram_fraction":
 		in.kept = in.kept.without(prommodel.BucketLabel)
-		in.exposure = max(in.exposure, aggregated)
+		in.exposure, in.survives = max(in.exposure, aggregated), 0
 	case "histogram_quantiles":
 		in.kept = a.withoutNamed(in.kept.without(prommodel.BucketLabel), n.Args[1])
-		in.exposure = max(in.exposure, aggregated)
+		in.exposure, in.survives = max(in.exposure, aggregated), 0
 	case "info", "start", "end", "range", "step":
 		a.opaque = true
 	}
+	survives := in.survives
 	for _, arg := range n.Args {
+		in.survives = survives.ofArgument(n.Func.Name, arg)
 		a.walk(arg, in)
 	}
 }
@@ -286,12 +310,28 @@ func (a analysis) aggregatesSources() bool {
 	})
 }
 
-// reach returns the latest watermark that any output of the rule can have.
+func (a analysis) hasHarmless() bool { return slices.ContainsFunc(a.influences, influence.isHarmless) }
+
+func (a analysis) withoutHarmless() analysis {
+	a.influences = slices.DeleteFunc(slices.Clone(a.influences), influence.isHarmless)
+	return a
+}
+
+// reach returns the latest watermark up to which any output of the rule can be decided or inevitable.
 func (a analysis) reach(o *watermark.Outlook) int64 {
-	return a.unseenBound(o, func(string) bool { return true })
+	return a.withoutHarmless().unseenBound(o, func(string) bool { return true })
+}
+
+// isExposed reports whether series that have never been seen could change some output.
+func (a analysis) isExposed() bool {
+	return slices.ContainsFunc(a.influences, func(in influence) bool { return in.exposure != unexposed })
 }
 
 func (a analysis) unseenBound(o *watermark.Outlook, has func(label string) bool) int64 {
+	// A new recorded series may be written long after the others of its source.
+	if o.Recorded != 0 && a.isExposed() {
+		return min(o.Recorded, o.Unseen)
+	}
 	if slices.ContainsFunc(a.influences, func(in influence) bool { return !in.safe(has) }) {
 		return o.Unseen
 	}
@@ -302,6 +342,7 @@ func (a analysis) unseenBound(o *watermark.Outlook, has func(label string) bool)
 type outputWatermarks struct {
 	analysis
 	outlook *watermark.Outlook
+	series  []query.LaggingSeries
 	// lagging has, for each influence, the least watermark among its lagging series that share their kept labels.
 	lagging []map[string]int64
 	// vouched has, for each influence, the kept labels of its series that vouch for an absence.
@@ -312,7 +353,10 @@ type outputWatermarks struct {
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
 	n := len(a.influences)
-	w := outputWatermarks{analysis: a, outlook: o, lagging: make([]map[string]int64, n), vouched: make([]map[string]bool, n), strangers: o.Strangers()}
+	w := outputWatermarks{
+		analysis: a, outlook: o, series: lagging, strangers: o.Strangers(),
+		lagging: make([]map[string]int64, n), vouched: make([]map[string]bool, n),
+	}
 	for i, in := range a.influences {
 		w.lagging[i] = map[string]int64{}
 		w.vouched[i] = map[string]bool{}
@@ -330,6 +374,13 @@ func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries
 		}
 	}
 	return w
+}
+
+// withoutHarmless returns the watermarks by the other selectors alone, if some more series lag.
+func (w outputWatermarks) withoutHarmless(more []query.LaggingSeries) outputWatermarks {
+	rest := w.analysis.withoutHarmless().watermarks(w.outlook, slices.Concat(w.series, more))
+	rest.strangers = w.strangers
+	return rest
 }
 
 // least returns the earliest watermark of any series that the rule has selected.

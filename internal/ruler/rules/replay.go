@@ -98,7 +98,9 @@ func (e *replay) query(ctx context.Context, s span) (*result, error) {
 		return found, nil
 	}
 	interval := e.Group.Interval.Milliseconds()
-	matrix, lagging, err := e.store.QueryRange(ctx, e.rule.Expr, s.first, s.last, interval, e.sinceBase())
+	matrix, lagging, err := e.store.QueryRange(ctx, RangeQuery{
+		Expr: e.rule.Expr, First: s.first, Last: s.last, Step: interval, Outlook: e.sinceBase(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +191,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	if e.rule.Recording {
 		err = e.record(ctx, found.windows, b, next)
 	} else {
-		err = e.alert(ctx, found.windows, b, next)
+		err = e.alert(ctx, &result{first: b.next, windows: found.windows, lagging: lagging}, b, next)
 	}
 	if err == nil {
 		e.progress.status = earlyStatusOf(evaluated, e.Wait, lagging)
@@ -240,45 +242,58 @@ func (e *replay) passesOver(window int64, next *base) bool {
 	return e.failed[window]
 }
 
-// alert takes a copy of the rule's alerts through the windows, and commits the new transitions of those that are decided.
-func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next *base) error {
+// alert takes a copy of the rule's alerts through the windows, and commits the new transitions of those that are
+// decided or inevitable.
+func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) error {
 	committed := e.State.Rule(e.rule.Key)
 	e.lingering = map[string]int64{}
 	maps.Copy(e.lingering, from.lingering)
 	alerts := map[string]rulestate.Alert{}
 	maps.Copy(alerts, from.alerts)
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
-	for i, vector := range windows {
+	inevitable := e.newInevitability(arrived, from)
+	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
-			next.alerts = maps.Clone(alerts)
+			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
 		}
 		if e.window(i) < committed.Since || e.passesOver(e.window(i), next) {
+			inevitable.since = nil
 			continue
 		}
 		if e.Expiry.covers(e.rule, e.window(i)) {
-			alerts = stillFiring(alerts)
+			alerts, inevitable.since = stillFiring(alerts), nil
 			continue
 		}
-		found, err := e.advance(ctx, alerts, vector, e.window(i))
+		breaches, err := e.breaches(ctx, vector, e.window(i))
 		if err != nil {
 			return err
 		}
+		found := e.advance(alerts, breaches, e.window(i))
 		found = slices.DeleteFunc(found, func(t rulestate.Transition) bool { return !committed.IsNews(t) || !e.certain(t) })
 		if err := e.annotate(ctx, found, vector, e.window(i)); err != nil {
 			return err
 		}
-		op.Transitions = append(op.Transitions, found...)
+		more, err := inevitable.advance(ctx, e.window(i), breaches, found)
+		if err != nil {
+			return err
+		}
+		op.Transitions = append(append(op.Transitions, found...), more...)
 		if len(op.Transitions) > maxEarlyItems {
 			break
 		}
 	}
-	if next.next == e.window(len(windows)) {
-		next.alerts = alerts
+	if next.next == e.window(len(arrived.windows)) {
+		next.alerts, next.breachedSince = alerts, inevitable.since
 	}
 	next.lingering = maps.Clone(e.lingering)
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
+	return e.commit(ctx, op)
+}
+
+// commit logs as many of the transitions as there is room for.
+func (e *replay) commit(ctx context.Context, op rulestate.Early) error {
 	found := len(op.Transitions)
-	op.Transitions = e.fit(op.Transitions, committed)
+	op.Transitions = e.fit(op.Transitions, e.State.Rule(e.rule.Key))
 	if len(op.Transitions) > 0 {
 		if err := e.checkGaps(ctx, op.Transitions[len(op.Transitions)-1].Window); err != nil {
 			return err
@@ -345,14 +360,15 @@ func (e *replay) fit(found []rulestate.Transition, committed rulestate.Rule) []r
 	return found
 }
 
-// advance moves the alerts on by one window, and returns those that start or stop firing, without annotations.
-func (e *replay) advance(ctx context.Context, alerts map[string]rulestate.Alert, vector promql.Vector, window int64) ([]rulestate.Transition, error) {
+// breaches returns the alerts of a window's result, without annotations.
+func (e *replay) breaches(ctx context.Context, vector promql.Vector, window int64) (map[string]rulestate.Alert, error) {
 	unannotated := *e.rule
 	unannotated.annotations = nil
-	breaches, err := unannotated.breaches(ctx, vector, &expander{store: e.store, external: e.External, at: window})
-	if err != nil {
-		return nil, err
-	}
+	return unannotated.breaches(ctx, vector, &expander{store: e.store, external: e.External, at: window})
+}
+
+// advance moves the alerts on by one window, and returns those that start or stop firing.
+func (e *replay) advance(alerts, breaches map[string]rulestate.Alert, window int64) []rulestate.Transition {
 	change := e.rule.transition(breaches, rulestate.Rule{Alerts: alerts}, &output{at: window})
 	var found []rulestate.Transition
 	for _, ls := range change.Drop {
@@ -367,7 +383,7 @@ func (e *replay) advance(ctx context.Context, alerts map[string]rulestate.Alert,
 		}
 		alerts[string(a.Labels)] = a
 	}
-	return found, nil
+	return found
 }
 
 // annotate is apart from advance because templates can be slow, and most windows have been replayed before.
