@@ -216,9 +216,6 @@ const slowResolution = 9 * time.Second
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !strings.HasSuffix(r.URL.Path, "/alerts") && w.fails("silences") {
-		return w.serveSilences(r)
-	}
 	if r.Method != http.MethodPost && w.routes == "" {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}

@@ -72,7 +72,6 @@ func NewScheduler(cfg Config) *Scheduler {
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
-	s.tasks.Go(func() { s.testifyWhileAbsent(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)

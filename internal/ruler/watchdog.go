@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -22,12 +24,13 @@ const (
 	// A suspect's replicas are asked once in checkEvery, and those of maxChecks tenants at a time.
 	checkEvery = 30 * time.Second
 	maxChecks  = 64
-	// doubtfulLifetime is that of the alert from a node that may only be cut off. No other would resolve it if that node restarted.
-	doubtfulLifetime = 10 * time.Minute
 )
 
 // The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds. It must
 // be sent when no log works, so every node that sees the delay sends it.
+//
+// A node that reaches no majority cannot tell whether the others are down, or evaluate on time without it.
+// Either is the operator's to mend, so it alerts the operator, and no tenant.
 type watchdog struct {
 	*Scheduler
 	verdicts map[string]*verdict
@@ -45,6 +48,8 @@ type verdict struct {
 	notice *announce.Notice
 	// unknown says that none was, but no replica answered for one that may be.
 	unknown bool
+	// cutOff says that it is unknown because a group looks late, but this node reaches no majority.
+	cutOff bool
 	// raised says that the announcer still has the alert. The checks go on until it is resolved, since another delay may begin first.
 	raised bool
 }
@@ -64,8 +69,10 @@ func (w *watchdog) run(ctx context.Context) {
 		return announce.Speaker
 	})
 	announce.KeepInLogs(announcer, delayedAlert, w.cfg.Replicas)
+	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, func(announce.Notice) announce.Role { return announce.Speaker })
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
+			toOperator.Announce(ctx, w.present(), w.forOperator())
 			announcer.Announce(ctx, w.present(), notices)
 		}
 	}
@@ -82,13 +89,14 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 			w.verdicts[id] = &verdict{at: mono - checkEvery}
 		}
 	}
+	hasMajority := sync.OnceValue(func() bool { return w.reachesMajority(ctx) })
 	var checks errgroup.Group
 	checks.SetLimit(maxChecks)
 	for id, v := range w.verdicts {
 		v.fresh = mono-v.at >= checkEvery || !suspects[id]
 		if v.fresh {
 			v.at = mono
-			checks.Go(func() error { w.check(ctx, id, v); return nil })
+			checks.Go(func() error { w.check(ctx, id, v, hasMajority); return nil })
 		}
 	}
 	_ = checks.Wait() // none fails
@@ -96,6 +104,8 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 		switch {
 		case v.notice != nil:
 			notices = append(notices, *v.notice)
+			w.metrics.delayed.WithLabelValues(id).Set(1)
+		case v.cutOff:
 			w.metrics.delayed.WithLabelValues(id).Set(1)
 		case !v.unknown:
 			w.metrics.delayed.DeleteLabelValues(id)
@@ -137,25 +147,24 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 
 // check judges by all of a tenant's groups and all their replicas, so that a
 // replica that merely lags raises nothing, and none resolves what another still sees.
-func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
+func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority func() bool) {
 	wasLate := v.notice != nil || v.unknown
 	v.notice = nil
-	v.unknown = false
+	v.unknown, v.cutOff = false, false
 	t, ok := w.cfg.Catalog.Tenant(id)
 	if !ok {
 		return
 	}
 	now := w.present()
 	limit := tooLong + t.Settings.Lateness()
-	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), now)
-	for i, g := range statuses {
-		if !g.Known {
-			// Its next window was the tenant's lateness behind already.
-			statuses[i].Behind = w.strandedFor(g.Source.Owner) + t.Settings.Lateness()
+	late, unknown := w.lateGroups(ctx, t, now)
+	if len(late) > 0 && !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
+		if !hasMajority() {
+			v.unknown, v.cutOff = true, true
+			return
 		}
+		late, unknown = w.lateGroups(ctx, t, now) // This node may have been cut off until just now.
 	}
-	unknown := slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
-	late := slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	if len(late) == 0 {
 		v.unknown = v.raised && unknown
 		return
@@ -166,22 +175,29 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
 	v.notice = &announce.Notice{Tenant: id, Partition: worst.Source.Owner}
-	outlook := "Their alerts will be late."
-	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
-		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."
-		v.notice.Lifetime = doubtfulLifetime
-		v.notice.Refuted = func(ctx context.Context, destination string) bool {
-			return w.cfg.Notifier.IsVouchedFor(ctx, destination, id, w.cfg.Catalog.RulesVersion())
-		}
-	}
 	v.notice.Alert = notify.Alert{
 		Labels: model.FromStrings("alertname", delayedAlert, "severity", "critical"),
 		Annotations: model.FromStrings(
-			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
-				len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
+			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. Their alerts will be late.",
+				len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second)),
 			"cause", worst.Wait.Error(),
 			"remedy", cmp.Or(worst.Wait.Remedy, "Run `tidemark status --tenant "+id+"`, and look up the cause on the page \"On call\" of the manual."),
 		),
 		StartsAt: now - (worst.Behind - limit).Milliseconds(), AboutOutage: true,
 	}
+}
+
+// lateGroups returns a tenant's groups that have waited too long, and whether no replica has answered for some group.
+func (w *watchdog) lateGroups(ctx context.Context, t *tenant.Tenant, now int64) (late []GroupStatus, unknown bool) {
+	limit := tooLong + t.Settings.Lateness()
+	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(t.ID), now)
+	for i, g := range statuses {
+		if !g.Known {
+			// Its next window was the tenant's lateness behind already.
+			statuses[i].Behind = w.strandedFor(g.Source.Owner) + t.Settings.Lateness()
+		}
+	}
+	unknown = slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
+	late = slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
+	return late, unknown
 }

@@ -73,7 +73,6 @@ type world struct {
 
 	database
 	alertmanagers
-	silences
 }
 
 type node struct {
@@ -100,7 +99,6 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	}
 	w.database.init()
 	w.destinations = destinations
-	w.byAuthor = map[any]map[string]any{}
 	for i, network := range rpctest.New(t, nodes) {
 		w.nodes[i] = &node{network: network, clock: steppedClock{Clock: clock.System()}}
 		for p := range partitions {
@@ -126,7 +124,7 @@ func (w *world) start(i int) {
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
-		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),
+		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, URLs: []string{"http://operator"}}),
 		SilentFor: n.network.SilentFor,
 		Members:   func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {

@@ -23,7 +23,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	n.notifier = notify.NewClient(notify.Config{
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
-		Clock: n.time, Logger: n.cfg.Logger, Cluster: n.catalog.Cluster().ID,
+		Clock: n.time, Logger: n.cfg.Logger,
 		TenantURLs: n.catalog.AlertmanagerURLs,
 		ExternalLabels: func(id string) map[string]string {
 			if t, ok := n.catalog.Tenant(id); ok {

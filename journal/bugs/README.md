@@ -245,7 +245,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
 - [W22: a total over series of which one was left out misses a breach **(open)**](w22-a-total-with-left-out-series-misses-a-breach.md)
 - [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
-- [W24: a node that is cut off reports a delay that there is not **(open)**](w24-a-cut-off-node-reports-a-delay.md)
+- [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
 - [W25: if the catalog keeps no revision, an edit still reaches back into a hold **(open)**](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
 - [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)

@@ -2,12 +2,6 @@
 
 Area: Rules and the pager
 
-**Part of this bug is open**, and for that part no fix is possible.
-
-## Known issue
-
-A node that has been cut off from the others for 5 minutes raises `TidemarkAlertsDelayed` for every tenant with rules, though they may be on time, at a tenant's own pager and at any receiver in which the others cannot keep a silence. So it does anywhere if partition 0 has no leader, over 1,000 tenants are late, or the node has been removed. It cannot tell that from their being down. The alert says that this may be so. Stop or reconnect the node.
-
 ## How it shows
 
 One node reaches the Alertmanager, but no other node, for five minutes. The others evaluate on time. It raises `TidemarkAlertsDelayed`, which is critical, and says that it may be the one that is cut off. Since [N14's fix](n14-nobody-reports-a-lost-partitions-groups.md) it does so for every tenant with rules, and not only for those of its own replicas.
@@ -52,3 +46,11 @@ A second reader checked the two histories, and found no way to tell them apart.
 
 A second reader found that a receiver which is no Alertmanager could be posted a testimony ([W71](w71-a-testimony-for-a-receiver-of-alerts.md)), and that one which hangs delayed pages ([W72](w72-a-silent-witness-delays-pages.md)).
 A real delay was begun at six phases of the testimonies, and its witnesses were stopped just before they would report it. The page came after 302 s at the latest. By the code it can be 20 s late, since a node that has been refuted asks again only when it would repeat the alert.
+
+## How it was closed
+
+The two histories cannot be told apart, so the promise was changed. In both, something is broken that only the operator can mend. So a node that has no majority, of a late group's partition or of the
+members, sends the cluster's Alertmanagers one alert that is true in both, and sends no tenant anything. G13 says so now. The testimonies went, with the fixes of W71 and W72 that only they needed.
+
+It costs a tenant the notice while most of the cluster is down. A cluster without `--alertmanager` then pages nobody, and shows the delay only in `tidemark_alerts_delayed`.
+Falling back to the tenants there would have left this bug in every such cluster. [The tests changed](../changed-tests/a-node-without-a-majority.md) with the promise.

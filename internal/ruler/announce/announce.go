@@ -37,9 +37,6 @@ type Notice struct {
 	Partition model.Partition
 	// Lifetime, if set, replaces the usual one.
 	Lifetime time.Duration
-	// Refuted, if set, reports whether a destination shows the alert to be false. It is then not sent there for now.
-	// It must be set only for an alert that is posted by itself.
-	Refuted func(ctx context.Context, destination string) bool
 }
 
 // A Role is what this node can do about an alert just now.

@@ -80,16 +80,13 @@ func (s *spell) isDue(destination string, mono time.Duration) bool {
 // drain makes the posts of one queue. Pagers fail one by one, so a failure there says nothing of the posts that are left.
 func (a *Announcer) drain(ctx context.Context, now int64, mono time.Duration, posts []post, toPagers bool) {
 	slices.SortStableFunc(posts, func(a, b post) int { return cmp.Compare(a.triedAt(), b.triedAt()) })
-	// A destination that takes alerts but answers no question must not delay each post in turn.
-	asking, cancel := context.WithTimeout(ctx, Every)
-	defer cancel()
 	var failing atomic.Bool
 	var underWay errgroup.Group
 	underWay.SetLimit(maxPosts)
 	for _, p := range posts {
 		underWay.Go(func() error {
 			if elapsed := a.clock.Mono() - mono; toPagers || elapsed < patience || !failing.Load() {
-				failing.Store(!a.post(ctx, asking, now+elapsed.Milliseconds(), mono+elapsed, p))
+				failing.Store(!a.post(ctx, now+elapsed.Milliseconds(), mono+elapsed, p))
 			}
 			return nil
 		})
@@ -97,8 +94,8 @@ func (a *Announcer) drain(ctx context.Context, now int64, mono time.Duration, po
 	_ = underWay.Wait() // None fails.
 }
 
-// post reports whether the destination took the alerts, or shows before asking ends that it has no need of them.
-func (a *Announcer) post(ctx, asking context.Context, now int64, mono time.Duration, p post) bool {
+// post reports whether the destination took the alerts.
+func (a *Announcer) post(ctx context.Context, now int64, mono time.Duration, p post) bool {
 	alerts := make([]notify.Alert, len(p.spells))
 	for i, s := range p.spells {
 		alerts[i] = s.Alert
@@ -107,9 +104,7 @@ func (a *Announcer) post(ctx, asking context.Context, now int64, mono time.Durat
 			alerts[i] = s.Alert.Resolved(s.endedAt, now)
 		}
 	}
-	first := p.spells[0]
-	refuted := first.endedAt == 0 && first.Refuted != nil && first.Refuted(asking, p.destination)
-	taken := refuted || a.notifier.Post(ctx, p.destination, first.Tenant, alerts) == nil
+	taken := a.notifier.Post(ctx, p.destination, p.spells[0].Tenant, alerts) == nil
 	for _, s := range p.spells {
 		d := s.deliveries[p.destination]
 		d.triedAt = mono

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,35 +77,5 @@ func TestASilentAlertmanagerDoesNotHoldUpTheTenantsOwnPagers(t *testing.T) {
 		t.Logf("one round took %v: %d tenants were told within a minute, %d at all, and %d got the alert as ended", time.Since(began), prompt, len(o.told), o.ended)
 		assert.Equal(t, tenants, prompt)
 		assert.Zero(t, o.ended)
-	})
-}
-
-// takingOutside is an Alertmanager that takes every post.
-type takingOutside struct{ posts atomic.Int64 }
-
-func (o *takingOutside) RoundTrip(*http.Request) (*http.Response, error) {
-	o.posts.Add(1)
-	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
-}
-
-func TestQuestionsThatHangDelayARoundOnlyOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const tenants = 1000
-		o := &takingOutside{}
-		client := notify.NewClient(notify.Config{URLs: []string{"http://a"}, TenantURLs: func(string) []string { return nil }, Transport: o})
-		hang := func(ctx context.Context, _ string) bool {
-			clock.Sleep(ctx, 3*time.Second)
-			return false
-		}
-		began := time.Now()
-		var notices []Notice
-		for i := range tenants {
-			notices = append(notices, Notice{Tenant: fmt.Sprint(i), Refuted: hang, Alert: notify.Alert{
-				Labels: model.FromStrings("alertname", "TidemarkAlertsDelayed"), StartsAt: began.UnixMilli(), AboutOutage: true,
-			}})
-		}
-		New(client, clock.System(), func(Notice) Role { return Speaker }).Announce(t.Context(), began.UnixMilli(), notices)
-		assert.EqualValues(t, tenants, o.posts.Load())
-		assert.LessOrEqual(t, time.Since(began), Every)
 	})
 }

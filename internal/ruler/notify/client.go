@@ -55,6 +55,10 @@ const (
 	maxLinkedExpr = 4096
 )
 
+// Operator stands in the place of a tenant for an alert that is no tenant's. Such an
+// alert goes to the cluster's Alertmanagers, without the label by which they route to tenants.
+const Operator = ""
+
 // An Alert is firing until EndsAt.
 type Alert struct {
 	Labels, Annotations series.Labels
@@ -93,8 +97,6 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
-	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
-	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -176,7 +178,7 @@ func (c *Client) OutageDestinations(tenant string) []string {
 
 // outside returns the URLs of the Alertmanagers that a tenant has without a pager.
 func (c *Client) outside(tenant string) []string {
-	if own := c.cfg.TenantURLs(tenant); len(own) > 0 {
+	if own := c.cfg.TenantURLs(tenant); len(own) > 0 && tenant != Operator {
 		return own
 	}
 	return c.cfg.URLs
@@ -234,7 +236,8 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
-	request.Header.Set("X-Scope-OrgID", tenant)
+	// An Alertmanager that has tenants of its own refuses a request that names none.
+	request.Header.Set("X-Scope-OrgID", cmp.Or(tenant, "default"))
 	shown := redact(destination)
 	response, err := c.http.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
@@ -280,7 +283,9 @@ func (c *Client) encode(tenant string, alerts []Alert) []postable {
 		if own, ok := ls["tenant"]; ok && own != tenant {
 			ls["exported_tenant"] = own
 		}
-		ls["tenant"] = tenant
+		if tenant != Operator {
+			ls["tenant"] = tenant
+		}
 		list[i] = postable{
 			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.generatorURL(tenant, a),
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),
@@ -294,6 +299,8 @@ func (c *Client) generatorURL(tenant string, a Alert) string {
 	switch {
 	case site.URL == "":
 		return ""
+	case tenant == Operator:
+		return site.Base()
 	case a.Expr == "" || len(a.Expr) > maxLinkedExpr:
 		return site.Alerts()
 	}

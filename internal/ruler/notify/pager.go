@@ -32,7 +32,7 @@ type Pagers interface {
 
 // pagerOf returns the destination for a tenant's pager, if it has one. A new pager is a new destination, so it is told at once what fires.
 func (c *Client) pagerOf(tenant string) (destination string, ok bool) {
-	if c.cfg.Pagers == nil {
+	if c.cfg.Pagers == nil || tenant == Operator {
 		return "", false
 	}
 	epoch := c.cfg.Pagers.Epoch(tenant)

@@ -78,6 +78,15 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	for _, alert := range alerts {
+		if world.Rule(alert.Labels["alertname"]) == record.Delayed && alert.Labels["tenant"] == "" {
+			// A node without a majority tells the operator, in the place of all tenants.
+			for _, tenant := range a.tenants {
+				n, _ := a.notice(alert)
+				n.Tenant = tenant
+				a.rec.Note(record.Event{Notice: &n})
+			}
+			continue
+		}
 		org := req.Header.Get("X-Scope-OrgID")
 		_, byHeader := a.tenants[org]
 		if _, byLabel := a.tenants[alert.Labels["tenant"]]; !byHeader && !byLabel {
