@@ -1,7 +1,8 @@
-package server
+// Package survivor does the work of "tidemark recover" on the data folder of a stopped node. Package recovery
+// decides what is to be done.
+package survivor
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
@@ -82,7 +82,7 @@ func withSurvivor(data string, use func(*survivor) error) error {
 	if !s.dir.HasLogs() {
 		return fmt.Errorf("%s is not the data folder of a node; one that is still waiting to join is no survivor, so name its former id in --lost", data)
 	}
-	if err := checkFormats(data); err != nil {
+	if err := datadir.CheckFormats(data); err != nil {
 		return err
 	}
 	unlock, err := datadir.Lock(data)
@@ -328,36 +328,4 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 		}
 	}
 	return r
-}
-
-// announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
-func (n *node) announceLost(ctx context.Context) error {
-	if len(n.lost) == 0 {
-		return nil
-	}
-	for n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil || n.claimRevived(ctx) != nil {
-		if !clock.Sleep(ctx, time.Second) {
-			return nil
-		}
-	}
-	return n.dir.SaveLost(nil)
-}
-
-// claimRevived moves to this node, in the catalog, the partitions that were revived here and that the catalog places elsewhere.
-func (n *node) claimRevived(ctx context.Context) error {
-	for {
-		var moves []catalog.Move
-		for g, p := range n.catalog.Placements() {
-			status, _ := n.host.Status(g)
-			if !slices.Contains(p.Holders(), n.self.ID) && slices.Equal(status.Voters, []rpc.NodeID{n.self.ID}) {
-				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
-			}
-		}
-		if moves == nil {
-			return nil
-		}
-		if err := n.catalog.Apply(ctx, catalog.Change{Moves: moves}); err != nil {
-			return err
-		}
-	}
 }
