@@ -62,9 +62,10 @@ type ruleJSON struct {
 
 // earlyJSON describes a rule that is ahead of its group. Its times are in Unix seconds.
 type earlyJSON struct {
-	EarlyThrough  float64       `json:"early_through"`
-	AwaitedSeries int           `json:"awaited_series"`
-	Awaited       []awaitedJSON `json:"awaited"`
+	EarlyThrough   float64       `json:"early_through"`
+	AwaitedSeries  int           `json:"awaited_series"`
+	UnprovenSeries int           `json:"unproven_series,omitempty"`
+	Awaited        []awaitedJSON `json:"awaited"`
 }
 
 type awaitedJSON struct {
@@ -74,6 +75,7 @@ type awaitedJSON struct {
 
 func describeEarly(s rules.EarlyStatus) *earlyJSON {
 	out := &earlyJSON{EarlyThrough: float64(s.Through) / 1000, AwaitedSeries: s.Awaited, Awaited: []awaitedJSON{}}
+	out.UnprovenSeries = s.Unproven
 	for _, d := range s.Examples {
 		out.Awaited = append(out.Awaited, awaitedJSON{d.Labels.Prometheus(), float64(d.Watermark) / 1000})
 	}

@@ -22,7 +22,7 @@ type base struct {
 	// breachedSince is inevitability.since.
 	breachedSince map[string]int64
 	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
-	lagging map[string]int64
+	lagging map[string]query.LaggingSeries
 	refused []watermark.Refusal
 	// vouching are the labels of the series that vouched for an absence in those windows.
 	vouching map[string]struct{}
@@ -89,11 +89,14 @@ func (e *replay) refreshDue(b *base) bool {
 
 // baseAt returns the base that precedes a window, but for its alerts and outputs.
 func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries) *base {
-	b := &base{next: max(window, from.next), lagging: map[string]int64{}, vouching: map[string]struct{}{}, doubtful: from.doubtful, replayedAt: from.replayedAt}
+	b := &base{
+		next: max(window, from.next), doubtful: from.doubtful, replayedAt: from.replayedAt,
+		lagging: map[string]query.LaggingSeries{}, vouching: map[string]struct{}{},
+	}
 	needed := b.next - e.Group.Interval.Milliseconds() + e.Wait
 	for _, d := range lagging {
-		if mark, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
-			b.lagging[string(d.Labels)] = d.Watermark
+		if old, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < old.Watermark) {
+			b.lagging[string(d.Labels)] = query.LaggingSeries{Watermark: d.Watermark, Awaited: d.Awaited}
 		}
 		if d.Vouches {
 			b.vouching[string(d.Labels)] = struct{}{}

@@ -16,9 +16,11 @@ const (
 // An EarlyStatus tells people how far a rule has been evaluated ahead of its group, and which series it has had to leave out.
 type EarlyStatus struct {
 	Through int64 `json:"through"`
-	// Awaited counts the series that were incomplete in that window. Examples has a few of those that are furthest behind.
+	// Awaited counts the series whose own points were awaited in that window. Examples has those that are furthest behind.
 	Awaited  int                   `json:"awaited,omitempty"`
 	Examples []query.LaggingSeries `json:"examples,omitempty"`
+	// Unproven counts the other series that were not known to be complete: they are new, have ended, or may have new siblings.
+	Unproven int `json:"unproven,omitempty"`
 }
 
 func earlyStatusOf(through, wait int64, lagging []query.LaggingSeries) EarlyStatus {
@@ -30,6 +32,10 @@ func earlyStatusOf(through, wait int64, lagging []query.LaggingSeries) EarlyStat
 			continue
 		}
 		seen[string(d.Labels)] = true
+		if !d.Awaited {
+			status.Unproven++
+			continue
+		}
 		status.Awaited++
 		if len(status.Examples) < maxExamples && len(d.Labels) <= maxExampleBytes {
 			status.Examples = append(status.Examples, query.LaggingSeries{Labels: slices.Clone(d.Labels), Watermark: d.Watermark})

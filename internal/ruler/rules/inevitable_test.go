@@ -219,6 +219,8 @@ func randomVector(r *rand.Rand, depth int) string {
 
 // randomHistory returns the points of four hosts, and for each point the window by which it arrives.
 func randomHistory(r *rand.Rand, windows int, newcomers bool) (all promql.Matrix, arrivals [][]int) {
+	// A series that has ended counts as never seen, so it can come back late only while those are awaited.
+	end := map[bool]float64{true: math.Float64frombits(value.StaleNaN)}[newcomers]
 	for host := range 4 {
 		unseen, stops := newcomers && r.IntN(4) == 0, oneOf(r, math.MaxInt64, math.MaxInt64, windowAt(r.IntN(5)))
 		back := 1 + r.IntN(2*windows)
@@ -232,7 +234,7 @@ func randomHistory(r *rand.Rand, windows int, newcomers bool) (all promql.Matrix
 				if r.IntN(3) == 0 {
 					v = float64(r.IntN(10) - 3)
 				} else if at > heldAt && r.IntN(map[bool]int{true: 6, false: 40}[late]) == 0 {
-					v = oneOf(r, math.NaN(), math.Inf(1), math.Inf(-1), math.Float64frombits(value.StaleNaN), 99, -99)
+					v = oneOf(r, math.NaN(), math.Inf(1), math.Inf(-1), end, 99, -99)
 				}
 				s.Floats = append(s.Floats, promql.FPoint{T: at, F: v})
 				arrival = append(arrival, map[bool]int{true: back}[late]+map[bool]int{true: windows}[unseen])

@@ -175,8 +175,9 @@ func (e *replay) fromBase(ctx context.Context) error {
 	})
 
 	outlook := e.outlook.WithRefused(b.refused)
-	for labels, mark := range b.lagging {
-		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: mark})
+	for labels, d := range b.lagging {
+		d.Labels = model.Labels(labels)
+		lagging = append(lagging, d)
 	}
 	for labels := range b.vouching {
 		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: math.MaxInt64, Vouches: true})

@@ -27,7 +27,12 @@ interface Rule {
   lastError?: string;
   state?: "firing" | "pending" | "inactive" | "unknown";
   duration?: number;
-  tidemark?: { early_through: number; awaited_series: number; awaited: { labels: Labels; watermark: number }[] };
+  tidemark?: {
+    early_through: number;
+    awaited_series: number;
+    awaited: { labels: Labels; watermark: number }[];
+    unproven_series?: number;
+  };
   alerts?: { labels: Labels; annotations: Labels; state: "firing" | "pending"; activeAt: string; value: string }[];
 }
 
@@ -219,6 +224,7 @@ function Early({ early }: { early: Rule["tidemark"] }) {
       <p class="muted">
         Judged through {clock(early.early_through)}
         {early.awaited_series > 0 && `, except where it reads ${count(early.awaited_series)} late series`}.
+        {!!early.unproven_series && " An alert that a new series could undo waits too."}
       </p>
       {early.awaited.map(({ labels, watermark }) => (
         <div class="alert warn awaited">
@@ -228,7 +234,7 @@ function Early({ early }: { early: Rule["tidemark"] }) {
           </p>
         </div>
       ))}
-      {unlisted > 0 && <p class="muted">and {count(unlisted)} more</p>}
+      {unlisted > 0 && <p class="muted">These are the {count(early.awaited.length)} furthest behind.</p>}
     </>
   );
 }
