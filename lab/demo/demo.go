@@ -8,8 +8,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"strings"
@@ -65,15 +65,13 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 		return err
 	}
 	defer os.RemoveAll(cfg.Dir)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return err
-	}
-	pager := &http.Server{Handler: &pager{out: out, firing: map[string]bool{}}}
-	go func() { _ = pager.Serve(listener) }() // Returns only when closed.
-	defer pager.Close()
+	pages := httptest.NewServer(&pager{out: out, firing: map[string]bool{}})
+	defer pages.Close()
+	balancer := new(balancer)
+	front := httptest.NewServer(balancer)
+	defer front.Close()
 
-	cfg.Alertmanagers = []string{"http://" + listener.Addr().String()}
+	cfg.Alertmanagers, cfg.ExternalURL = []string{pages.URL}, front.URL
 	cluster, err := localcluster.Start(ctx, cfg)
 	if err != nil {
 		return err
@@ -83,6 +81,7 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	background.Go(func() { balancer.check(ctx, cluster.URLs()) })
 
 	if err := load(ctx, http.MethodPost, cluster.Nodes[0].URL+"/prometheus/config/v1/rules/demo", rules); err != nil {
 		return err
@@ -98,11 +97,11 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 	}
 	began := time.Now()
 	for _, db := range []database{{host: "db-1", badLink: true}, {host: "db-2"}} {
-		background.Go(func() { db.send(ctx, cluster.Nodes[0].URL, began) })
+		background.Go(func() { db.send(ctx, front.URL, began) })
 	}
 	background.Go(func() { narrate(ctx, began, out) })
 	senders := agents.Command()
-	senders.SetArgs([]string{"--url", strings.Join(cluster.URLs(), ","), "--fill", "1h", "--incidents", "2m"})
+	senders.SetArgs([]string{"--url", front.URL, "--fill", "1h", "--incidents", "2m"})
 	senders.SetOut(io.Discard)
 	senders.SilenceUsage = true
 	senders.SilenceErrors = true
