@@ -75,7 +75,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.copied = n.copied || n.host.RolledBack()
 	n.replicas.Attach(n.host)
 	catalogReplica.Serve(n.network, n.host)
-	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost)
 	n.assembleCompactorAndBackups(blocks)
 	return store, nil
 }
@@ -118,7 +118,7 @@ func (n *node) presentHolders(p model.Partition) []rpc.NodeID {
 func (n *node) assembleBlocks() (*blockstore.Store, error) {
 	cfg := blockstore.Config{
 		FS: n.dir.Cache(), Bucket: n.bucket, Clock: n.env.clock, Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
-		Network: n.network, Metrics: n.metrics, ClusterVersion: n.clusterVersion,
+		Network: n.network, Metrics: n.metrics,
 		Replicas: n.presentHolders, BucketChange: n.bucketChange(),
 	}
 	blocks, err := blockstore.New(cfg)

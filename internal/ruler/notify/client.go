@@ -42,7 +42,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 )
@@ -55,6 +54,10 @@ const (
 	// maxLinkedExpr is the longest expression that is put in a link. Browsers and chat services cut off much longer ones.
 	maxLinkedExpr = 4096
 )
+
+// Operator stands in the place of a tenant for an alert that is no tenant's. Such an
+// alert goes to the cluster's Alertmanagers, without the label by which they route to tenants.
+const Operator = ""
 
 // An Alert is firing until EndsAt.
 type Alert struct {
@@ -94,10 +97,6 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
-	// ClusterVersion says which formats may be written. Without it, all may.
-	ClusterVersion func() release.Version
-	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
-	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -160,11 +159,6 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
-// Allows reports whether the cluster is at a version, or a later one.
-func (c *Client) Allows(v release.Version) bool {
-	return c.cfg.ClusterVersion == nil || c.cfg.ClusterVersion() >= v
-}
-
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.
 func (c *Client) Destinations(tenant string) []string {
 	if pager, ok := c.pagerOf(tenant); ok {
@@ -184,7 +178,7 @@ func (c *Client) OutageDestinations(tenant string) []string {
 
 // outside returns the URLs of the Alertmanagers that a tenant has without a pager.
 func (c *Client) outside(tenant string) []string {
-	if own := c.cfg.TenantURLs(tenant); len(own) > 0 {
+	if own := c.cfg.TenantURLs(tenant); len(own) > 0 && tenant != Operator {
 		return own
 	}
 	return c.cfg.URLs
@@ -242,7 +236,8 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
-	request.Header.Set("X-Scope-OrgID", tenant)
+	// An Alertmanager that has tenants of its own refuses a request that names none.
+	request.Header.Set("X-Scope-OrgID", cmp.Or(tenant, "default"))
 	shown := redact(destination)
 	response, err := c.http.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
@@ -288,7 +283,9 @@ func (c *Client) encode(tenant string, alerts []Alert) []postable {
 		if own, ok := ls["tenant"]; ok && own != tenant {
 			ls["exported_tenant"] = own
 		}
-		ls["tenant"] = tenant
+		if tenant != Operator {
+			ls["tenant"] = tenant
+		}
 		list[i] = postable{
 			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.generatorURL(tenant, a),
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),
@@ -302,6 +299,8 @@ func (c *Client) generatorURL(tenant string, a Alert) string {
 	switch {
 	case site.URL == "":
 		return ""
+	case tenant == Operator:
+		return site.Base()
 	case a.Expr == "" || len(a.Expr) > maxLinkedExpr:
 		return site.Alerts()
 	}
