@@ -79,6 +79,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
