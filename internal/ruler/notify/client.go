@@ -56,6 +56,10 @@ const (
 	maxLinkedExpr = 4096
 )
 
+// Operator stands in the place of a tenant for an alert that is no tenant's. Such an
+// alert goes to the cluster's Alertmanagers, without the label by which they route to tenants.
+const Operator = ""
+
 // An Alert is firing until EndsAt.
 type Alert struct {
 	Labels, Annotations series.Labels
@@ -96,8 +100,6 @@ type Config struct {
 	ExternalLabels func(tenant string) map[string]string
 	// ClusterVersion returns the cluster's version. Without it, that is the newest.
 	ClusterVersion func() release.Version
-	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
-	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -190,7 +192,7 @@ func (c *Client) OutageDestinations(tenant string) []string {
 
 // outside returns the URLs of the Alertmanagers that a tenant has without a pager.
 func (c *Client) outside(tenant string) []string {
-	if own := c.cfg.TenantURLs(tenant); len(own) > 0 {
+	if own := c.cfg.TenantURLs(tenant); len(own) > 0 && tenant != Operator {
 		return own
 	}
 	return c.cfg.URLs
@@ -248,7 +250,8 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
-	request.Header.Set("X-Scope-OrgID", tenant)
+	// An Alertmanager that has tenants of its own refuses a request that names none.
+	request.Header.Set("X-Scope-OrgID", cmp.Or(tenant, "default"))
 	shown := redact(destination)
 	response, err := c.http.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
@@ -304,6 +307,8 @@ func (c *Client) generatorURL(tenant string, a Alert) string {
 	switch {
 	case site.URL == "":
 		return ""
+	case tenant == Operator:
+		return site.Base()
 	case a.Expr == "" || len(a.Expr) > maxLinkedExpr:
 		return site.Alerts()
 	}

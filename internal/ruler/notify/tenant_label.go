@@ -20,7 +20,9 @@ func nameTenant(ls map[string]string, tenant string, toPager bool) {
 	} else if ok && own != tenant {
 		ls["exported_tenant"] = own
 	}
-	ls["tenant"] = tenant
+	if tenant != Operator {
+		ls["tenant"] = tenant
+	}
 }
 
 // sentAlike reports whether two stamps make the same alert of a page's labels.
