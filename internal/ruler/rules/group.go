@@ -164,10 +164,10 @@ func weighTogether(g rulefmt.RuleGroup) error {
 	if bytes > maxFieldBytes {
 		return fmt.Errorf("written out for each rule, its labels and annotations have over %d bytes: split it", maxFieldBytes)
 	}
-	return query.CheckSize(queriesOfPatterns, expressions(g)...)
+	return query.CheckSize(queriesOfPatterns, expressionsOf(g)...)
 }
 
-func expressions(g rulefmt.RuleGroup) (texts []string) {
+func expressionsOf(g rulefmt.RuleGroup) (texts []string) {
 	for _, r := range g.Rules {
 		texts = append(texts, r.Expr)
 	}

@@ -13,7 +13,7 @@ func CheckForV8(text []byte) error {
 	if err != nil {
 		return err
 	}
-	err = query.CheckSize(1, expressions(group.RuleGroup)...)
+	err = query.CheckSize(1, expressionsOf(group.RuleGroup)...)
 	if group.ForeignFields != (ForeignFields{}) {
 		err = errors.New("it has a field of Thanos's or vmalert's")
 	}
