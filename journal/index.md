@@ -68,6 +68,7 @@
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [A pager for each of 30,000 teams](pager.md)
+- [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
