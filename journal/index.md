@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [Simulating the way from agent to page](alert-simulation.md)
+- [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
 - [Backlogs, overload and who is to blame for a page](backlogs-and-overload.md)
 - [A backup is files, a restore is writes](backups.md)
@@ -41,6 +42,7 @@
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
+- [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [Hedging on silence](hedging.md)
@@ -66,6 +68,7 @@
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [A pager for each of 30,000 teams](pager.md)
+- [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
@@ -77,6 +80,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
