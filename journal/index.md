@@ -114,5 +114,6 @@
 - [Which of the watermark's cases are needed?](watermark-cases.md)
 - [Watermarks outside the model](watermarks.md)
 - [A UI that shows how far to trust it](web-ui.md)
+- [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
 - [Widening a tenant without moving data](widening.md)
 - [Less work for each write](write-path.md)
