@@ -22,7 +22,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -205,6 +204,14 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	return pick(results, places), lagging, nil
 }
 
+// completeBeyond asks for no omissions across a resharding, where one node might omit its part of a series alone.
+func (r *read) completeBeyond() int64 {
+	if r.straddles {
+		return 0
+	}
+	return r.options.CompleteBeyond
+}
+
 func pick(results [][][]byte, places []int) [][][]byte {
 	picked := make([][][]byte, len(places))
 	for i, place := range places {
@@ -240,7 +247,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	cost := time.Duration(0)
 	for _, reply := range replies {
 		r.cover(&request, reply)
-		r.hasPairs = r.hasPairs || (reply.Work.Pairs && r.cfg.ClusterVersion() >= release.UnmergedHalves)
+		r.hasPairs = r.hasPairs || reply.Work.Pairs
 		r.changes = r.changes.Union(reply.Changes)
 		if r.slice == nil {
 			r.stats.Series += reply.Work.Series
@@ -397,20 +404,22 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	q := scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
-		Retention:     r.retentionInForce(),
-		SureTime:      r.sureTime,
-		Generation:    &r.tenant.Generation,
-		WasQuick:      r.options.wasQuick,
+		Retention:      r.retentionInForce(),
+		SureTime:       r.sureTime,
+		Generation:     &r.tenant.Generation,
+		WasQuick:       r.options.wasQuick,
+		CompleteBeyond: r.completeBeyond(),
+
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
-		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
+		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
 	q.WithoutJunctions = r.takesNoRate
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
-	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
+	if !r.options.Background {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel
 	}
-	if r.options.Asker != "" && r.cfg.ClusterVersion() >= release.NamedScans {
+	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)
 	}
 	if r.slice != nil {

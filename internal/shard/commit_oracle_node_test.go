@@ -66,7 +66,10 @@ func (n *sagaNode) catchUp() {
 }
 
 func (n *sagaNode) step() {
-	if !n.oneIn(4) {
+	if n.applied < n.log.inherited && n.oneIn(2) {
+		n.capture()
+	}
+	if n.applied < n.log.inherited || !n.oneIn(4) {
 		n.catchUp()
 	}
 	switch k := n.rng.IntN(60); {
@@ -152,6 +155,7 @@ func (n *sagaNode) propose(_ context.Context, encoded []byte) error {
 		return err
 	}
 	list := decodeList(n.t, encoded)
+	n.t.Logf("log %d is offered %s", n.log.id, describe(list))
 	n.note("took over from version 8", list.HasHead() && !n.shard.HasHead() && list.ID == n.shard.logged.ID)
 	n.log.add(func(sh *Shard) { sh.Publish(list) })
 	if err := n.reachLog(); err != nil {

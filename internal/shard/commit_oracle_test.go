@@ -75,7 +75,9 @@ type saga struct {
 type sagaLog struct {
 	id      uint64
 	entries []sagaEntry
-	nodes   []*sagaNode
+	// inherited counts the entries that it began with, which any leader has applied.
+	inherited int
+	nodes     []*sagaNode
 	// A log that is lost commits nothing more. One that has been recovered from may only be cut off, and go on.
 	isLost   bool
 	isMarked bool
@@ -198,6 +200,7 @@ func (s *saga) goBack(d sagaDisk) {
 	}
 	how := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}[s.rng.IntN(6)]
 	s.note(how, true)
+	s.t.Logf("%s from %d entries of log %d", how, len(d.entries), d.from.id)
 	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries), isMarked: how != "old disk"}
 	life := uint64(s.now.Add(1))
 	switch how {
@@ -242,7 +245,7 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 }
 
 func (s *saga) begin(l *sagaLog, d sagaDisk) {
-	s.live = l
+	s.live, l.inherited = l, len(l.entries)
 	for id := range rpc.NodeID(1 + 2*min(1, s.rng.IntN(4))) {
 		n := &sagaNode{saga: s, log: l, id: id, Bucket: s.bucket(), serve: map[rpc.Method]rpc.Handler{}}
 		l.nodes, s.nodes = append(l.nodes, n), append(s.nodes, n)
@@ -296,6 +299,14 @@ func (s *saga) pointsOf(list *SavedList) facts {
 	return all
 }
 
+func describe(l *block.List) string {
+	text := fmt.Sprintf("%s, sealed %d, line %v, %d predecessors,", l.ObjectName(), l.Sealed, l.Line, len(l.Predecessors))
+	for _, m := range l.Blocks {
+		text += " " + m.Name
+	}
+	return text
+}
+
 // checkBucket reads the bucket as a restore does, if it has changed.
 func (s *saga) checkBucket() {
 	head := s.read(blockstore.HeadName)
@@ -304,6 +315,7 @@ func (s *saga) checkBucket() {
 		return
 	}
 	s.checked = fmt.Sprint(head.nonce, names)
+	s.t.Logf("the head, of log %d: %s; objects: %v", head.Term, describe(head.Blocks), names)
 	restored := s.pointsOf(head)
 	for _, name := range slices.DeleteFunc(block.LatestLists(names), head.Blocks.HasReplaced) {
 		maps.Copy(restored, s.pointsOf(s.read(name)))

@@ -32,7 +32,7 @@ type Pagers interface {
 
 // pagerOf returns the destination for a tenant's pager, if it has one. A new pager is a new destination, so it is told at once what fires.
 func (c *Client) pagerOf(tenant string) (destination string, ok bool) {
-	if c.cfg.Pagers == nil {
+	if c.cfg.Pagers == nil || tenant == Operator {
 		return "", false
 	}
 	epoch := c.cfg.Pagers.Epoch(tenant)
@@ -55,7 +55,7 @@ func firingUntil(destination string, now int64) int64 {
 // their repeats find room when there is some. An error would hold up the resolutions that make it.
 func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert) error {
 	stored := make([]*pagerstate.Alert, len(alerts))
-	for i, encoded := range c.encode(tenant, alerts) {
+	for i, encoded := range c.encode(pagerScheme, tenant, alerts) {
 		for name, text := range encoded.Annotations {
 			encoded.Annotations[name] = strings.ToValidUTF8(text[:min(len(text), maxPagerAnnotation)], "")
 		}

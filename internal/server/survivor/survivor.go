@@ -216,6 +216,11 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 
 func (s *survivor) carryOut(plan recovery.Plan, heads map[multiraft.Group]*shard.SavedList, q RecoveryRequest) error {
 	self, lost := s.report.Node, q.Lost
+	if s.saved.Versions.NeedsFullStop() {
+		if err := s.dir.BarOlderReleases(); err != nil {
+			return err
+		}
+	}
 	if len(lost) > 0 {
 		if err := s.dir.SaveLost(lost); err != nil {
 			return err
