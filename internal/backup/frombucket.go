@@ -320,7 +320,7 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 		}
 	}
 	slices.SortStableFunc(lists, func(a, b shard.SavedList) int { return cmp.Compare(b.Clock, a.Clock) })
-	return lists, nil
+	return shard.WithoutFollowed(lists), nil
 }
 
 // owners returns the tenants whose names in a list stand for them, and not for a deleted tenant.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -79,5 +80,37 @@ func TestRestartsAndFaultsOfTheBucketAreNotTakenForACopy(t *testing.T) {
 			w.bucket.Set(buckettest.Fault{})
 			require.Positive(t, w.renew(claim), "%+v", fault)
 		}
+	}
+}
+
+func TestACopyLeavesTheHeadsToTheOriginal(t *testing.T) {
+	for _, place := range []string{"elsewhere", "home"} {
+		bubble.Test(t, func(t *testing.T) {
+			b := bucket.InFolder(vfstest.NewMemory())
+			store, err := New(Config{FS: vfstest.NewMemory(), Bucket: b})
+			require.NoError(t, err)
+			run := func(claims ...*Claim) {
+				for range 6 {
+					for _, c := range claims {
+						_, _ = c.Renew(t.Context())
+					}
+					time.Sleep(ClaimInterval)
+				}
+			}
+			original, copied := store.NewClaim(1, "home"), store.NewClaim(1, place)
+			run(original)
+			_, _ = copied.Renew(t.Context())
+			require.Error(t, copied.MayWriteHead(true), "before the original can have noticed")
+			run(original, copied)
+			require.NoError(t, original.MayWriteHead(true))
+			require.Error(t, copied.MayWriteHead(false))
+
+			restarted := store.NewClaim(1, place)
+			run(restarted)
+			require.Equal(t, place == "home", restarted.MayWriteHead(false) == nil, "a restart does not hide a move")
+			require.NoError(t, b.Delete(t.Context(), sharedMarker(0)))
+			run(restarted)
+			require.NoError(t, restarted.MayWriteHead(true), "the operator has said that there is no other")
+		})
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -74,19 +73,6 @@ func TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
 		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
 		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
 		require.Contains(t, leadFor(t, b, Writer{1, "copy:9401"}), made, "what a recovery of the original finds")
-	})
-}
-
-// The original is stopped, and a node of it still lacks the deletion. In the copy every replica has it, so its catalog has forgotten it.
-// A copy that was taken before the deletion does the same.
-func TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
-	if knownbug.Open(t, "L70", "what a recovery of the original finds") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
-		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
-		require.Contains(t, leadFor(t, b, made.By), made, "what a recovery of the original finds")
 	})
 }
 

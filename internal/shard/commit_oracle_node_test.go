@@ -102,7 +102,7 @@ func (n *sagaNode) step() {
 // restart has the node go on from any replica's snapshot. The last of three may be given a copy of the bucket.
 func (n *sagaNode) restart() {
 	n.Bucket = n.bucket()
-	if n.id == 2 && !n.version.WritesV8() && n.oneIn(2) {
+	if n.id == 2 && n.shard.HasHead() && n.oneIn(2) {
 		n.Bucket = bucket.InFolder(n.objects.Crash(nil))
 		n.note("used a copy of the bucket", true)
 	}
@@ -177,8 +177,8 @@ func (n *sagaNode) NoteLoss(context.Context, model.Partition) error {
 	if err := n.reachLog(); err != nil {
 		return err
 	}
-	require.Greater(n.t, n.log.id, uint64(1), "a log that has never gone back marks its answers")
-	n.log.isMarked = true
+	require.Greater(n.t, n.live.id, uint64(1), "the only log that there has been marks its answers")
+	n.log.mark()
 	return nil
 }
 

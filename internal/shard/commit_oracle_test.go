@@ -37,24 +37,28 @@ type fact struct {
 type facts map[fact]bool
 
 // An expectation is what a log's replicas must return, and must not.
-type expectation struct{ kept, deleted facts }
+type expectation struct {
+	kept, deleted facts
+	// isMarked says that its answers admit to a loss.
+	isMarked bool
+}
 
 // A sagaEntry is a log entry, with what it means.
 type sagaEntry struct {
 	apply  func(*Shard)
-	expect func(expectation)
+	expect func(*expectation)
 }
 
 // A saga is the history of one bucket, which one log after another uses. Its oracle knows only which points were
 // written and deleted in which log, and nothing of cuts, versions or serial numbers.
 type saga struct {
-	t       *testing.T
-	rng     *rand.Rand
-	now     atomic.Int64
-	version release.Version
-	calm    bool
-	depth   int
-	reached map[string]int
+	t            *testing.T
+	rng          *rand.Rand
+	now          atomic.Int64
+	version      release.Version
+	calm         bool
+	steps, depth int
+	reached      map[string]int
 
 	objects *vfstest.Memory
 	// late are the requests that have timed out, and that the bucket has yet to carry out.
@@ -67,9 +71,11 @@ type saga struct {
 	disks []sagaDisk
 
 	written, deleted facts
-	// sealed are the points that a restore from the bucket has ever given.
-	sealed  facts
-	checked string
+	// sealed are the points that a restore from the bucket has ever given, and owed those that it must still give.
+	sealed, owed facts
+	checked      string
+	// points has those of each list that has been read, by its state.
+	points map[string]facts
 }
 
 type sagaLog struct {
@@ -79,8 +85,7 @@ type sagaLog struct {
 	inherited int
 	nodes     []*sagaNode
 	// A log that is lost commits nothing more. One that has been recovered from may only be cut off, and go on.
-	isLost   bool
-	isMarked bool
+	isLost bool
 }
 
 // A sagaDisk is a copy of a node's, with the part of the log that it had.
@@ -108,13 +113,17 @@ func (s *saga) note(event string, happened bool) {
 }
 
 func (l *sagaLog) add(apply func(*Shard)) {
-	l.entries = append(l.entries, sagaEntry{apply, func(expectation) {}})
+	l.entries = append(l.entries, sagaEntry{apply, func(*expectation) {}})
+}
+
+func (l *sagaLog) mark() {
+	l.entries = append(l.entries, sagaEntry{func(*Shard) {}, func(e *expectation) { e.isMarked = true }})
 }
 
 func expectationOf(entries []sagaEntry) expectation {
-	e := expectation{facts{}, facts{}}
+	e := expectation{kept: facts{}, deleted: facts{}}
 	for _, entry := range entries {
-		entry.expect(e)
+		entry.expect(&e)
 	}
 	return e
 }
@@ -128,7 +137,7 @@ func (s *saga) newWrite(clock int64) sagaEntry {
 		func(sh *Shard) {
 			sh.Append(f.tenant, Origin{At: clock}, []model.Series{point(f.tenant, f.at, 1, "name", f.series)})
 		},
-		func(e expectation) { e.kept[f] = true },
+		func(e *expectation) { e.kept[f] = true },
 	}
 }
 
@@ -148,11 +157,12 @@ func (s *saga) newDeletion() sagaEntry {
 	hit := maps.Clone(s.written)
 	maps.DeleteFunc(hit, func(f fact, _ bool) bool { return f.tenant != tenant || !(isWhole || f.series == series) })
 	maps.Copy(s.deleted, hit)
-	entry.expect = func(e expectation) { maps.Copy(e.deleted, hit) }
+	entry.expect = func(e *expectation) { maps.Copy(e.deleted, hit) }
 	return entry
 }
 
 func (s *saga) step() {
+	s.steps++
 	s.now.Add(s.rng.Int64N(40_000))
 	n := s.live.nodes[s.rng.IntN(len(s.live.nodes))]
 	if s.oneIn(5) {
@@ -201,7 +211,7 @@ func (s *saga) goBack(d sagaDisk) {
 	how := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}[s.rng.IntN(6)]
 	s.note(how, true)
 	s.t.Logf("%s from %d entries of log %d", how, len(d.entries), d.from.id)
-	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries), isMarked: how != "old disk"}
+	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries)}
 	life := uint64(s.now.Add(1))
 	switch how {
 	case "recovery":
@@ -211,6 +221,9 @@ func (s *saga) goBack(d sagaDisk) {
 		fallthrough
 	case "recovery without the bucket":
 		l.add(func(sh *Shard) { sh.Recover(life, nil, func() {}) })
+	}
+	if how != "old disk" {
+		l.mark()
 	}
 	for _, n := range s.nodes {
 		n.log.isLost = true
@@ -224,21 +237,26 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 	isOrdinary := d.from.id == head.Term && d.line == head.Blocks.Line.Seed
 	// It may end in entries that were never committed, and that number other series alike.
 	for s.oneIn(2) {
-		entries = append(entries, sagaEntry{s.newWrite(0).apply, func(expectation) {}})
+		entries = append(entries, sagaEntry{s.newWrite(0).apply, func(*expectation) {}})
 	}
 	if s.oneIn(4) {
-		entries, isOrdinary = append(entries, sagaEntry{s.newCut(), func(expectation) {}}), false
+		entries, isOrdinary = append(entries, sagaEntry{s.newCut(), func(*expectation) {}}), false
 	}
-	inHead := expectation{}
+	inHead, sealed := expectation{}, maps.Clone(s.sealed)
 	if isOrdinary {
-		inHead = expectation{s.pointsOf(head), expectationOf(d.from.entries[:head.Index]).deleted}
+		inHead = expectation{kept: s.pointsOf(head), deleted: expectationOf(d.from.entries[:head.Index]).deleted}
 	}
 	return append(entries, sagaEntry{func(sh *Shard) {
 		hasCut, isCovered := sh.standsTo(head)
 		s.note("took the head's list", hasCut && head.Blocks.Version > sh.logged.Version)
 		s.note("opened a shard from the head", isCovered)
 		sh.Recover(life, head, func() {})
-	}, func(e expectation) {
+	}, func(e *expectation) {
+		if d.from.id < head.Term {
+			// Its log was given up for the head's, and with that its deletions and unsealed points.
+			maps.DeleteFunc(e.kept, func(f fact, _ bool) bool { return !sealed[f] })
+			clear(e.deleted)
+		}
 		maps.Copy(e.kept, inHead.kept)
 		maps.Copy(e.deleted, inHead.deleted)
 	}})
@@ -268,7 +286,7 @@ func (s *saga) loseHead() {
 	}
 	s.note("lost the head", true)
 	// Until the head is back only the log has its points, and must return them.
-	s.sealed = facts{}
+	s.owed = facts{}
 }
 
 func (s *saga) answers(store *Store) (facts, error) {
@@ -290,12 +308,21 @@ func (s *saga) answers(store *Store) (facts, error) {
 }
 
 func (s *saga) pointsOf(list *SavedList) facts {
+	for _, m := range list.Blocks.Blocks {
+		file, err := s.objects.Open(path.Join(sagaFolder, m.Name))
+		require.NoError(s.t, err, "a list in the bucket names a block that is missing")
+		require.NoError(s.t, file.Close())
+	}
+	if all, isKnown := s.points[string(list.State)]; isKnown {
+		return all
+	}
 	blocks, dir := newBlockStore(s.t, vfstest.NewMemory(), s.bucket())
 	sh, err := New(Config{Blocks: blocks}).Open(0, dir, list.State)
 	require.NoError(s.t, err)
 	defer sh.Close()
 	all, err := s.answers(sh.store)
-	require.NoError(s.t, err, "a list in the bucket names a block that is missing")
+	require.NoError(s.t, err)
+	s.points[string(list.State)] = all
 	return all
 }
 
@@ -316,14 +343,18 @@ func (s *saga) checkBucket() {
 	}
 	s.checked = fmt.Sprint(head.nonce, names)
 	s.t.Logf("the head, of log %d: %s; objects: %v", head.Term, describe(head.Blocks), names)
-	restored := s.pointsOf(head)
+	lists, restored := []SavedList{*head}, facts{}
 	for _, name := range slices.DeleteFunc(block.LatestLists(names), head.Blocks.HasReplaced) {
-		maps.Copy(restored, s.pointsOf(s.read(name)))
+		lists = append(lists, *s.read(name))
 	}
-	for f := range s.sealed {
+	for _, list := range WithoutFollowed(lists) {
+		maps.Copy(restored, s.pointsOf(&list))
+	}
+	for f := range s.owed {
 		require.True(s.t, restored[f] || s.deleted[f], "a sealed point has left the bucket: %v", f)
 	}
 	maps.Copy(s.sealed, restored)
+	maps.Copy(s.owed, restored)
 }
 
 // check demands every point of the log. Only a log that is marked may leave one to a restore.
@@ -334,7 +365,7 @@ func (s *saga) check(n *sagaNode) error {
 		return err
 	}
 	want := expectationOf(n.log.entries)
-	mayLeaveToRestore := n.log.isMarked && len(n.shard.served.Line.SetAside) > 0
+	mayLeaveToRestore := want.isMarked && len(n.shard.served.Line.SetAside) > 0
 	for f := range want.kept {
 		require.True(s.t, got[f] || s.deleted[f] || (mayLeaveToRestore && s.sealed[f]), "an answer lacks %v", f)
 	}
@@ -391,12 +422,13 @@ func (s *saga) heal() {
 func runSaga(t *testing.T, seed uint64) (reached map[string]int) {
 	s := &saga{
 		t: t, rng: rand.New(rand.NewPCG(seed, 2)), objects: vfstest.NewMemory(), version: release.V8,
-		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{},
+		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{}, owed: facts{},
+		points: map[string]facts{},
 	}
 	s.now.Store(start)
 	s.begin(&sagaLog{id: 1}, sagaDisk{files: vfstest.NewMemory()})
-	for i := range 500 {
-		if isUpgraded := seed%3 == 0; !isUpgraded || i == 100 {
+	for s.steps < 1000 {
+		if isUpgraded := seed%3 == 0; !isUpgraded || s.steps > 150 {
 			s.version = release.V9
 		}
 		s.step()

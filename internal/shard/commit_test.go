@@ -1,13 +1,25 @@
 package shard
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
 	"path"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // versionFor returns the cluster version at which a story runs: 8, unless TestStoriesWithAHead tells it.
@@ -43,4 +55,251 @@ func TestStoriesWithAHead(t *testing.T) {
 	} {
 		t.Run(path.Ext(runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name())[1:], story)
 	}
+}
+
+// replicasWithAHead is replicasOn at cluster version 9.
+func replicasWithAHead(t *testing.T, buckets ...bucket.Bucket) []bucketUser {
+	r := replicasOn(t, buckets...)
+	finalize(r...)
+	return r
+}
+
+func finalize(r ...bucketUser) {
+	for _, each := range r {
+		each.store.cfg.ClusterVersion = func() release.Version { return release.V9 }
+		each.store.cfg.Leadership = &lossCounter{}
+	}
+}
+
+type lossCounter struct {
+	soleLeadership
+	losses int
+}
+
+func (c *lossCounter) NoteLoss(context.Context, model.Partition) error {
+	c.losses++
+	return nil
+}
+
+func (r bucketUser) isMarked() bool { return r.store.cfg.Leadership.(*lossCounter).losses > 0 }
+
+func (r bucketUser) head(t *testing.T) *SavedList {
+	head, _, err := r.loadHead(t.Context())
+	require.NoError(t, err)
+	return head
+}
+
+func (r bucketUser) points(t *testing.T) int {
+	got, err := query(t, r.store, everything("a"))
+	require.NoError(t, err)
+	return len(got[`{__name__="m"}`])
+}
+
+func (r bucketUser) objects(t *testing.T) []string {
+	objects, err := r.blocks.Objects(t.Context())
+	require.NoError(t, err)
+	return objects
+}
+
+func TestAnUploadThatNoHeadEverNamedIsCollectedThoughTheHeadIsDamaged(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasWithAHead(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	c, _ := r[0].newCompaction(t.Context(), start, nil)
+	require.NoError(t, r[0].blocks.WriteRecord(t.Context(), c.next.NewName(), nil))
+	require.NoError(t, shared.Put(t.Context(), sagaFolder+"/head", strings.NewReader("junk!"), bucket.ToTheEnd))
+
+	r[1].DeleteTenant("a")
+	settleBlocks(t, r[1].Shard, start)
+	saveAndCollect(t, r[1])
+	require.Equal(t, []string{blockstore.HeadName}, r[1].objects(t), "the bucket still has the deleted points")
+	require.False(t, r[1].isMarked())
+}
+
+func TestNothingIsSealedIntoABucketThatRefusesWhatIsMissingUntilItIsMended(t *testing.T) {
+	shared := emptyBucket()
+	b := &buckettest.Faulty{Bucket: secretiveBucket{shared}}
+	r := replicasWithAHead(t, b)
+	endPeriod(1, start, r...)
+	_, err := lead(t, r...)
+	require.ErrorIs(t, err, bucket.ErrUnfit)
+	require.Empty(t, r[0].objects(t))
+	require.Equal(t, 1, r[0].points(t))
+	b.Replace(shared)
+	settleBlocks(t, r[0].Shard, start)
+	require.Len(t, r[0].head(t).Blocks.Blocks, 1)
+}
+
+func (b secretiveBucket) Load(ctx context.Context, name string) ([]byte, bucket.Tag, error) {
+	data, tag, err := b.Bucket.Load(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = refusal(http.StatusForbidden)
+	}
+	return data, tag, err
+}
+
+func TestAnUpgradedPartitionGoesOnSealingWhileItsBucketIsUnfitForAHead(t *testing.T) {
+	r := replicasOn(t, secretiveBucket{emptyBucket()})
+	sealValue(t, r, longAgo, 1)
+	finalize(r...)
+	sealValue(t, r, start, 1)
+	_, err := lead(t, r...)
+	require.ErrorIs(t, err, bucket.ErrUnfit)
+	require.EqualValues(t, 2, r[0].served.Sealed)
+}
+
+func TestTheFirstHeadTakesOverFromVersion8AndADiskFromBeforeLeavesItsBlocksAlone(t *testing.T) {
+	lagging := &laggingBucket{Bucket: emptyBucket()}
+	r := replicasOn(t, lagging.Bucket, lagging)
+	upgraded, old := r[:1], r[1:]
+	sealValue(t, r, longAgo, 1)
+	require.NoError(t, old[0].Adopt(t.Context()))
+	saveAndCollect(t, r[0])
+	lagging.freeze(t)
+	finalize(upgraded...)
+	settleBlocks(t, r[0].Shard, start)
+	saveAndCollect(t, r[0])
+	sealed := r[0].head(t).Blocks.Blocks[0].Name
+	isMilestone := func(name string) bool { return strings.HasSuffix(name, "reached") }
+	require.Equal(t, []string{sealed, blockstore.HeadName}, slices.DeleteFunc(r[0].objects(t), isMilestone))
+
+	old[0].DeleteTenant("a")
+	settleBlocks(t, old[0].Shard, start)
+	saveAndCollect(t, old[0])
+	require.Empty(t, old[0].served.Blocks)
+	require.Contains(t, r[0].objects(t), sealed)
+}
+
+// missAMergeUnderAnotherID returns a replica that has logged the second of two blocks, and not adopted it. The other has
+// then sealed a new series, lost its head and so taken a new ID, merged all, and deleted the inputs.
+func missAMergeUnderAnotherID(t *testing.T) bucketUser {
+	shared := emptyBucket()
+	r := replicasWithAHead(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	sealValue(t, r, longAgo+1, 1)
+	appendNamed(r[0].Shard, "red", longAgo+2, "lost")
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))
+	sealValue(t, r[:1], longAgo+2, 1)
+	mergeAt(t, r[:1], 0, 1, 2)
+	saveAndCollect(t, r[0])
+	require.Len(t, r[0].objects(t), 2)
+	require.NotEqual(t, r[0].logged.ID, r[1].logged.ID)
+	return r[1]
+}
+
+func TestARecoveredLogHasEverySealedPointThoughTheHeadHasAnotherID(t *testing.T) {
+	old := missAMergeUnderAnotherID(t)
+	old.Recover(1, old.head(t), func() {})
+	appendNamed(old.Shard, "red", longAgo+7, "new")
+	sealValue(t, []bucketUser{old}, longAgo+3, 1)
+	require.Equal(t, 4, old.points(t))
+	require.Equal(t, []int64{longAgo + 7}, survivor{Shard: old.Shard}.times(t, "red", "new"))
+	require.Equal(t, []int64{longAgo + 2}, survivor{Shard: old.Shard}.times(t, "red", "lost"))
+	require.Empty(t, old.logged.Line.SetAside)
+}
+
+// The recovery must not open the shard from the head, which lacks the point that the old disk has taken since.
+func TestAnOldDiskKeepsItsOwnPointsAndSetsTheHeadAside(t *testing.T) {
+	for _, isRecovered := range []bool{false, true} {
+		old := missAMergeUnderAnotherID(t)
+		head := old.head(t)
+		old.Append("a", Origin{At: start + 1}, []model.Series{point("a", start, 1, "__name__", "m")})
+		if isRecovered {
+			old.Recover(1, head, func() {})
+		}
+		old.Cut(3)
+		settleBlocks(t, old.Shard, start)
+		saveAndCollect(t, old)
+		require.True(t, old.isMarked())
+		require.Equal(t, []int64{start}, survivor{Shard: old.Shard}.times(t, "a", ""))
+		require.Subset(t, old.objects(t), []string{head.Blocks.AsideName(), head.Blocks.Blocks[0].Name})
+	}
+}
+
+func TestARecoveryRepeatsADeletionThatOnlyTheHeadKnowsOf(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasWithAHead(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	for _, each := range r {
+		each.Append("a", Origin{At: start}, []model.Series{point("a", start, 1, "__name__", "m")})
+		appendNamed(each.Shard, "red", start, "unsealed")
+	}
+	require.NoError(t, deleteNow(t, r[0].Shard, 1, everything("a", "__name__", "m")))
+	require.NoError(t, r[0].SaveHead(t.Context(), nil))
+
+	r[1].Recover(1, r[1].head(t), func() {})
+	require.Zero(t, r[1].points(t))
+	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "unsealed"), 1)
+	sealValue(t, r[1:], start, 1)
+	require.Equal(t, 1, r[1].points(t), "a point that came after the deletion")
+	_, err := lead(t, r[0])
+	require.ErrorIs(t, err, errFenced)
+}
+
+func TestALeaderThatNeverSawALostBlockBuildsItAgain(t *testing.T) {
+	for _, third := range []int64{longAgo + 30*24*hour, start} {
+		shared := emptyBucket()
+		r := replicasWithAHead(t, shared, shared)
+		lost := missALostBlockAt(t, r, third)
+		for range 2 {
+			_, err := lead(t, r[1], r[0])
+			require.NoError(t, err)
+		}
+		require.NoError(t, r[0].Adopt(t.Context()))
+		require.False(t, r[0].served.Names(lost))
+		require.Equal(t, []int{4, 4}, []int{r[0].points(t), r[1].points(t)})
+	}
+}
+
+func TestAMinorityWithAnotherBucketLogsNoListAndKeepsItsPoints(t *testing.T) {
+	for _, minority := range []int{1, 2} {
+		objects := vfstest.NewMemory()
+		theirs := &buckettest.Faulty{Bucket: bucket.InFolder(objects)}
+		buckets := slices.Repeat([]bucket.Bucket{theirs}, minority)
+		r := replicasWithAHead(t, append(buckets, slices.Repeat([]bucket.Bucket{theirs.Bucket}, minority+1)...)...)
+		sealValue(t, r, longAgo, 1)
+		logged := r[0].logged
+		endPeriod(2, longAgo+1, r...)
+		for _, other := range []bucket.Bucket{bucket.InFolder(objects.Crash(nil)), emptyBucket()} {
+			theirs.Replace(other)
+			for range 2 {
+				_, err := lead(t, r...)
+				require.ErrorContains(t, err, "--bucket")
+			}
+		}
+		require.Same(t, logged, r[0].logged)
+		state, _ := snapshotNow(t, r[0].Shard)
+		refilled := bucketUser{Shard: r[len(r)-1].reopen(r[0].disk.Crash(nil), state)}
+		require.Equal(t, 2, refilled.points(t))
+	}
+}
+
+// The blocks were copied last, so the copy has all of them, and an older head.
+func TestAClusterGoesOnWithACopyOfItsBucketWhoseHeadIsBehind(t *testing.T) {
+	r := replicasWithAHead(t, emptyBucket())
+	sealValue(t, r, longAgo, 1)
+	older := r[0].head(t)
+	sealValue(t, r, longAgo+1, 1)
+	require.NoError(t, r[0].blocks.WriteRecord(t.Context(), blockstore.HeadName, older.State))
+	sealValue(t, r, longAgo+2, 1)
+	require.Equal(t, older.Blocks.ID, r[0].head(t).Blocks.ID)
+	require.Equal(t, 3, r[0].points(t))
+	require.False(t, r[0].isMarked())
+}
+
+// This is a limit (D27). Nothing tells a copy at the bucket's own address from the bucket.
+func TestTheBucketOfTheMajorityIsTheClustersOwn(t *testing.T) {
+	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+	r := replicasWithAHead(t, copied, copied, its)
+	sealValue(t, r, longAgo, 1)
+	require.ErrorIs(t, r[2].Adopt(t.Context()), blockstore.ErrNotInBucket)
+	require.Equal(t, 1, r[2].points(t), "the third replica keeps its files")
+
+	state, _ := snapshotNow(t, r[0].Shard)
+	refilled := bucketUser{Shard: r[2].reopen(r[0].disk.Crash(nil), state)}
+	_, err := query(t, refilled.store, everything("a"))
+	require.ErrorAs(t, err, new(*Unreadable), "once it is refilled it fails the read, and is not short")
+	its.Replace(copied)
+	require.Equal(t, 1, refilled.points(t))
 }

@@ -27,7 +27,7 @@ func (sh *Shard) Recover(life uint64, head *SavedList, repeatDeletions func()) {
 // standsTo reports whether the log has the cut up to which a head is sealed, or else whether it ends before that cut,
 // so that the head has all its points. It needs the lock.
 func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
-	if head == nil || (sh.logged.Version > 0 && !head.Blocks.Follows(sh.logged)) {
+	if head == nil || (sh.serial > 0 && !head.Blocks.Follows(sh.logged)) {
 		return false, false
 	}
 	// A log that has run since the head was written may have points of its own, which came after the head's deletions.

@@ -109,3 +109,12 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 	}
 	return list, nil
 }
+
+// WithoutFollowed leaves out the lists whose place a head has taken, and that merely were not deleted in time.
+func WithoutFollowed(lists []SavedList) []SavedList {
+	return slices.DeleteFunc(slices.Clone(lists), func(l SavedList) bool {
+		return slices.ContainsFunc(lists, func(other SavedList) bool {
+			return other.Blocks.HasHead() && other.Blocks.Version > l.Blocks.Version && other.Blocks.Follows(l.Blocks)
+		})
+	})
+}

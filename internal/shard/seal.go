@@ -119,18 +119,9 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 
 // step does the most urgent thing that is to be done. It reports false if there is nothing.
 func (c *compaction) step() (bool, error) {
-	if c.lacksBlocks {
-		c.lacksBlocks = false
-		if err := c.checkBucket(); errors.Is(err, errOvertaken) {
-			return true, err
-		}
-	}
-	// It works on a copy, so that a failure holds up nothing else.
-	salvager := *c
-	salvager.next = new(*c.next)
-	published, salvageErr := salvager.salvageAfterDoubt()
+	published, v8Err := c.stepV8()
 	if published {
-		return true, salvageErr
+		return true, v8Err
 	}
 	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
 		c.next.Blocks = left
@@ -145,7 +136,7 @@ func (c *compaction) step() (bool, error) {
 	}
 	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
-	failures := []error{salvageErr}
+	failures := []error{v8Err}
 	for _, inputs := range c.policy.Plan(slices.DeleteFunc(slices.Clone(c.next.Blocks), isLossRecord), c.now, c.retentions) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
@@ -162,15 +153,10 @@ func (c *compaction) step() (bool, error) {
 		return true, err
 	}
 	err = errors.Join(append(failures, err)...)
-	switch {
-	case err != nil || c.next.HasHead() || c.base.Version == 0:
-		return false, err
-	case !c.next.InBucket && c.store.cfg.Blocks.HasBucket():
+	if err == nil && !c.next.InBucket && c.store.cfg.Blocks.HasBucket() {
 		return true, c.moveToBucket()
-	case c.next.InBucket && !c.writesV8:
-		return c.leaveV8()
 	}
-	return false, nil
+	return false, err
 }
 
 // moveToBucket is for a cluster that has been given a bucket. Every period that has ended must be sealed and purged in

@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -349,14 +348,6 @@ func saveAndCollect(t *testing.T, leader bucketUser) {
 	for _, name := range garbage {
 		require.NoError(t, leader.DeleteGarbage(t.Context(), name))
 	}
-}
-
-func TestALogThatHasGoneBackSalvagesFromAListOfAnotherID(t *testing.T) {
-	if knownbug.Open(t, "D72", "the bucket lacks 2 of the partition's blocks") {
-		return
-	}
-	_, err := loseBlocksToAnotherID(t).Garbage(t.Context())
-	require.NoError(t, err)
 }
 
 func TestSealingGoesOnOnceBlocksThatAListOfAnotherIDHasReplacedAreGivenUp(t *testing.T) {

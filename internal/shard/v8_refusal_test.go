@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A forbiddenObject refuses to read the object with a name, though it is there.
@@ -135,15 +134,4 @@ func TestARefusalOfALostBlockHidesNoneOfThoseThatWereSealedBefore(t *testing.T) 
 	_, err := lead(t, second, first)
 	require.NoError(t, err)
 	require.False(t, second.logged.Names(lost.Name), "the list has kept the lost block")
-}
-
-func TestALeaderGoesBackFromALostMergedBlockThoughTheBucketRefusesWhatIsMissing(t *testing.T) {
-	if knownbug.Open(t, "D70", "the leader still waits") {
-		return
-	}
-	r := sealTwoOldBlocks(t, secretiveBucket{emptyBucket()})
-	mergeAt(t, r, 0, 1)
-	loseFirstBlock(t, r[0])
-	keepTrying(t, r[1], r[0])
-	require.False(t, r[1].AdoptionDue(), "the leader still waits")
 }

@@ -64,6 +64,36 @@ func (c *compaction) compactV8(logged *block.List, err error) (progress bool, _ 
 	return err == nil, c.reportDamage(err)
 }
 
+// stepV8 does what only a list without a head can need. It reports whether that was the whole step. Otherwise its
+// failure holds up nothing, so a partition whose bucket is unfit for a head goes on as it is.
+func (c *compaction) stepV8() (bool, error) {
+	if c.base.HasHead() || !c.base.InBucket {
+		return false, nil
+	}
+	if c.lacksBlocks {
+		c.lacksBlocks = false
+		if err := c.checkBucket(); errors.Is(err, errOvertaken) {
+			return true, err
+		}
+	}
+	// It works on a copy, so that a failure holds up nothing else.
+	salvager := *c
+	salvager.next = new(*c.next)
+	published, salvageErr := salvager.salvageAfterDoubt()
+	if published || salvageErr != nil {
+		return published, salvageErr
+	}
+	// No replica must be ahead of the first head, since that never goes back to its list.
+	if c.writesV8 || c.next.Sealed < c.closed || len(c.tombstones) > 0 || c.awaitsSalvage() {
+		return false, nil
+	}
+	err := c.checkBucketV8()
+	if err == nil {
+		err = c.checkHead()
+	}
+	return errors.Is(err, errOvertaken) || c.HasHead(), err
+}
+
 // lacksBlockOf reports whether the logged list could not be adopted because the bucket lacks one of its blocks. Some buckets refuse
 // to read what is missing, and then the listing must lack the block too. It may still be there, if the listing lags. So the
 // logged list must have replaced none of the served blocks, which a stale leader may delete at any moment.
@@ -195,14 +225,6 @@ func (c *compaction) rescueV8(logged *block.List) error {
 		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
 	}
 	return c.rescue(logged)
-}
-
-// leaveV8 makes the partition's first head. Nothing else must be left to do, so that no replica is ahead of the list.
-func (c *compaction) leaveV8() (progress bool, _ error) {
-	if err := c.checkBucketV8(); err != nil {
-		return false, err
-	}
-	return true, c.checkHead()
 }
 
 func (sh *Shard) garbageV8(ctx context.Context, served *history) ([]string, error) {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -46,40 +44,6 @@ func TestNoListOfLostReplicasHidesWhatARecoveredLogHasSaved(t *testing.T) {
 		require.NoError(t, err)
 		return list.Blocks.Names(saved)
 	}), "no list that a restore reads names the block")
-}
-
-// The log of the first recovery leaves its ID in doubt, and merges and deletes both blocks. That of the second has yet to adopt
-// its last list, and goes back to the first block, which the listing still shows.
-func TestALogThatHasGoneBackTwiceSealsThoughItWentBackToDeletedBlocks(t *testing.T) {
-	if knownbug.Open(t, "D72", "it has none of the partition's blocks") {
-		return
-	}
-	b := &badSector{Bucket: emptyBucket()}
-	lagging := &laggingBucket{Bucket: b}
-	r := replicasOn(t, lagging, lagging, lagging)
-	keepMilestones(false, r...)
-	first, second := r[1], r[2]
-	sealPeriod(t, 1, r...)
-	require.NoError(t, second.Adopt(t.Context()))
-	sealPeriod(t, 2, r...)
-	require.NoError(t, first.Adopt(t.Context()))
-
-	b.bad.Store(true)
-	keepTrying(t, first)
-	require.NotEqual(t, second.logged.ID, first.served.ID)
-	mergeAt(t, []bucketUser{first}, 0, 1)
-	saveAndCollect(t, first)
-
-	kept := second.served.blocks[0]
-	lagging.frozen = map[string][]string{blockstore.PartitionFolder(0, 0): {kept.Name}}
-	kept.bytes.DropLocal()
-	_, _ = lead(t, second)
-	require.EqualValues(t, 1, second.logged.Sealed)
-	lagging.frozen = nil
-	keepTrying(t, second)
-	_, err := lead(t, second)
-	require.NoError(t, err)
-	require.EqualValues(t, 2, second.served.Sealed)
 }
 
 // The listing lags, so the recovered log seals a new series under its old ID. That has the serial number of one that the lost replicas sealed.

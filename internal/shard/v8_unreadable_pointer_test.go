@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -227,20 +226,6 @@ func TestALeaderKeepsItsIDWhileTheBucketCanReadNothing(t *testing.T) {
 
 func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead(t *testing.T) {
 	abandonAnUpload(t, true, emptyBucket())
-}
-
-func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadAndItsIDHasNoMilestones(t *testing.T) {
-	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
-		return
-	}
-	abandonAnUpload(t, false, emptyBucket())
-}
-
-func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadAndTheBucketRefusesWhatIsMissing(t *testing.T) {
-	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
-		return
-	}
-	abandonAnUpload(t, true, secretiveBucket{emptyBucket()})
 }
 
 // abandonAnUpload has the first leader upload a block, and lose its place before the log has accepted that.

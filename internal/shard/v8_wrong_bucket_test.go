@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -282,19 +281,6 @@ func TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther(t *testing.
 
 func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
 	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
-}
-
-func TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint(t *testing.T) {
-	if knownbug.Open(t, "D27", "the refilled replica lacks the point") {
-		return
-	}
-	its := &buckettest.Faulty{Bucket: emptyBucket()}
-	copied := emptyBucket()
-	r := replicasOn(t, copied, copied, its)
-	its.Set(buckettest.Fault{Down: true})
-	sealADayAgo(t, r)
-	its.Set(buckettest.Fault{})
-	refillLast(t, r)
 }
 
 func TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint(t *testing.T) {

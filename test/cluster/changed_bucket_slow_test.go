@@ -21,6 +21,9 @@ func TestAMajorityThatRestartsWithACopyOfTheBucketLosesNoPoint(t *testing.T) {
 	args := func(int) []string { return []string{"--block-duration", "2s", "--bucket", "file://" + original} }
 	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
 	settle(t, 3, c.Nodes...)
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("GET", c.Nodes[0].URL+"/admin/bucket", "").body, original)
+	})
 	majority := c.Nodes[:2]
 	restartWith := func(bucket string) {
 		for _, n := range majority {
@@ -38,7 +41,12 @@ func TestAMajorityThatRestartsWithACopyOfTheBucketLosesNoPoint(t *testing.T) {
 	restartWith(copied)
 
 	writeHosts(t, majority[0], "a", "m", 100, time.Now().Add(-24*time.Hour))
-	awaitSealed(t, majority...)
+	eventually(t, func(t *assert.CollectT) {
+		first, _ := os.ReadFile(majority[0].Log())
+		second, _ := os.ReadFile(majority[1].Log())
+		require.Contains(t, string(first)+string(second), "PUT /admin/bucket")
+	})
+	require.Empty(t, blocksIn(copied))
 	for _, n := range majority {
 		// A backup takes a snapshot, which drops the files that have been sealed.
 		call("GET", n.URL+"/admin/backup/partitions/0", "")

@@ -18,7 +18,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // ownMetric returns one of a node's own metrics, named with its labels, or 0.
@@ -349,7 +348,7 @@ func TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne(t *testing.T
 	a := team{t, n.URL, "reused"}
 	(&feed{tenant: a.id}).write(t, n.URL)
 	a.must("PUT", dashboardPath, `{"title":"secret"}`)
-	awaitObject(t, root+"/*/0000/*saved.list", a.id)
+	require.Contains(t, awaitObject(t, root+"/*/0000/head", ".block"), a.id)
 	awaitObject(t, root+"/*/documents/0000", "secret")
 
 	n.Stop()
@@ -362,10 +361,8 @@ func TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne(t *testing.T
 	a.must("PUT", dashboardPath+"2", `{"title":"later"}`)
 	awaitObject(t, root+"/catalogs/*", `"max_series":4321`)
 	assert.NotContains(t, awaitObject(t, root+"/*/documents/0000", "later"), "secret")
-	eventually(t, func(t *assert.CollectT) {
-		lists, _ := filepath.Glob(root + "/*/0000/*saved.list")
-		require.Len(t, block.LatestLists(baseNames(lists)), 2)
-	})
+	awaitObject(t, root+"/*/0000/*saved.list", ".block")
+	awaitSealed(t, n)
 
 	fresh := start(t, 1).Nodes[0]
 	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, fmt.Sprint(feedSeries, " points"))
@@ -459,4 +456,28 @@ func TestABackupTakesNothingFromADamagedFile(t *testing.T) {
 	shell{node: fresh}.run(t, "restore "+place, 0)
 	f.check(t, fresh)
 	awaitLog(t, n, "a replica is damaged")
+}
+
+func TestAClusterSealsIntoAnotherBucketOnceItsOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	args := func(int) []string { return []string{"--block-duration", "1s", "--bucket", "file://" + first} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: args}).Nodes[0]
+	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Hour))
+	awaitSealed(t, n)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, call("GET", n.URL+"/admin/bucket", "").body, first) })
+	n.Stop()
+	require.NoError(t, os.CopyFS(second, os.DirFS(first)))
+	require.NoError(t, os.RemoveAll(first))
+	n.Command = append(n.Command, "--bucket", "file://"+second)
+	require.NoError(t, n.Restart(patiently(t)))
+	writeHosts(t, n, "a", "m", 10, time.Now())
+	awaitObject(t, n.Log(), "PUT /admin/bucket")
+	require.Len(t, blocksIn(second), 1)
+
+	require.Equal(t, http.StatusBadRequest, call("PUT", n.URL+"/admin/bucket", `{"url": "`+second+`"}`).status)
+	require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/bucket", `{"url": "file://`+second+`/"}`).status)
+	awaitSealed(t, n)
+	require.Len(t, blocksIn(second), 2)
+	require.Equal(t, 20, pointsIn(t, n, "a", "m[2h]"))
 }

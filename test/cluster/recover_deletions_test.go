@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -179,5 +180,52 @@ func TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresse
 	require.Zero(t, countPoints(t, left, "own", "cpu.load"), "deleted points are back")
 	for _, id := range []string{"a", "b"} {
 		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
+	}
+}
+
+// While one node is down, the others delete a's series and the tenant b, and seal later points of both. A copy of the
+// cluster in the same place may have removed the bucket's records of those deletions.
+func TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints(t *testing.T) {
+	t.Parallel()
+	for name, hasRecords := range map[string]bool{"with the records": true, "without them": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			root := t.TempDir()
+			args := func(int) []string { return []string{"--block-duration", "2s", "--bucket", "file://" + root} }
+			c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
+			behind, lost := c.Nodes[0], c.Nodes[1:]
+			writeThrough(t, behind, lost[0], "a", "b", "kept")
+			awaitSealed(t, c.Nodes...)
+			behind.Stop()
+			m := team{t: t, id: "a", url: lost[0].URL}
+			m.must("POST", deleteLoad, "")
+			m.must("DELETE", "/admin/tenants/b", "")
+			later := []string{"a", "b", "last"}
+			for _, id := range later {
+				writeHosts(t, lost[0], id, "cpu.load", 7, time.Now())
+			}
+			probe := start(t, 1).Nodes[0]
+			eventually(t, func(t *assert.CollectT) {
+				shell{node: probe}.run(t, "restore --tenant last --from-bucket file://"+root, 0, "7 points")
+			})
+			c.Kill()
+			if folders, _ := filepath.Glob(root + "/*/deletions"); !hasRecords {
+				require.NoError(t, os.RemoveAll(folders[0]))
+			}
+
+			recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=all")
+			writeHosts(t, behind, "after", "cpu.load", 7, time.Now())
+			for range 2 {
+				require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))
+				for _, id := range []string{"a", "b", "after"} {
+					require.Equal(t, 7, countPoints(t, behind, id, "cpu.load"), "the points of %s", id)
+				}
+				awaitSealed(t, behind)
+				behind.Stop()
+				require.NoError(t, behind.Restart(patiently(t)))
+			}
+			setAside, _ := filepath.Glob(root + "/*/0000/*saved.list")
+			require.Empty(t, setAside)
+		})
 	}
 }

@@ -194,7 +194,7 @@ func TestPointsThatWereSealedAfterALossBringItsMark(t *testing.T) {
 	n.Command = append(n.Command, "--block-duration", "2s")
 	require.NoError(t, n.Restart(patiently(t)))
 	writeHosts(t, n, "a", "m", 5, time.Now())
-	awaitObject(t, root+"/*/0000/*saved.list", ".block")
+	awaitObject(t, root+"/*/0000/head", ".block")
 	n.Kill()
 
 	names, _ := filepath.Glob(root + "/*/documents/0000")

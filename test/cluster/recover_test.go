@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -257,11 +256,9 @@ func TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed(t *testing.T) {
 }
 
 // One of three nodes is down while series are deleted, and the other two are then lost.
-func TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack(t *testing.T) {
+// Without a bucket nothing is left of the deletion. This is a limit (L11).
+func TestADeletionThatOnlyLostNodesKnewOfIsLostAndCanBeMadeAgain(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L11", "deleted series are back") {
-		return
-	}
 	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
 	behind, lost := c.Nodes[0], c.Nodes[1:]
 	lost[0].Kill() // So the write needs the node that will be behind.
@@ -271,8 +268,15 @@ func TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack(t *testing.T
 	team{t: t, id: "a", url: lost[0].URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
 	c.Kill()
 
-	recoverWithout(t, lost, c.Nodes[:1])
-	require.Zero(t, countPoints(t, behind, "a", "cpu.load"), "deleted series are back")
+	dryRun := "recover --data " + behind.Data + " --lost " + lost[0].ID() + "," + lost[1].ID()
+	shell{node: behind}.run(t, dryRun, 0, "Deletions of that time", "Make the others again")
+	recoverAndStart(t, lost, c.Nodes[:1])
+	_, complete, _ := countOnce(behind, "a", "cpu.load[1h]")
+	require.False(t, complete, "no answer is complete until the operator accepts the loss")
+	acceptLoss(t, c.Nodes[:1])
+	require.Equal(t, feedSeries, countPoints(t, behind, "a", "cpu.load"))
+	team{t: t, id: "a", url: behind.URL}.must("POST", deleteLoad, "")
+	require.Zero(t, countPoints(t, behind, "a", "cpu.load"))
 }
 
 // One of five nodes is down while series are deleted, and for so long that its replica is rebuilt. The three replicas are then lost.

@@ -24,7 +24,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // The short retention stands for the default of 15 days, and the wait for a backup that is some weeks old.
@@ -197,10 +196,7 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	require.NoError(t, copied.RestoreDisk(disk))
 	require.NoError(t, copied.Restart(patiently(t)))
 	writeHosts(t, copied, "a", "rehearsal", 10, time.Now())
-	eventually(t, func(t *assert.CollectT) {
-		lists, _ := filepath.Glob(bucket + "/*/0000/*saved.list")
-		require.Len(t, block.LatestLists(baseNames(lists)), 2)
-	})
+	awaitObject(t, copied.Log(), "this node may be a copy")
 	copied.Kill()
 	time.Sleep(12 * time.Second)
 	markers, _ := filepath.Glob(bucket + "/*/shared")
@@ -296,7 +292,7 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 	awaitRestorable(t, s, "100 points")
 	c.Kill()
 	entries := regexp.MustCompile(`(?s)<Contents>.*?</Contents>`)
-	for name, hidden := range map[string]string{"listing": "/0000/", "list of blocks": "saved.list", "documents": "/documents/"} {
+	for name, hidden := range map[string]string{"listing": "/0000/", "list of blocks": "/head", "documents": "/documents/"} {
 		t.Run(name, func(t *testing.T) {
 			s.set(func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
 				switch {
