@@ -46,7 +46,15 @@ type recording struct {
 }
 
 func recordFixture(t *testing.T, path string) {
-	r := startRecording(t)
+	r := startRecording(t, *recordProgram)
+	r.fill()
+	r.cluster.Kill()
+	r.pack(path)
+}
+
+// fill leaves the last node dead, and the others running.
+func (r *recording) fill() {
+	t := r.t
 	r.configure()
 	r.makeGap()
 	r.settled = time.Now().Add(time.Second).UnixMilli()
@@ -61,17 +69,15 @@ func recordFixture(t *testing.T, path string) {
 	}
 	require.NoError(t, r.cluster.WaitReady(patiently(t)))
 	r.writeRound(savedRound)
-	shell{node: r.cluster.Nodes[0]}.run(t, "backup "+filepath.Join(r.dir, "backup"), 0)
+	shell{node: r.cluster.Nodes[0]}.run(t, "backup "+r.backup(), 0)
 	r.writeRound(loggedRound)
 	r.team(fixtureTenant).must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
 
 	r.openHold()
 	r.noteAnswers()
-	r.cluster.Kill()
-	r.pack(path)
 }
 
-func startRecording(t *testing.T) *recording {
+func startRecording(t *testing.T, program string) *recording {
 	r := &recording{t: t, fixture: fixture{dir: t.TempDir()}}
 	// Nodes that open the fixture first call their peers at the recorded addresses, so no other test may use them.
 	var planned struct {
@@ -84,7 +90,7 @@ func startRecording(t *testing.T) *recording {
 	r.writeJSON("cluster.json", planned)
 	require.NoError(t, os.Mkdir(filepath.Join(r.dir, "bucket"), 0o755))
 	r.cluster = clustertest.Start(t, localcluster.Config{
-		Binary: *recordProgram, Dir: r.dir, Nodes: fixtureNodes, Partitions: 2,
+		Binary: program, Dir: r.dir, Nodes: fixtureNodes, Partitions: 2,
 		Args: func(int) []string { return []string{"--bucket", r.bucket(), "--block-duration", "4s"} },
 	})
 	r.Version = upgradeOf(t, r.cluster.Nodes[0]).ClusterVersion

@@ -93,6 +93,8 @@ func unpackFixture(t *testing.T, path string) fixture {
 	return f
 }
 
+func (f fixture) backup() string { return filepath.Join(f.dir, "backup") }
+
 func (f fixture) bucket() string { return "file://" + filepath.Join(f.dir, "bucket") }
 
 // start runs this build on the fixture's folders. The nodes' clocks go on from the end of the recording, so that the
@@ -137,7 +139,7 @@ func (f fixture) testFolders(t *testing.T) {
 
 func (f fixture) testBackup(t *testing.T) {
 	n := start(t, 1).Nodes[0]
-	shell{node: n}.run(t, "restore "+filepath.Join(f.dir, "backup"), 0)
+	shell{node: n}.run(t, "restore "+f.backup(), 0)
 	f.check(t, inBackup, n)
 }
 

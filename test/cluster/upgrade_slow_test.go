@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -20,7 +21,6 @@ import (
 const (
 	prereleaseCommit = "b60e70bf07b678001509799b8247fd8e01471d6d"
 	version1Commit   = "88d8257e380f87423f6bf7301d19555eb28ca98d"
-	version8Commit   = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
 )
 
 func startWith(t *testing.T, n *localcluster.Node, program string) {
@@ -40,10 +40,40 @@ func requireRefusal(t *testing.T, n *localcluster.Node, program string, says ...
 	require.Equal(t, before, contents(t, n.Data))
 }
 
+// This build stores all that a fixture has, in a cluster that is not finalized. The last release must read all of it.
+func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
+	t.Parallel()
+	last := clustertest.BuildCommit(t, clustertest.LastRelease)
+	r := startRecording(t, last)
+	use := func(program string) {
+		for _, n := range r.cluster.Nodes {
+			n.Command[0] = program
+		}
+		killAndRestart(t, r.cluster)
+	}
+	use(clustertest.Binary(t))
+	// A setting that the last release does not know must be refused, or that release would refuse the catalog.
+	m := r.team("settings")
+	m.must("PUT", "/admin/tenants/"+m.id, `{"max_series": 1}`)
+	for name, value := range decode[map[string]json.RawMessage](t, m.must("GET", "/admin/tenants/"+m.id, "")) {
+		m.call("PUT", "/admin/tenants/"+m.id, fmt.Sprintf(`{%q: %s}`, name, value))
+	}
+	r.fill()
+
+	use(last)
+	r.check(t, inFolders, r.cluster.Nodes...)
+	r.checkHold(t, r.cluster.Nodes[0])
+	for from, place := range map[medium]string{inBackup: r.backup(), inBucket: "--from-bucket " + r.bucket()} {
+		n := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 1, Partitions: 4}).Nodes[0]
+		shell{node: n}.run(t, "restore "+place, 0)
+		r.check(t, from, n)
+	}
+}
+
 // The operator tries to roll a cluster of version 1. Two of its nodes have gone on to the last release, unfinalized.
 func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, version8Commit)
+	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	a, b, straggler := c.Nodes[0], c.Nodes[1], c.Nodes[2]

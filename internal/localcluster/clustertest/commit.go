@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// LastRelease is the commit from which an upgrade rolls: 0.2.0-dev at cluster version 8.
+const LastRelease = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
+
 // BuildCommit builds the program as it was at a commit of this repository.
 func BuildCommit(t testing.TB, commit string) (binary string) {
 	git := func(args ...string) []byte {
