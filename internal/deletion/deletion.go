@@ -78,7 +78,7 @@ type request struct {
 	Series         []byte          `json:"series,omitempty"`
 	Tenant         string          `json:"tenant,omitempty"`
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
-	// Generation is that of the tenant whose Series are meant. Release 0.1.0 neither sends nor reads it.
+	// Generation is that of the tenant whose Series are meant.
 	Generation *uint64 `json:"generation,omitempty"`
 }
 

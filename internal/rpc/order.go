@@ -21,8 +21,7 @@ const maxYield = 5 * time.Second
 // arrived, and admits a call only if the caller is known to have still been waiting after that moment. When in doubt, it
 // asks the caller. All times are this node's monotonic ones, so no clocks are compared and nothing is assumed of delays.
 //
-// A call from the node itself needs no asking, since its context ends as the caller gives up. A caller of release 0.1.0
-// cannot be asked, and is treated likewise.
+// A call from the node itself needs no asking, since its context ends as the caller gives up.
 type Order struct {
 	term func() uint64
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -27,6 +28,13 @@ func startWith(t *testing.T, n *localcluster.Node, program string) {
 	n.Kill()
 	n.Command[0] = program
 	require.NoError(t, n.Start())
+}
+
+func restartAllWith(t *testing.T, c *localcluster.Cluster, program string) {
+	for _, n := range c.Nodes {
+		n.Command[0] = program
+	}
+	killAndRestart(t, c)
 }
 
 // requireRefusal requires that a program exits on a stopped node's folder with some words, and changes nothing.
@@ -45,13 +53,7 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 	t.Parallel()
 	last := clustertest.BuildCommit(t, clustertest.LastRelease)
 	r := startRecording(t, last)
-	use := func(program string) {
-		for _, n := range r.cluster.Nodes {
-			n.Command[0] = program
-		}
-		killAndRestart(t, r.cluster)
-	}
-	use(clustertest.Binary(t))
+	restartAllWith(t, r.cluster, clustertest.Binary(t))
 	// A setting that the last release does not know must be refused, or that release would refuse the catalog.
 	m := r.team("settings")
 	m.must("PUT", "/admin/tenants/"+m.id, `{"max_series": 1}`)
@@ -60,7 +62,7 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 	}
 	r.fill()
 
-	use(last)
+	restartAllWith(t, r.cluster, last)
 	r.check(t, inFolders, r.cluster.Nodes...)
 	r.checkHold(t, r.cluster.Nodes[0])
 	for from, place := range map[medium]string{inBackup: r.backup(), inBucket: "--from-bucket " + r.bucket()} {
@@ -114,9 +116,33 @@ func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
+// The operator may still want to roll back.
+func TestAnOldDiskFromBeforeVersion8DoesNotFinalizeARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
+	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
+	n, oldDisk := c.Nodes[0], filepath.Join(t.TempDir(), "disk")
+	n.Kill()
+	require.NoError(t, n.SaveDisk(oldDisk))
+	restartAllWith(t, c, last)
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 8.") })
+	restartAllWith(t, c, clustertest.Binary(t))
+	f := &feed{tenant: "a"}
+	f.write(t, n.URL)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
+
+	n.Kill()
+	require.NoError(t, n.RestoreDisk(oldDisk))
+	require.NoError(t, n.Restart(patiently(t)))
+	f.check(t, n)
+	time.Sleep(3 * time.Second)
+	require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage)
+}
+
 func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion8(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, version1Commit), Nodes: 3, Partitions: 4})
+	old := clustertest.BuildCommit(t, version1Commit)
+	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[2]
 	n.Kill()
 	require.NoError(t, n.Wipe())

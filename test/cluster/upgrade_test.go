@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,4 +41,25 @@ func TestANodeThatGoesBackJustAsAnUpgradeIsFinalizedStops(t *testing.T) {
 	after, err := dir.Catalog()
 	require.NoError(t, err)
 	require.Equal(t, before.Versions, after.Versions, "it saved a catalog that it may not understand")
+}
+
+func TestAnImportedTokenMustBeWholeAndReplacesNoOther(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	answers := func(status int, token catalog.Token) {
+		body, err := json.Marshal(token)
+		require.NoError(t, err)
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", n.URL+"/admin/tokens/import", string(body))
+			require.Equal(t, status, a.status, a.body)
+			require.NotContains(t, a.body, `"hash"`)
+		})
+	}
+	const id = "abcdefghijkl"
+	hash, read := make([]byte, sha256.Size), []string{"read"}
+	answers(http.StatusBadRequest, catalog.Token{ID: id, Tenant: "a", Scopes: read})
+	answers(http.StatusBadRequest, catalog.Token{Hash: hash, Tenant: "a", Scopes: read})
+	answers(http.StatusBadRequest, catalog.Token{ID: id, Hash: hash, Scopes: read})
+	answers(http.StatusCreated, catalog.Token{ID: id, Hash: hash, Tenant: "a", Scopes: read})
+	answers(http.StatusConflict, catalog.Token{ID: id, Hash: hash, Tenant: "b", Scopes: read})
 }

@@ -33,7 +33,8 @@ func BuildCommit(t testing.TB, commit string) (binary string) {
 	require.NoError(t, os.CopyFS(source, files))
 
 	binary = filepath.Join(t.TempDir(), "tidemark")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/tidemark")
+	// Without the temporary folder's path in them, the compiled packages are found in the build cache the next time.
+	build := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/tidemark")
 	build.Dir = source
 	out, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", out)

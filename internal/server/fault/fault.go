@@ -209,7 +209,7 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 type stallOrder struct {
 	Group   multiraft.Group `json:"stall_partition"`
 	Seconds float64         `json:"seconds"`
-	// End is by the machines' own clocks, which faults do not step. Release 0.1.0 does not send it.
+	// End is by the machines' own clocks, which faults do not step.
 	End time.Time `json:"end"`
 }
 
@@ -237,10 +237,7 @@ func stallEverywhere(ctx context.Context, c Cluster, r request) error {
 
 func (in *Injector) stall(c Cluster, order stallOrder) {
 	g := order.Group
-	d := seconds(order.Seconds)
-	if !order.End.IsZero() {
-		d = min(d, time.Until(order.End))
-	}
+	d := min(seconds(order.Seconds), time.Until(order.End))
 	if d < 0 {
 		return
 	}
