@@ -21,14 +21,18 @@ type Tag string
 // Absent is the Tag of an object that does not exist.
 const Absent Tag = ""
 
-// LoadRecord is ReadRecord for a record that is to be swapped. With ErrDamaged it still returns the Tag.
+// LoadRecord is ReadRecord for a record that is to be swapped. With ErrDamaged it returns the bytes as they came,
+// and the Tag.
 func LoadRecord(ctx context.Context, b Bucket, name string) ([]byte, Tag, error) {
 	record, tag, err := b.Load(ctx, name)
 	if err != nil {
 		return nil, Absent, err
 	}
 	data, err := openRecord(name, record)
-	return data, tag, err
+	if err != nil {
+		return record, tag, err
+	}
+	return data, tag, nil
 }
 
 // SwapRecord is WriteRecord on the condition of Bucket.Swap.

@@ -123,7 +123,10 @@ func (n *node) assembleBlocks() (*blockstore.Store, error) {
 	cfg := blockstore.Config{
 		FS: n.dir.Cache(), Bucket: n.bucket, Clock: n.env.clock, Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
 		Network: n.network, Metrics: n.metrics,
-		Replicas: n.presentHolders, BucketChange: n.bucketChange(),
+		Replicas: n.presentHolders,
+	}
+	if n.clusterVersion().WritesV8() {
+		cfg.BucketChange = n.bucketChange()
 	}
 	blocks, err := blockstore.New(cfg)
 	if err != nil {

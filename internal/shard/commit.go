@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
@@ -110,9 +112,15 @@ type commit struct {
 	// anyBucket lets a head be made in a bucket that has none of that list's blocks.
 	anyBucket bool
 
-	// head is nil if it is lost.
+	loadedHead
+}
+
+type loadedHead struct {
+	// head is nil if it is missing or damaged.
 	head *SavedList
 	tag  bucket.Tag
+	// hash is that of the bytes that came.
+	hash uint64
 }
 
 // do calls then once the head is that of c.base. Otherwise it takes a step towards that, and returns errListChanged.
@@ -135,7 +143,7 @@ func (c *commit) reconcile() (err error) {
 	if err := c.store.cfg.Blocks.CheckFit(c.ctx); err != nil {
 		return err
 	}
-	if c.head, c.tag, err = c.loadHead(c.ctx); err != nil || c.relationOf(c.head, c.base) == headIsCurrent {
+	if c.loadedHead, err = c.loadHead(c.ctx); err != nil || c.relationOf(c.head, c.base) == headIsCurrent {
 		return err
 	}
 	// To a leader that is merely stale the head looks as it does to a log that has gone back. So the log is asked
@@ -161,19 +169,20 @@ func (c *commit) reconcile() (err error) {
 	return cmp.Or(err, errListChanged)
 }
 
-// loadHead returns none if it is missing or damaged.
-func (sh *Shard) loadHead(ctx context.Context) (*SavedList, bucket.Tag, error) {
+func (sh *Shard) loadHead(ctx context.Context) (loadedHead, error) {
 	data, tag, err := sh.blocks.LoadHead(ctx)
+	loaded := loadedHead{tag: tag, hash: xxh3.Hash(data)}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
-		return nil, tag, nil
+		return loaded, nil
 	} else if err != nil {
-		return nil, tag, err
+		return loaded, err
 	}
 	head, err := DecodeSavedList(data)
 	if err != nil {
-		return nil, tag, fmt.Errorf("reading the partition's head: %v", err) // This is no damage to the replica.
+		return loaded, fmt.Errorf("reading the partition's head: %v", err) // This is no damage to the replica.
 	}
-	return &head, tag, nil
+	loaded.head = &head
+	return loaded, nil
 }
 
 // confirm fails unless c.base is still the log's latest list.

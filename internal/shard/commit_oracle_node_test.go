@@ -90,8 +90,9 @@ func (n *sagaNode) step() {
 	case k < 48:
 		n.restart()
 	case k < 52 && !n.version.WritesV8() && (n.shard.HasHead() || n.shard.logged.Version == 0):
-		entries := n.log.entries[:n.applied]
-		n.disks = append(n.disks, sagaDisk{n.log, n.shard.logged.Line.Seed, entries, n.disk.Crash(nil), n.snapshot})
+		n.disks = append(n.disks, sagaDisk{
+			n.log, n.shard.life, n.shard.logged.Line.Seed, n.log.entries[:n.applied], n.disk.Crash(nil), n.snapshot,
+		})
 	case n.log == n.live:
 		if err := n.check(n); err != nil {
 			require.ErrorAs(n.t, err, new(*Unreadable))
@@ -233,7 +234,7 @@ func (n *sagaNode) Load(ctx context.Context, name string) ([]byte, bucket.Tag, e
 	defer n.pause()
 	data, tag, err := n.Bucket.Load(ctx, name)
 	if err == nil && n.oneIn(30) {
-		data = data[1:]
+		data[n.rng.IntN(len(data))] ^= byte(1 + n.rng.IntN(255))
 	}
 	return data, tag, err
 }

@@ -90,11 +90,11 @@ type sagaLog struct {
 
 // A sagaDisk is a copy of a node's, with the part of the log that it had.
 type sagaDisk struct {
-	from     *sagaLog
-	line     uint64
-	entries  []sagaEntry
-	files    *vfstest.Memory
-	snapshot savedSnapshot
+	from       *sagaLog
+	life, line uint64
+	entries    []sagaEntry
+	files      *vfstest.Memory
+	snapshot   savedSnapshot
 }
 
 var sagaTenants = []string{"red", "green", "blue"}
@@ -252,7 +252,7 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 		s.note("opened a shard from the head", isCovered)
 		sh.Recover(life, head, func() {})
 	}, func(e *expectation) {
-		if d.from.id < head.Term {
+		if d.from.id < head.Term || d.life < head.Life {
 			// Its log was given up for the head's, and with that its deletions and unsealed points.
 			maps.DeleteFunc(e.kept, func(f fact, _ bool) bool { return !sealed[f] })
 			clear(e.deleted)

@@ -35,6 +35,10 @@ func TestStoriesWithAHead(t *testing.T) {
 		TestReplicasKeepEveryPointThroughSealingAndFaults,
 		TestDeletedPointsStayGoneThroughSealingAndFaults,
 		TestAReplicaThatIsBehindPublishesNothing,
+		TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint,
+		TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards,
+		TestAFollowerFetchesADisputedBlockBeforeItDropsItsFiles,
+		TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock,
 		TestGivingUpABlockLosesNoPointThatAFollowerStillHas,
 		TestALeaderThatNeverSawThePartitionsOnlyBlockSavesItsPoints,
 		TestNoBlockIsGivenUpWhileAReplicaCannotSaveItsPoints,
@@ -84,9 +88,9 @@ func (c *lossCounter) NoteLoss(context.Context, model.Partition) error {
 func (r bucketUser) isMarked() bool { return r.store.cfg.Leadership.(*lossCounter).losses > 0 }
 
 func (r bucketUser) head(t *testing.T) *SavedList {
-	head, _, err := r.loadHead(t.Context())
+	loaded, err := r.loadHead(t.Context())
 	require.NoError(t, err)
-	return head
+	return loaded.head
 }
 
 func (r bucketUser) points(t *testing.T) int {
@@ -289,10 +293,12 @@ func TestAClusterGoesOnWithACopyOfItsBucketWhoseHeadIsBehind(t *testing.T) {
 }
 
 // This is a limit (D27). Nothing tells a copy at the bucket's own address from the bucket.
-func TestTheBucketOfTheMajorityIsTheClustersOwn(t *testing.T) {
+func TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown(t *testing.T) {
 	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
 	r := replicasWithAHead(t, copied, copied, its)
+	its.Set(buckettest.Fault{Down: true})
 	sealValue(t, r, longAgo, 1)
+	its.Set(buckettest.Fault{})
 	require.ErrorIs(t, r[2].Adopt(t.Context()), blockstore.ErrNotInBucket)
 	require.Equal(t, 1, r[2].points(t), "the third replica keeps its files")
 

@@ -55,6 +55,16 @@ func (c cuts) shares(other cuts, period uint64) bool {
 	return known && knownToOther && own == others
 }
 
+// partingAfter returns the marks with a number added to those after a period.
+func (c cuts) partingAfter(period, difference uint64) cuts {
+	c.marks = slices.Clone(c.marks)
+	later := c.from(period + 1).marks
+	for i := range later {
+		later[i] += difference
+	}
+	return c
+}
+
 // markCut adds the mark of the open period, which is about to end. It needs the lock.
 func (sh *Shard) markCut(nonce uint64) {
 	previous, hasMarks := sh.cuts.mark(sh.cuts.last)

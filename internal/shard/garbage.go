@@ -21,10 +21,10 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	} else if !served.HasHead() {
 		return sh.garbageV8(ctx, served)
 	}
-	head, _, err := sh.loadHead(ctx)
+	loaded, err := sh.loadHead(ctx)
 	if err != nil {
 		return nil, err
-	} else if sh.relationOf(head, served.List) != headIsCurrent {
+	} else if sh.relationOf(loaded.head, served.List) != headIsCurrent {
 		return nil, errors.New("the bucket's head does not have the list that this replica reads from")
 	}
 	objects, err := sh.blocks.Objects(ctx)

@@ -165,19 +165,10 @@ func (sh *Shard) adopt(ctx context.Context) error {
 			spare = append(spare, b.bytes)
 		}
 	}
-	if !logged.HasHead() {
-		return sh.blocks.DropUndisputed(ctx, spare)
-	}
-	for _, b := range spare {
-		if err := b.ConfirmUpload(ctx); err != nil {
-			return err
-		}
-		b.DropLocal()
-	}
-	return nil
+	return sh.blocks.DropUndisputed(ctx, spare)
 }
 
-// fetchBlocks downloads the blocks of h that the replica must keep. Without a head, so it does an old one that is new in h, if another
+// fetchBlocks downloads the blocks of h that the replica must keep. So it does an old one that is new in h, if another
 // replica's bucket lacks it: the files or blocks that it was made of are about to go, and its builder may have lost its copy.
 func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 	var old []*blockstore.Block
@@ -188,7 +179,7 @@ func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 			if err := b.bytes.Download(ctx); err != nil && (!lacked || h.Version == earlier.Version) {
 				return err
 			}
-		} else if !lacked && !b.bytes.IsLocal() && !h.HasHead() {
+		} else if !lacked && !b.bytes.IsLocal() {
 			old = append(old, b.bytes)
 		}
 	}

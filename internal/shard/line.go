@@ -75,9 +75,9 @@ func (c *commit) checkBucketForLine(usurper bool) error {
 	if err := c.blocks.ConfirmSameBucket(c.ctx); err != nil {
 		return err
 	}
-	// It may have been damaged only on its way here.
-	head, tag, err := c.loadHead(c.ctx)
-	if err == nil && (tag != c.tag || (head == nil) != (c.head == nil)) {
+	// Damage on the way here is either different each time, or would have hit the probe too.
+	again, err := c.loadHead(c.ctx)
+	if err == nil && (again.tag != c.tag || again.hash != c.hash) {
 		return errListChanged
 	}
 	return err

@@ -73,7 +73,8 @@ func (sh *Shard) reopenFrom(head *SavedList) {
 		sh.growth = growth{older: sh.serial, newer: sh.serial}
 		sh.advance(head.Clock)
 		sh.restoredAt = head.Clock
-		sh.period, sh.cuts = period{number: head.cuts.last + 1}, head.cuts
+		// The periods that are not sealed are empty here, so no other log must take them for its own.
+		sh.period, sh.cuts = period{number: head.cuts.last + 1}, head.cuts.partingAfter(head.Blocks.Sealed, sh.life)
 		sh.unsaved, sh.unsavedBeforeCut = 0, 0
 		sh.newHead()
 		sh.setFiles(&files{})

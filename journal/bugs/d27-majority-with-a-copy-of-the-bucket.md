@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-**This bug is partly open.** It was left by the fix of [D13](d13-a-copy-of-the-bucket.md).
-
-## Known issue
-
-If most of a partition's replicas are given a copy of the cluster's bucket while the rest are down, or its only one is, they seal into the copy. An only replica also drops its own files. So does a majority if the copy has the original's address, or if its data folders are new. Reads through the original are then marked, and those points are lost if the copy is deleted. Copy its new objects into the original first.
+**What is left of this bug is a limit,** as the last section argues. It was left by the fix of [D13](d13-a-copy-of-the-bucket.md).
 
 ## How it shows
 
@@ -71,3 +67,13 @@ A fourth reader saw the two tests of the first rule for a new address fail witho
 The same bucket in another spelling, as with a last slash, counts as a change. That only keeps copies while a replica is silent that has yet to be asked.
 
 A fifth reader started a single real node with the release before, then with this one and a copy of the bucket, and then with the release before again. That ignored `node/bucket-change` and left it in place, and every point was there. They did not accept the two histories as a proof that no fix is possible. To keep the copies is right in both until a disk is full, so a replica could keep them for as long as it has room. An only replica could ask its operator to confirm a new address. Neither has been built.
+
+## What was closed, and why the rest is settled
+
+From cluster version 9 the catalog records the bucket's address, and only `PUT /admin/bucket` changes it. A node with another `--bucket` does not write [the head](../one-head-in-the-bucket.md). That closes the cases of an only replica and of new data folders, for a copy at another address. `TestAClusterSealsIntoAnotherBucketOnceItsOperatorSaysSo` tests it.
+
+What is left is a copy under the very same `--bucket`, as by a wrong mount or endpoint, at every replica that answers. Each of them sees exactly what it would see if nobody had touched the bucket. So whatever keeps the blocks on disk here keeps them whenever a node is down, and for ever with one replica. A bucket is there for what the disks cannot hold, so one dead node would end in refused writes. To keep copies only while there is room would put the loss off, and not rule it out.
+
+`TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown` asserts that the other replica keeps its files, that its reads fail once it is refilled, and that the copy has the points.
+
+Second reading: pending.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-**Part of this bug is open,** before cluster version 8 and in a bucket that refuses to say that an object is missing. It was left by the fix of [P63](p63-an-unreadable-pointer-stops-sealing.md). There the block can still be kept for good. Before cluster version 7 it can also still be deleted too soon, but only after a restart or a change of leader.
-
-## Known issue
-
-Before cluster version 8, or in a bucket that refuses to say that an object is missing: if a partition's object `latest` in the bucket is unreadable for one to eight minutes just after a leader has failed in the middle of sealing, that leader's block stays in the bucket for good, even when its points are deleted. Before cluster version 7 a later leader deletes such a block, and can also delete one that was sealed just before a recovery. After the warning about a new ID, look for a block of the old ID that stays.
+**This bug is fixed,** as the last section says. The others describe cluster version 8 and earlier. It was left by the fix of [P63](p63-an-unreadable-pointer-stops-sealing.md).
 
 ## How it showed
 
@@ -54,3 +50,9 @@ A block that was left in doubt before version 8 also stays afterwards, since the
 
 A second reader found a gap in this argument. The two histories look the same only by their names. A leader could read the block, and in the first history it has no point that this log lacks, so that nothing would be lost with it. That would settle the two marked tests, if it were done before the deletion is purged. It was not built: the two logs may give the same numbers to different series and tenants, and a mistake in the comparison would delete the only copy of some points.
 The argument holds in full if the listing first shows the block after its points have been deleted and purged. The log then has neither the points nor the deletion, and a block of deleted points looks like one of points that it never had.
+
+## How it was closed
+
+With [the head](../one-head-in-the-bucket.md) there is no doubt. A block that the head has passed and does not name was never committed, and is collected. Nothing is sealed into a bucket that refuses what is missing. A partition behaves as before until the upgrade to cluster version 9 is finalized, and it has made its first head.
+
+The tests are `TestAnUploadThatNoHeadEverNamedIsCollectedThoughTheHeadIsDamaged`, and the end of each history of `TestTheHeadKeepsEverySealedPointThroughAnyHistory`.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.** It was left by the fix of [D26](d26-rescued-points-come-last.md).
-
-## Known issue
-
-If a lost block with points from before cluster version 7 is given up, and two followers have each kept only a part of it, a series that was sent two values for one time can then have the later one.
+**What is left of this bug is a limit,** as the last section argues. It was left by the fix of [D26](d26-rescued-points-come-last.md).
 
 ## How it shows
 
@@ -35,3 +31,12 @@ The leader could compare the points. A block that has a point which the other fo
 ## How it was checked
 
 A second reader applied the attempt again. The first story held, and the second failed, as this page says.
+
+## Why it is settled
+
+Let one follower's files have the values 2 and then 1, and the other's old block have 1. That block may be of the last period alone, and then 2 came first. Or it was merged with an earlier period that had 1 too. Nothing records which, and the block that knew is lost. Comparing points would mend the test's two stories, but not this one.
+To keep neither value would lose an acknowledged point, and to refuse would leave the answers marked for good. An operator who gives a block up accepts the loss of any of its points, and so of a first value.
+
+`TestEitherValueMayStandIfItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock` asserts that one of the two acknowledged values stands, and the same on every replica. No block that is sealed today can be affected.
+
+Second reading: pending.

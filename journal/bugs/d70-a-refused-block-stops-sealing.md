@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-**This bug is still open** if the logged list has replaced a block that the leader serves.
-
-## Known issue
-
-If a bucket answers 403 for what is missing, and lacks a block of a list that has replaced other blocks, a leader that has yet to adopt that list seals nothing more. Let the bucket say what is missing.
+**This bug is fixed,** as the last section says. The others describe cluster version 8 and earlier.
 
 ## How it showed
 
@@ -39,3 +35,9 @@ One listing at each try of a leader whose read of a block is refused.
 
 A second reader combined a refusal with a listing that lags, and broke the fix twice. In [D76](d76-going-back-from-a-refused-block.md) the leader dropped the only block with some points from its list, and in [D77](d77-a-refusal-hides-other-blocks.md) it passed over blocks that were there. Both are fixed. Another reader then found [D78](d78-going-back-to-blocks-that-a-stale-leader-deletes.md), in which a stale leader deletes the blocks just after they have been read.
 The fix also has `ConfirmUpload` keep the bucket's error as a cause. By reading, that makes no failure count as a missing block or as damage to the replica's own files, and only an error's text goes to another node.
+
+## How it was closed
+
+A leader no longer guesses what a refusal means. Before it writes [the head](../one-head-in-the-bucket.md), a node checks that the bucket says what is missing. If not, it seals nothing and logs the cause, and goes on once that is mended. A partition behaves as before until the upgrade to cluster version 9 is finalized, and it has made its first head.
+
+The tests are `TestNothingIsSealedIntoABucketThatRefusesWhatIsMissingUntilItIsMended` and `TestALeaderThatNeverSawALostBlockBuildsItAgain`.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-If a partition's list of blocks gets a new ID, and the partition is later recovered from a replica from before that, blocks that were merged meanwhile stay missing, and answers that need them are marked. If all are missing, the partition seals nothing. Give those blocks up, which a leader can do only if it has adopted its last list, and restore from the bucket.
+**This bug is fixed,** as the last section says. The others describe cluster version 8 and earlier.
 
 ## How it showed
 
@@ -33,3 +29,9 @@ In `TestPointsOfAListOfAnotherIDGoToNoSeriesThatHasTheirNumberNow`, a point of a
 ## What was not built
 
 A salvage that compares each series' labels in both logs, and does not trust its number. Or milestones of a predecessor that are kept for good, so that the recovered log knows at once where it parted from the lost one.
+
+## How it was closed
+
+A recovery goes on from [the head](../one-head-in-the-bucket.md), whatever its ID, and copies no point. An old disk that is simply started sets the head aside, marks its answers, and leaves out the blocks that were merged away. It seals on, and a restore brings their points back. A partition behaves as before until the upgrade to cluster version 9 is finalized, and it has made its first head.
+
+The tests are `TestARecoveredLogHasEverySealedPointThoughTheHeadHasAnotherID` and `TestAnOldDiskKeepsItsOwnPointsAndSetsTheHeadAside`.

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** where neither a survivor nor a bucket knows of the deletion.
-
-## Known issue
-
-After `recover` from a replica that was down during a deletion, the deleted data is back if neither a survivor nor a bucket knows of that deletion, as when a cluster of three without a bucket loses the other two. After such a recovery, make the deletions of that time again.
+**What is left of this bug is a limit,** as the last section argues.
 
 ## How it showed
 
@@ -51,3 +47,12 @@ The tests write to the same names afterwards, and require those points.
 A second reader showed that a later tenant still read the earlier one's points if only the replica had lagged, and its node had heard of the deletion. The catalog now keeps the places of a tenant's deletion in the logs too. `TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed` was seen to fail without that.
 
 Replicas that had been rebuilt elsewhere were covered later. A second reader saw `TestADeletionIsForgottenOnceNoReplicaLacksIt` fail once a silent node no longer counted, and checked that removed members do not count. A missed deletion of one host and twenty seconds took only its own point after the recovery, and spared one that was then written into that range, also after a restart.
+
+## Why it is settled
+
+The survivor's disk is the same whether or not the lost nodes deleted anything, so any design does the same in both histories. To drop the points would lose acknowledged ones. To acknowledge a deletion only once every replica has it would let one dead node stop all deletions.
+The same holds for what only a record in the bucket knew, once a [copy at the same addresses](l70-a-recovery-repeats-a-copys-deletions.md) has removed that.
+
+The default is safe: nothing happens without `--accept-loss`, `recover` says to make such deletions again, and no answer is complete until the loss is accepted. `TestADeletionThatOnlyLostNodesKnewOfIsLostAndCanBeMadeAgain` asserts the last two, and that the deletion can be made again.
+
+Second reading: pending.

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** for a copy that has the original's addresses and paths, and runs while the original is stopped.
-
-## Known issue
-
-A copy of a cluster that has the original's addresses, paths and bucket, and runs while the original is stopped, removes the original's records of deletions there. If the original is lost before it has put them back, `recover` can bring back deleted data, as in L11. Give a copy its own copy of the bucket.
+**This bug is fixed for points,** as the last section says. The others describe cluster version 8 and earlier.
 
 ## How it showed
 
@@ -66,3 +62,11 @@ If it is the copy it must leave that record, and if it is the original it should
 The first fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. A third reader undid this fix by itself, at its own commit, by having `recover` believe every writer. Its test failed, with 0 of 100 points for both tenants.
 
 Another reader undid the fix of the removal, and saw its test fail. By reading, a record that stays too long is not repeated on a replica that has it, since a recovery compares terms before indexes. No real copy of a cluster was run against that fix.
+
+## How it was closed
+
+A deletion now also rewrites [the head](../one-head-in-the-bucket.md) of each partition before it is answered, and its tombstone stays there until the points are purged. So a recovery brings back no deleted point, even if a copy has removed the record. A partition behaves as before until the upgrade to cluster version 9 is finalized, and it has made its first head.
+
+The head knows only of points. Without the record, the deletion's exemplars come back, and so do a deleted tenant's settings, documents and tokens. That is a part of the limit [L11](l11-recover-brings-back-deletions.md), by the argument above that no rule tells such a copy from the original.
+
+The tests are `TestARecoveryRepeatsADeletionThatOnlyTheHeadKnowsOf`, and `TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints` on real nodes, with the records and without.

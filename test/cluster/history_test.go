@@ -370,13 +370,6 @@ func TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne(t *testing.T
 	later.check(t, fresh)
 }
 
-func baseNames(paths []string) (names []string) {
-	for _, path := range paths {
-		names = append(names, filepath.Base(path))
-	}
-	return names
-}
-
 func TestARecoveryFromAReplicaThatWasBehindOverwritesNothingNewerInTheBucket(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
@@ -480,4 +473,9 @@ func TestAClusterSealsIntoAnotherBucketOnceItsOperatorSaysSo(t *testing.T) {
 	awaitSealed(t, n)
 	require.Len(t, blocksIn(second), 2)
 	require.Equal(t, 20, pointsIn(t, n, "a", "m[2h]"))
+}
+
+func blocksIn(bucket string) []string {
+	names, _ := filepath.Glob(bucket + "/*/*/*.block")
+	return names
 }

@@ -21,11 +21,6 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
-func blocksIn(bucket string) []string {
-	names, _ := filepath.Glob(bucket + "/*/*/*.block")
-	return names
-}
-
 func deleteMatching(n *localcluster.Node, tenant, selector string) answer {
 	return call("POST", n.URL+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), "", "X-Scope-OrgID", tenant)
 }

@@ -17,12 +17,6 @@ import (
 
 const methodWitness rpc.Method = "blocks.witness"
 
-// ConfirmWitnessed returns nil once half of the other replicas, and at least one, have seen the block in their buckets, or if the
-// partition has no other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
-func (b *Block) ConfirmWitnessed(ctx context.Context) error {
-	return b.partition.askMajority(ctx, methodWitness, b.witnessRequest(), b.Name)
-}
-
 // ErrDisputed means that another replica has looked for a block in its bucket, and has not found it.
 var ErrDisputed = errors.New("another replica's bucket lacks a block, so this one keeps its copy")
 
