@@ -67,6 +67,6 @@ Another reader undid the fix of the removal, and saw its test fail. By reading, 
 
 A deletion now also rewrites [the head](../one-head-in-the-bucket.md) of each partition before it is answered, and its tombstone stays there until the points are purged. So a recovery brings back no deleted point, even if a copy has removed the record. A partition behaves as before until the upgrade to cluster version 9 is finalized, and it has made its first head.
 
-The head knows only of points. Without the record, the deletion's exemplars come back, and so do a deleted tenant's settings, documents and tokens. That is a part of the limit [L11](l11-recover-brings-back-deletions.md), by the argument above that no rule tells such a copy from the original.
+The head knows only of points. Without the record, the deletion's exemplars come back, and so do a deleted tenant's settings, documents and tokens, unless a head shows a later tenant of its name. That is a part of the limit [L11](l11-recover-brings-back-deletions.md), by the argument above that no rule tells such a copy from the original.
 
 The tests are `TestARecoveryRepeatsADeletionThatOnlyTheHeadKnowsOf`, and `TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints` on real nodes, with the records and without.

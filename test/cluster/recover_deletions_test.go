@@ -195,6 +195,8 @@ func TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints(t *testing.T) 
 			c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
 			behind, lost := c.Nodes[0], c.Nodes[1:]
 			writeThrough(t, behind, lost[0], "a", "b", "kept")
+			deleted := team{t: t, id: "b", url: behind.URL}
+			deleted.must("PUT", "/admin/tenants/b", `{"max_series": 4321}`)
 			awaitSealed(t, c.Nodes...)
 			behind.Stop()
 			m := team{t: t, id: "a", url: lost[0].URL}
@@ -214,6 +216,7 @@ func TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints(t *testing.T) 
 			}
 
 			recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=all")
+			require.NotContains(t, deleted.call("GET", "/admin/tenants/b", "").body, `"max_series":4321`, "b is back")
 			writeHosts(t, behind, "after", "cpu.load", 7, time.Now())
 			for range 2 {
 				require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))

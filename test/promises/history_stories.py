@@ -262,6 +262,10 @@ def purge(run):
     shop.read(c.nodes[0], "points", {}, ms() - 4 * DAY, ms())
 
 
+def heads(bucket: str) -> dict[pathlib.Path, bytes]:
+    return {path: path.read_bytes() for path in pathlib.Path(bucket).glob("*/*/head")}
+
+
 @story
 def shared_bucket(run):
     """A copy of a cluster is started on the original's bucket, and deletes all its series."""
@@ -278,10 +282,13 @@ def shared_bucket(run):
         shutil.copytree(node.data, twin.data)
         copy.secrets("2" * 64)
         copy.nodes = [twin]
+        original_heads = heads(run.dir + "/bucket")
         twin.start()
         copy.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=old_total", tenant="shop")
         time.sleep(200)
         run.claim("D12", before <= blocks(), "a copy deletes none of the original's blocks")
+        untouched = bool(original_heads) and original_heads == heads(run.dir + "/bucket")
+        run.claim("D12", untouched, "a copy replaces none of the original's heads")
         copy.close()
         node.start()
     run.claim("D12", shop.read(node, "points", {}, start, end).get("complete"), "the original still reads its blocks")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
@@ -52,7 +53,9 @@ func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion) (map[
 			head, err := readWholeHead(ctx, b, blockstore.PartitionFolder(s.report.Cluster, p))
 			mu.Lock()
 			defer mu.Unlock()
-			heads[g] = head
+			if head != nil {
+				heads[g] = head
+			}
 			return err
 		})
 	}
@@ -89,6 +92,23 @@ func unlessLost(err error) error {
 	return err
 }
 
+// replacedTenants returns the deletions of those tenants whose names the heads give to later ones than this node knows
+// of. If the bucket has lost the record of such a deletion, the deleted tenant would otherwise read the later one's points.
+func (s *survivor) replacedTenants(heads map[multiraft.Group]*shard.SavedList) (deletions []catalog.RecentDeletion) {
+	for g, head := range heads {
+		for id, generation := range head.Generations {
+			if generation > s.saved.Version {
+				place := catalog.LogPosition{Term: head.Term, Index: head.Index}
+				deletions = append(deletions, catalog.RecentDeletion{
+					ID: rand.Uint64(), Tenant: id, Version: generation,
+					Committed: map[model.Partition]catalog.LogPosition{model.Partition(g): place},
+				})
+			}
+		}
+	}
+	return deletions
+}
+
 // revivalEntries returns what is added to the log of a partition that is kept or reset on this node.
 func (s *survivor) revivalEntries(p model.Partition, head *shard.SavedList, at time.Time,
 	recent []catalog.RecentDeletion, tenants []recovery.Deletion,
@@ -96,9 +116,12 @@ func (s *survivor) revivalEntries(p model.Partition, head *shard.SavedList, at t
 	var beforeHead, afterHead []catalog.RecentDeletion
 	for _, d := range recent {
 		place := d.Committed[p]
-		if head != nil && cmp.Or(cmp.Compare(place.Term, head.Term), cmp.Compare(place.Index, head.Index)) <= 0 {
+		isKnown := head != nil && cmp.Or(cmp.Compare(place.Term, head.Term), cmp.Compare(place.Index, head.Index)) <= 0
+		if isKnown {
 			beforeHead = append(beforeHead, d)
-		} else {
+		}
+		// A tenant's deletion does nothing the second time, and partition.Traces sees only an entry of its own.
+		if !isKnown || d.Series == nil {
 			afterHead = append(afterHead, d)
 		}
 	}

@@ -184,6 +184,10 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 				return fmt.Errorf("nothing has been changed, as this node's bucket cannot be read: %w; "+
 					"try again, or add --without-bucket", err)
 			}
+			s.report.RecentDeletions = append(s.report.RecentDeletions, s.replacedTenants(heads)...)
+			if plan, err = s.plan(q); err != nil {
+				return err
+			}
 		}
 		return s.carryOut(plan, heads, q)
 	})
