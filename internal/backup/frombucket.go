@@ -277,7 +277,8 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 
 // readLists returns a partition's head, and the last saved list of each ID that the head has not taken over. The newest
 // is first.
-func (r *bucketRestore) readLists(ctx context.Context, folder string, docs documents) (lists []shard.SavedList, _ error) {
+func (r *bucketRestore) readLists(ctx context.Context, folder string, docs documents) ([]shard.SavedList, error) {
+	var lists []shard.SavedList
 	read := func(name string) error {
 		state, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
 		if err != nil {

@@ -185,7 +185,7 @@ func (c *Claim) MayWriteHead(usurper bool) error {
 		return fmt.Errorf("this node may be a copy; if the bucket has the object %s, and the node has only moved "+
 			"or no other copy will ever run again, delete that", sharedMarker(c.store.cfg.Cluster))
 	} else if usurper && !c.established.Load() {
-		return fmt.Errorf("another log has written the head, so this node first waits %v for signs of a copy", claimDelay)
+		return fmt.Errorf("another log has written the head, so this node waits %v for signs of a copy", claimDelay)
 	}
 	return nil
 }

@@ -60,7 +60,9 @@ func (f pausedFolder) Rename(from, to string) error {
 
 func TestAWriterThatIsPausedInASwapNeitherStopsNorOverwritesAnother(t *testing.T) {
 	root := vfs.OS(t.TempDir())
-	paused := pausedFolder{root, func() { require.NoError(t, InFolder(root).Swap(t.Context(), "p/head", []byte("b"), Absent)) }}
+	paused := pausedFolder{root, func() {
+		require.NoError(t, InFolder(root).Swap(t.Context(), "p/head", []byte("b"), Absent))
+	}}
 	require.ErrorIs(t, InFolder(paused).Swap(t.Context(), "p/head", []byte("a"), Absent), ErrChanged)
 	data, _, err := InFolder(root).Load(t.Context(), "p/head")
 	require.NoError(t, err)

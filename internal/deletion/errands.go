@@ -24,7 +24,7 @@ type errands struct {
 func newErrands() *errands { return &errands{running: make(chan struct{}, maxPuts)} }
 
 // run does not rely on the bucket to give up in time, since nothing can interrupt a folder whose mount hangs. Once it
-// has waited in vain, it waits no more until a write has arrived, or a tenant's deletions would queue up and be refused.
+// has waited in vain, it waits no more until a write has arrived, or a tenant's deletions would queue up.
 func (e *errands) run(ctx context.Context, write func(context.Context) error) {
 	hangs := e.bucketHangs.Load()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), putTimeout)

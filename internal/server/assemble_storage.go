@@ -94,7 +94,8 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		)
 	}
 	n.compactor = compactor.New(compactor.Config{
-		Replicas: n.replicas, Claim: leader.claim, Generations: n.appliedGenerations, Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Replicas: n.replicas, Claim: leader.claim, Generations: n.appliedGenerations,
+		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas)...)

@@ -59,7 +59,8 @@ func (soleLeadership) MayWriteHead(context.Context, bool) error        { return 
 
 var (
 	errBucketUnusable = errors.New("the bucket cannot be used")
-	errWrongBucket    = fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket", errBucketUnusable)
+	errWrongBucket    = fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket",
+		errBucketUnusable)
 	// errListChanged says that the work must begin again, from the list that is logged now.
 	errListChanged = errors.New("the list of blocks has changed meanwhile")
 	errFenced      = errors.New("the partition has been recovered without these disks")
@@ -237,6 +238,10 @@ func (c *commit) noteLoss() error {
 	if c.notedLoss {
 		return nil
 	}
+	// The head of some other bucket says nothing of this log.
+	if err := c.blocks.ConfirmSameBucket(c.ctx); err != nil {
+		return err
+	}
 	err := c.store.cfg.Leadership.NoteLoss(c.ctx, c.partition)
 	c.notedLoss = err == nil
 	return err
@@ -248,7 +253,8 @@ func (sh *Shard) HasHead() bool {
 	return logged.HasHead()
 }
 
-// SaveHead brings the head, if the shard has one, up to date with the log's deletions and recoveries. It is for the leader.
+// SaveHead brings the head, if the shard has one, up to date with the log's deletions and recoveries.
+// It is for the leader.
 func (sh *Shard) SaveHead(ctx context.Context, propose Proposer) error {
 	return untilListStays(func() error {
 		logged, _ := sh.lists()

@@ -208,7 +208,8 @@ func (s *saga) goBack(d sagaDisk) {
 	if head == nil {
 		return // Nothing could then show what the disk lacks.
 	}
-	how := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}[s.rng.IntN(6)]
+	ways := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}
+	how := ways[s.rng.IntN(len(ways))]
 	s.note(how, true)
 	s.t.Logf("%s from %d entries of log %d", how, len(d.entries), d.from.id)
 	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries)}
@@ -327,7 +328,8 @@ func (s *saga) pointsOf(list *SavedList) facts {
 }
 
 func describe(l *block.List) string {
-	text := fmt.Sprintf("%s, sealed %d, line %v, %d predecessors,", l.ObjectName(), l.Sealed, l.Line, len(l.Predecessors))
+	text := fmt.Sprintf("%s, sealed %d, line %v, %d predecessors,",
+		l.ObjectName(), l.Sealed, l.Line, len(l.Predecessors))
 	for _, m := range l.Blocks {
 		text += " " + m.Name
 	}
@@ -390,7 +392,8 @@ func (s *saga) heal() {
 	leader := s.live.nodes[0]
 	for steps, progress := 0, true; progress; steps++ {
 		var err error
-		if progress, err = leader.shard.Compact(s.t.Context(), s.now.Load(), leader.propose); errors.Is(err, errFenced) {
+		progress, err = leader.shard.Compact(s.t.Context(), s.now.Load(), leader.propose)
+		if errors.Is(err, errFenced) {
 			aside := path.Join(sagaFolder, s.read(blockstore.HeadName).Blocks.AsideName())
 			progress, err = true, s.objects.Rename(path.Join(sagaFolder, blockstore.HeadName), aside)
 			s.note("let disks from before a recovery go on", true)

@@ -174,8 +174,8 @@ func TestTheFirstHeadTakesOverFromVersion8AndADiskFromBeforeLeavesItsBlocksAlone
 	require.Contains(t, r[0].objects(t), sealed)
 }
 
-// missAMergeUnderAnotherID returns a replica that has logged the second of two blocks, and not adopted it. The other has
-// then sealed a new series, lost its head and so taken a new ID, merged all, and deleted the inputs.
+// missAMergeUnderAnotherID returns a replica that has logged the second of two blocks, and not adopted it. The other
+// has then sealed a new series, lost its head and so taken a new ID, merged all, and deleted the inputs.
 func missAMergeUnderAnotherID(t *testing.T) bucketUser {
 	shared := emptyBucket()
 	r := replicasWithAHead(t, shared, shared)

@@ -53,7 +53,8 @@ func (sh *Shard) presentBlocks(ctx context.Context) ([]string, error) {
 	return sh.findInBucket(ctx, slices.Concat(logged.Blocks, served.Blocks))
 }
 
-// DeleteGarbage deletes one of the objects that Garbage has listed, unless a leader has since gone back to a list that names it.
+// DeleteGarbage deletes one of the objects that Garbage has listed, unless a leader of version 8 has since gone back
+// to a list that names it.
 func (sh *Shard) DeleteGarbage(ctx context.Context, name string) error {
 	if logged, served := sh.lists(); logged.Names(name) || served.Names(name) {
 		return nil
@@ -66,7 +67,9 @@ func (sh *Shard) unlistedBlocks(ctx context.Context, listed []string) (found []s
 	logged, served := sh.lists()
 	var wanted []*block.Meta
 	if logged.InBucket {
-		wanted = slices.DeleteFunc(slices.Clone(logged.Blocks), func(m *block.Meta) bool { return served.InBucket && served.Names(m.Name) })
+		wanted = slices.DeleteFunc(slices.Clone(logged.Blocks), func(m *block.Meta) bool {
+			return served.InBucket && served.Names(m.Name)
+		})
 	}
 	if served.InBucket {
 		wanted = append(wanted, served.Blocks...)

@@ -159,8 +159,9 @@ func (m *member) capture() {
 
 // compact takes one step.
 func (m *member) compact(faults bool) (progress bool, err error) {
+	// A head turns a stale leader away before it has proposed anything.
 	isStale := m.shard.logged.Version < m.replicas[0].logged.Version
-	m.note("refused a stale leader", isStale && m.shard.HasHead() && m.shard.SealDue()) // The head refuses it, before the log.
+	m.note("refused a stale leader", isStale && m.shard.HasHead() && m.shard.SealDue())
 	return m.shard.Compact(m.t.Context(), m.now, m.propose(faults))
 }
 
@@ -415,7 +416,8 @@ func TestReplicasKeepEveryPointThroughSealingAndFaults(t *testing.T) {
 		}
 	})
 	requireReached(t, results,
-		"published", "merged", "went back to the served list", "moved to the bucket", "refused a stale leader", "deleted garbage", "refused a read")
+		"published", "merged", "went back to the served list", "moved to the bucket",
+		"refused a stale leader", "deleted garbage", "refused a read")
 }
 
 func requireReached(t *testing.T, results []map[string]int, events ...string) {

@@ -25,7 +25,10 @@ func (c *commit) beginLine() error {
 	if err != nil {
 		return err
 	}
-	// Without a head, only the listing can show that the log has gone back.
+	// Without a head, only the listing can show that the log has gone back. So the log is asked after that too.
+	if _, err := c.confirm(); err != nil {
+		return err
+	}
 	wentBack := c.head != nil || c.base.HasSuccessor(objects) || c.base.LacksSetAside(objects)
 	c.anyBucket = c.anyBucket || wentBack
 	if err := c.checkBucketForLine(wentBackUnawares); err != nil {
@@ -155,7 +158,7 @@ func (c *commit) renameReplaced(next *block.List, others []*block.List) error {
 	return nil
 }
 
-// findInBucket returns the names of those of some blocks that the bucket has. It does not go by a listing, which may lag.
+// findInBucket returns the names of those of some blocks that the bucket has. A listing could lag.
 func (sh *Shard) findInBucket(ctx context.Context, blocks []*block.Meta) (found []string, _ error) {
 	for _, m := range blocks {
 		if slices.Contains(found, m.Name) {

@@ -27,7 +27,8 @@ func (sh *Shard) HasBlocksInBucket() bool {
 func (sh *Shard) savedHeader(list *block.List, s Standing) *shardpb.Header {
 	h := &shardpb.Header{
 		Clock: sh.clock.Load(), Serial: sh.serial, OpenPeriod: &shardpb.Period{Number: sh.period.number},
-		ServedBlocks: list.Encode(), Tombstones: sh.tombstones().after(list.Purged).toProto(), RecoveredAt: s.RecoveredAt,
+		ServedBlocks: list.Encode(), Tombstones: sh.tombstones().after(list.Purged).toProto(),
+		RecoveredAt: s.RecoveredAt,
 	}
 	for _, t := range sh.tenantsByNumber {
 		saved := &shardpb.Tenant{Name: []byte(t.name), Newest: t.newest, SealedSeriesMaxTime: math.MaxInt64}

@@ -92,7 +92,8 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	logged := sh.logged
 	c := &compaction{
 		Shard: sh, ctx: ctx, propose: propose, now: now, writesV8: writesV8,
-		base: logged, served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
+		base: logged, served: sh.served, closed: sh.period.number - 1,
+		tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
 	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.

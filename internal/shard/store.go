@@ -87,7 +87,8 @@ type Config struct {
 	ConfirmRetention func(context.Context) bool
 	// Leadership is needed if the shards have logs and a bucket.
 	Leadership Leadership
-	// ConfirmBucket, for lists without a head, fails unless this node's bucket is known to be that of the partition's other replicas too.
+	// ConfirmBucket, for lists without a head, fails unless this node's bucket is known to be that of the
+	// partition's other replicas too.
 	ConfirmBucket func(context.Context, model.Partition) error
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)

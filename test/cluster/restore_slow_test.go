@@ -292,7 +292,8 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 	awaitRestorable(t, s, "100 points")
 	c.Kill()
 	entries := regexp.MustCompile(`(?s)<Contents>.*?</Contents>`)
-	for name, hidden := range map[string]string{"listing": "/0000/", "list of blocks": "/head", "documents": "/documents/"} {
+	cases := map[string]string{"listing": "/0000/", "list of blocks": "/head", "documents": "/documents/"}
+	for name, hidden := range cases {
 		t.Run(name, func(t *testing.T) {
 			s.set(func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
 				switch {

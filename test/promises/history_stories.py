@@ -1,5 +1,5 @@
 """Old points: blocks, the bucket, backups and transfers."""
-import os, shutil, signal, subprocess, threading, time
+import os, pathlib, shutil, signal, subprocess, threading, time
 from cluster import now, until
 from load import DAY, Load, Tenant, encode, key, key_of
 from steps import ask, die, fill, ms, sure, together

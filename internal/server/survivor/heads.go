@@ -28,7 +28,8 @@ const concurrentHeads = 16
 
 // readHeads returns the heads in the bucket from which the partitions that are kept on this node may go on. It only
 // reads, since it may be run on a copy of a disk as a rehearsal. Each partition's leader replaces its head later.
-func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion) (map[multiraft.Group]*shard.SavedList, error) {
+func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
+) (map[multiraft.Group]*shard.SavedList, error) {
 	b, err := s.openBucket()
 	if b == nil || err != nil {
 		return nil, err
@@ -93,7 +94,7 @@ func unlessLost(err error) error {
 }
 
 // replacedTenants returns the deletions of those tenants whose names the heads give to later ones than this node knows
-// of. If the bucket has lost the record of such a deletion, the deleted tenant would otherwise read the later one's points.
+// of. If the bucket has lost the record of such a deletion, the deleted tenant would read the later one's points.
 func (s *survivor) replacedTenants(heads map[multiraft.Group]*shard.SavedList) (deletions []catalog.RecentDeletion) {
 	for g, head := range heads {
 		for id, generation := range head.Generations {
