@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,17 +36,19 @@ team/alerts.yml is team/alerts. A file may name its own with "namespace: NAME".
 Applying a file makes that namespace like it, deleting the groups that it lacks,
 and leaves other namespaces alone.`
 	cmd.Example = "  tidemark rules diff --tenant team-a rules/*.yaml\n  tidemark rules apply --tenant team-a rules/*.yaml"
-	var replace bool
+	var replace, skipOwed bool
 	apply := action("apply FILE...", "Make the running rules like the files", 1, many, func(paths []string) error {
-		return c.applyRules(paths, replace)
+		return c.applyRules(paths, replace, skipOwed)
 	})
 	apply.Flags().BoolVar(&replace, "replace", false, "go ahead even if every running group of a namespace is deleted")
+	apply.Flags().BoolVar(&skipOwed, "skip-owed", false, "then give up the windows that the rules of these namespaces owe")
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
 		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
 		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
 		apply,
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
+		action("skip NAMESPACE [GROUP]", "Give up the windows that rules owe, so that their readers go on", 1, 2, c.skipRules),
 	)
 	return cmd
 }
@@ -106,7 +110,7 @@ func (c *invocation) diffRules(paths []string) error {
 	return err
 }
 
-func (c *invocation) applyRules(paths []string, replace bool) error {
+func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 	wanted, err := readRuleFiles(paths)
 	if err != nil {
 		return err
@@ -129,6 +133,14 @@ func (c *invocation) applyRules(paths []string, replace bool) error {
 				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again",
 					change.Namespace, change.Group, err)
 			}
+		}
+	}
+	for _, namespace := range slices.Sorted(maps.Keys(wanted)) {
+		if !skipOwed || len(running[namespace]) == 0 {
+			continue
+		}
+		if err := c.skipOwed(url.Values{"namespace": {namespace}}); err != nil {
+			return fmt.Errorf("the rules are applied, but the windows of %s are not skipped: %w", namespace, err)
 		}
 	}
 	return c.show(changes, func(t table) {
@@ -183,15 +195,39 @@ func (c *invocation) deleteRules(names []string) error {
 	return c.show(map[string]string{"deleted": name}, func(t table) { t.row("deleted", name) })
 }
 
+func (c *invocation) skipRules(names []string) error {
+	if slices.Contains(names, "") {
+		return misuse("a namespace or a group cannot have an empty name")
+	}
+	if err := c.skipOwed(url.Values{"namespace": names[:1], "group": names[1:]}); err != nil {
+		return err
+	}
+	name := strings.Join(names, "/")
+	return c.show(map[string]string{"skipped": name}, func(t table) {
+		t.row("The rules of " + name + " give up the windows until now that they cannot finish.")
+	})
+}
+
+func (c *invocation) skipOwed(groups url.Values) error {
+	_, err := c.send(http.MethodPost, "/api/v1/rules/skip?"+groups.Encode(), nil)
+	return err
+}
+
+// A waitState says what a group or a rule waits for.
+type waitState struct{ Detail string }
+
 type groupState struct {
 	File, Name string
 	Rules      []struct {
 		Name, Type, State, LastError string
 		Alerts                       []struct{}
+		LastEvaluation               time.Time
+		WaitingFor                   waitState `json:"waiting_for"`
 	}
 	Tidemark struct {
-		EvaluatedThrough float64                 `json:"evaluated_through"`
-		WaitingFor       struct{ Detail string } `json:"waiting_for"`
+		EvaluatedThrough float64   `json:"evaluated_through"`
+		WaitingFor       waitState `json:"waiting_for"`
+		Split            bool
 	}
 }
 
@@ -211,8 +247,12 @@ func (c *invocation) listRules() error {
 		t.row("GROUP", "RULE", "STATE", "ALERTS", "EVALUATED TO", "NOTE")
 		for _, g := range data.Groups {
 			for _, r := range g.Rules {
+				through, wait := g.Tidemark.EvaluatedThrough, g.Tidemark.WaitingFor
+				if g.Tidemark.Split {
+					through, wait = float64(max(0, r.LastEvaluation.Unix())), r.WaitingFor
+				}
 				t.row(g.File+"/"+g.Name, r.Name, cmp.Or(r.State, r.Type), len(r.Alerts),
-					ago(g.Tidemark.EvaluatedThrough), cmp.Or(r.LastError, g.Tidemark.WaitingFor.Detail))
+					ago(through), cmp.Or(r.LastError, wait.Detail))
 			}
 		}
 	})

@@ -31,7 +31,7 @@ func (s *step) rewind(ctx context.Context, state *rulestate.Group) error {
 	// A date that the node has not run through is the likelier to have been wrong, so the group is not to return to it.
 	mayReturn := s.cfg.Proven == nil || s.cfg.Proven()-at > farBack.Milliseconds()
 	return s.commit(ctx, rulestate.Rewind{
-		Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, g.WindowFrom(s.id, at)),
+		Group: s.lane, At: at, Expect: state.Next, Next: min(state.Next, g.WindowFrom(s.id, at)),
 		Remember: mayReturn && state.Last-at > (farBack+g.Interval).Milliseconds(),
 	})
 }
@@ -58,7 +58,10 @@ func (s *step) isYearsBehind(state *rulestate.Group, t int64) bool {
 // resume goes on from the time that afterOldDate has given. The windows between have been evaluated already, or
 // are from before the group was made. Pending alerts are dropped, since the leap would pass for the time that they must last.
 func (s *step) resume(ctx context.Context, state *rulestate.Group, from int64) error {
-	op := rulestate.Advance{Group: s.id, Revision: state.Revision, Window: state.Next, Next: s.work.group.WindowFrom(s.id, from), Skipped: true}
+	op := rulestate.Advance{
+		Group: s.lane, Revision: state.Revision, Members: state.Members.Sum(),
+		Window: state.Next, Next: s.work.group.WindowFrom(s.id, from), Skipped: true,
+	}
 	for _, r := range state.Rules {
 		c := rulestate.Change{Rule: r.Key, Error: r.Error}
 		for _, a := range r.Alerts {

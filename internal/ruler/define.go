@@ -10,42 +10,29 @@ import (
 
 // define brings the rule state to the group's revision. The state is nil for a new group.
 func (s *step) define(ctx context.Context, state *rulestate.Group) error {
-	g := s.work.group
-	op := rulestate.Define{
-		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.beganAt(),
-		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
-		KeepGaps: s.gapsToKeep(state), FormerGaps: true,
+	var members rulestate.Members
+	if state != nil {
+		members = state.Members
 	}
-	op.Names, op.Paces = g.Names(), s.paces(state, op.Next)
+	g := s.work.group.Lane(members)
+	op := rulestate.Define{
+		Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.beganAt(),
+		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(), Names: g.Names(),
+		Members: members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
+	}
+	if s.cfg.writesV8() {
+		op.Paces = s.paces(state, op.Next)
+	}
 	if state != nil {
 		op.Expect = state.Next
-		if finishing := s.rulesInForce(); finishing != g {
-			op.Rules = append(op.Rules, finishing.Keys()...)
+		if finishing := s.rulesInForce(); finishing != s.work.group {
+			op.Rules = append(op.Rules, finishing.Lane(members).Keys()...)
 		}
 		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
 			return err
 		}
 	}
 	return s.commit(ctx, op)
-}
-
-// paces returns a rulestate.Define's Paces, given its first window. A group that has none yet is known by the revision that it leaves.
-func (s *step) paces(state *rulestate.Group, first int64) rulestate.Paces {
-	next := rulestate.Pace{First: first, Interval: s.work.group.Interval.Milliseconds()}
-	if state == nil {
-		return rulestate.Paces{next}
-	}
-	next.After = state.Last
-	paces := state.Paces
-	for _, left := range s.listed {
-		if len(paces) > 0 || left.Revision != state.Revision {
-			continue
-		}
-		if g := (rules.Group{Interval: flowOf(s.cfg.Processors, left).Interval}); g.Interval > 0 {
-			paces = rulestate.Paces{{After: left.UpdatedAt, First: g.WindowFrom(s.id, left.UpdatedAt+1), Interval: g.Interval.Milliseconds()}}
-		}
-	}
-	return paces.With(next)
 }
 
 // definedAt is when the step's revision was made. The node that took it may have had a clock that was ahead.
@@ -86,7 +73,7 @@ func (s *step) nextWindow(state *rulestate.Group) int64 {
 
 // rulesInForce returns the rules for the group's next window. They are its own, unless an older revision has recorded ahead.
 func (s *step) rulesInForce() *rules.Group {
-	ahead := s.owner.Rules().Ahead(s.id)
+	ahead := s.owner.Rules().Ahead(s.lane)
 	if ahead == nil || ahead.Revision == s.source.Revision {
 		return s.work.group
 	}
@@ -117,7 +104,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 		return nil
 	}
 	last := state.Last
-	if ahead := s.owner.Rules().Ahead(s.id); ahead != nil && g == nil {
+	if ahead := s.owner.Rules().Ahead(state.ID); ahead != nil && g == nil {
 		last = ahead.Through
 	}
 	// Without a hold, a rule that is made any later would not be known yet.
@@ -127,7 +114,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 	}
 	latest += s.tenant.Settings.Lateness().Milliseconds()
 	parsed := map[*catalog.RuleGroup]*rules.Group{}
-	return rules.EndMoved(ctx, s, gone, state.Last, func(metric string) (_ rules.Handover, moved bool) {
+	return rules.EndMoved(ctx, s, s.policy(state), gone, state.Last, func(metric string) (_ rules.Handover, moved bool) {
 		var groups []rules.Handover
 		for _, id := range s.tenantGroups.graph().Recorders(metric) {
 			if id != s.id {

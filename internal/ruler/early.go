@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -69,8 +67,8 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 	}
 }
 
-// evaluateAround runs an early pass, if one is due, for a group that waits for a block. The block may be gone
-// for days, and the alerts that do not need it should page meanwhile.
+// evaluateAround runs an early pass, if one is due, for a lane that is stalled. That may last
+// for days, and the alerts whose own series are whole should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
 	if now := s.cfg.Clock.Mono(); s.work.early.wanted(&s.outlook, now) && now >= s.work.early.restedAt {
 		s.evaluateEarly(ctx, state)
@@ -146,41 +144,16 @@ func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
 	return nil
 }
 
-func (s earlyStore) Gaps(ctx context.Context, r *rules.Rule) (gaps []rules.ShortOutput, _ error) {
-	graph := s.tenantGroups.graph()
-	if e := s.tenantGroups.entries[s.id]; e != nil {
-		gaps = slices.Clone(e.knownRedefined(s.cfg.Processors))
-	}
-	var sources []*catalog.RuleGroup
-	for _, f := range graph.Dependencies(s.id) {
-		if graph.Feeds(f.ID, r) {
-			sources = append(sources, s.tenantGroups.entries[f.ID].source)
-		}
-	}
-	answers := s.gather(ctx, sources, false)
-	for _, source := range sources {
-		p := answers[source.Created]
-		if !p.confirmed {
-			return nil, waitf(WaitDependency, "too few replicas of group %s/%s answer", source.Namespace, source.Name)
-		}
-		if s.mayLackGaps(p) {
-			return nil, catalogBehind()
-		}
-		gaps = slices.Concat(gaps, graph.ShortOutputs(p.ID, p.Gaps), s.tenantGroups.entries[p.ID].knownRedefined(s.cfg.Processors))
-	}
-	return gaps, nil
-}
-
 func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {
 	// logged is 0 unless the rule state has the group's present definition.
 	logged := func() int64 {
-		if ahead := s.owner.Rules().Ahead(s.id); ahead != nil && ahead.Revision == s.source.Revision {
+		if ahead := s.owner.Rules().Ahead(s.lane); ahead != nil && ahead.Revision == s.source.Revision {
 			return ahead.Through
 		}
 		return 0
 	}
 	if state := s.state(); state != nil && logged() < through {
-		op := rulestate.RecordAhead{Group: s.id, Expect: state.Next, Ahead: rulestate.Ahead{Revision: s.source.Revision, Through: through}}
+		op := rulestate.RecordAhead{Group: s.lane, Expect: state.Next, Ahead: rulestate.Ahead{Revision: s.source.Revision, Through: through}}
 		if logged() == 0 {
 			op.Ahead.Source = s.source.YAML
 		}

@@ -133,8 +133,8 @@ func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, pag
 }
 
 func hasRule(state *rulestate.State, rule rulestate.RuleID) bool {
-	g := state.Group(rule.Group)
-	return g != nil && g.Rule(rule.Key).Since != 0
+	has := func(lane *rulestate.Group) bool { return lane.Rule(rule.Key).Since != 0 }
+	return slices.ContainsFunc(state.Lanes(rule.Group), has)
 }
 
 // hasAlert decodes only the flows whose bytes have the name, since a tenant may have thousands.

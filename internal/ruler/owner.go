@@ -29,7 +29,7 @@ type ownerPartition struct {
 	// parsed has each job's *rules.Group by its ID, for the links in pages.
 	parsed sync.Map
 
-	// Only the scheduler's loop uses these.
+	// Only the scheduler's loop uses these. The jobs are by their lanes.
 	jobs         map[uint64]*job
 	rulesVersion uint64
 	listed       bool

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 const (
@@ -25,6 +27,7 @@ const (
 )
 
 // progress is one replica's answer about a group. It is committed, but a follower's may be old.
+// If the group has several lanes, it has come as far as the slowest.
 type progress struct {
 	ID       uint64       `json:"id"`
 	Revision uint64       `json:"revision,omitempty"`
@@ -34,6 +37,8 @@ type progress struct {
 	Delay    int64        `json:"delay,omitempty"`
 	Leading  bool         `json:"leading,omitempty"`
 	Leader   leaderStatus `json:"note,omitzero"`
+	// Lanes is empty if there is only the main lane, and otherwise begins with that.
+	Lanes []LaneStatus `json:"lanes,omitempty"`
 	// Gaps are as of Next, with those that have left the group. GapsForgottenAt is as in rulestate.State.FormerGaps.
 	Gaps            map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
 	GapsForgottenAt uint64                              `json:"gaps_forgotten_at,omitempty"`
@@ -85,11 +90,21 @@ type wireAlert struct {
 
 func (p progress) starting() bool { return p.Membership != nil && p.Membership.Starting }
 
-func (p progress) after(other progress) bool {
-	if p.Revision != other.Revision {
-		return p.Revision > other.Revision
+// split returns the group's main lane and its side lanes.
+func (p progress) split() (main LaneStatus, sideLanes []LaneStatus) {
+	if len(p.Lanes) == 0 {
+		return LaneStatus{Revision: p.Revision, Next: p.Next}, nil
 	}
-	return p.Next > other.Next || (p.Next == other.Next && p.Leading)
+	return p.Lanes[0], p.Lanes[1:]
+}
+
+func (p progress) after(other progress) bool {
+	mine, _ := p.split()
+	theirs, _ := other.split()
+	order := cmp.Or(
+		cmp.Compare(mine.Revision, theirs.Revision), cmp.Compare(mine.Next, theirs.Next), cmp.Compare(p.Next, other.Next),
+	)
+	return order > 0 || (order == 0 && p.Leading)
 }
 
 type progressRequest struct {
@@ -104,11 +119,17 @@ func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, b
 	if r == nil {
 		return progress{}, false
 	}
-	return s.progressWithGaps(r.Rules(), id, r.Rules().Group(id)), true
+	return s.progressWithGaps(r.Rules(), id, r.Rules().Lanes(id)), true
 }
 
-func (s *Scheduler) progressWithGaps(in *rulestate.State, id uint64, g *rulestate.Group) progress {
+func (s *Scheduler) progressWithGaps(in *rulestate.State, id uint64, lanes []*rulestate.Group) progress {
+	g := rulestate.Whole(lanes)
 	p := progressOf(id, g)
+	if len(lanes) > 1 {
+		p.Lanes = codec.Convert(lanes, func(l *rulestate.Group) LaneStatus {
+			return LaneStatus{Members: l.Members, Revision: l.Revision, Last: l.Last, Next: l.Next}
+		})
+	}
 	p.Gaps, p.GapsForgottenAt = s.gapsOf(in, id, g)
 	return p
 }
@@ -144,19 +165,19 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		status := r.Status()
 		leading := status.Leading
 		for _, id := range ids {
-			g := r.Rules().Group(id)
-			p := s.progressWithGaps(r.Rules(), id, g)
+			lanes := r.Rules().Lanes(id)
+			p := s.progressWithGaps(r.Rules(), id, lanes)
 			p.Leading, p.VacantFor = leading, vacantFor
 			if leading {
-				p.Leader = s.leaderStatusOf(id)
+				s.addLeaderStatus(&p, lanes)
 			}
 			if request.Rules {
 				p.addVoters(status, s.cfg.Network.Self())
+				groups = append(groups, rulestate.Whole(lanes))
 			} else {
 				p.Leader.Early = nil
 			}
 			answer = append(answer, p)
-			groups = append(groups, g)
 		}
 	}
 	if request.Rules {
@@ -166,6 +187,23 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		}
 	}
 	return append(answer, vacancies...), nil
+}
+
+// addLeaderStatus adds what the leader knows of each lane. The group waits for what its slowest lane does.
+func (s *Scheduler) addLeaderStatus(p *progress, lanes []*rulestate.Group) {
+	p.Leader = s.leaderStatusOf(p.ID)
+	if len(p.Lanes) == 0 {
+		return
+	}
+	p.Leader.Early = map[rulestate.RuleKey]rules.EarlyStatus{}
+	for i, lane := range lanes {
+		status := s.leaderStatusOf(lane.ID)
+		p.Lanes[i].Wait = status.Wait
+		maps.Copy(p.Leader.Early, status.Early)
+		if lane.Next == p.Next {
+			p.Leader.Wait = status.Wait
+		}
+	}
 }
 
 // addVoters adds what a list needs to count a majority.

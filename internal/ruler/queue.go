@@ -16,11 +16,12 @@ const immediately = math.MinInt64
 // watermarkStep is how far a healthy watermark moves at a time.
 const watermarkStep = time.Second
 
-// A job is a group that this node looks after. It is in its tenant's queue, backing off, or under way.
+// A job is a lane of a group that this node looks after. It is in its tenant's queue, backing off, or under way.
 type job struct {
-	id    uint64
-	owner *ownerPartition
-	queue *tenantQueue
+	// id is the group's, and lane the ID of the lane's state. They are equal in a main lane.
+	id, lane uint64
+	owner    *ownerPartition
+	queue    *tenantQueue
 	// revisions are empty once the catalog has forgotten a group that has been deleted.
 	revisions revisions
 	listedAt  uint64
@@ -53,7 +54,7 @@ type tenantQueue struct {
 	outlook watermark.Outlook
 	// askedAt is the owner partition's clock when it was last asked for.
 	askedAt int64
-	// catchingUp is a job that has just taken a step, and is still far behind its early passes or waits for a block. Those passes need a fresh outlook.
+	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those passes need a fresh outlook.
 	catchingUp                    *job
 	advancedAt                    time.Duration
 	asking, unreachable, runnable bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -47,6 +48,19 @@ func (r revisions) from(state *rulestate.Group) revisions {
 	return r
 }
 
+// reached returns the time before which a lane is known to have written everything, given its revision and its next
+// window. An older revision, whose windows may be further apart, says nothing of the time after it ended, and nothing at
+// all if the catalog has not kept it.
+func (r revisions) reached(revision uint64, next int64) int64 {
+	if revision >= r.changed() {
+		return next
+	}
+	if i := slices.IndexFunc(r, func(source *catalog.RuleGroup) bool { return source.Revision == revision }); i >= 0 {
+		return min(next, r[i].EndedAt)
+	}
+	return 0
+}
+
 // byGroup sorts what the catalog lists by the groups' IDs.
 func byGroup(listed []*catalog.RuleGroup) map[uint64]revisions {
 	groups := make(map[uint64]revisions, len(listed))
@@ -66,22 +80,37 @@ type succession struct {
 func (s *step) load() error {
 	s.source = s.revisions[0]
 	if s.work.revision != s.source.Revision {
-		g, err := parse(s.cfg.Processors, s.source)
+		g, err := s.parseSource()
 		if err != nil && !s.source.Superseded() {
 			return waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
 		}
 		if err != nil {
 			g = &rules.Group{Interval: rules.DefaultInterval} // It has nothing to evaluate until the revision that mends it.
 		}
-		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn}
+		w := s.work
+		*w = work{
+			group: g, revision: s.source.Revision,
+			withdrawn: w.withdrawn, changed: w.changed, members: w.members, costly: w.costly, stall: w.stall,
+		}
 		s.streak = streak{}
-		s.owner.parsed.Store(s.id, g)
+		s.owner.parsed.Store(s.lane, g)
 	}
 	s.tenantGroups.shareParsed(s.source, s.work.group)
 	if s.source.Superseded() && !slices.Equal(s.work.succession.of, s.revisions) {
 		s.work.succession = succession{of: s.revisions, Succession: s.work.group.SucceededBy(s.laterGroups)}
 	}
 	return nil
+}
+
+// parseSource lets the side lanes of a group share one copy, since there may be as many as it has rules.
+func (s *step) parseSource() (*rules.Group, error) {
+	processors, source := s.cfg.Processors, s.source
+	parsed := sync.OnceValues(func() (*rules.Group, error) { return parse(processors, source) })
+	if e := s.tenantGroups.entries[s.id]; e != nil && s.lane != s.id {
+		shared, _ := e.parsedForLanes.LoadOrStore(source.Revision, parsed)
+		parsed = shared.(func() (*rules.Group, error))
+	}
+	return parsed()
 }
 
 // laterGroups yields the revisions after the step's. It yields nil for one that is not valid, and for a deletion.
@@ -132,21 +161,24 @@ func (s *step) mayGiveWay(state *rulestate.Group) bool {
 // giveWay moves the group on to its next revision, or ends it if there is none. The series that have moved to
 // other groups are ended first, since their readers go on as soon as the rule state has changed.
 func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
+	if err := s.restAfterStall(state); err != nil {
+		return err
+	}
 	end := min(s.source.EndedAt, s.Now())
 	if len(s.revisions) == 1 {
 		if err := s.endSeries(ctx, state, end); err != nil {
 			return err
 		}
 		return s.commit(ctx, rulestate.Define{
-			Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
-			KeepGaps: s.gapsToKeep(state), FormerGaps: true,
+			Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
+			Members: state.Members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 		})
 	}
 	s.revisions = s.revisions[1:]
 	if err := s.load(); err != nil {
 		return err
 	}
-	if s.owner.Rules().Ahead(s.id) == nil {
+	if s.owner.Rules().Ahead(s.lane) == nil {
 		keys := s.work.group.Keys()
 		gone := slices.DeleteFunc(slices.Clone(state.Rules), func(r rulestate.Rule) bool { return slices.Contains(keys, r.Key) })
 		if err := s.endMoved(ctx, s.work.group, gone, state, s.nextWindow(state)); err != nil {
@@ -162,7 +194,7 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 	// The windows before the deletion must not open these pages again.
 	deleted := max(s.listed.newest().UpdatedAt, s.listed.newest().EndedAt, state.Next)
 	for _, key := range s.work.succession.DeletedAlerts {
-		op := rulestate.Early{Group: s.id, Revision: state.Revision, Expect: state.Next, Rule: key, Withdraws: true}
+		op := rulestate.Early{Group: s.lane, Revision: state.Revision, Expect: state.Next, Rule: key, Withdraws: true}
 		for _, a := range state.Rule(key).Current() {
 			if a.Firing() {
 				op.Transitions = append(op.Transitions, rulestate.Transition{Alert: rulestate.Alert{Labels: a.Labels}, Window: deleted})
@@ -196,7 +228,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 				if !source.Superseded() || !r.Status().Leading {
 					break
 				}
-				state := r.Rules().Group(source.Created)
+				state := rulestate.Whole(r.Rules().Lanes(source.Created))
 				if state == nil || state.Revision <= source.Revision {
 					continue
 				}

@@ -14,6 +14,8 @@
 // pass (early.go) pages for those of the group's alerts whose own series are complete. Any replica of the
 // owner partition raises TidemarkAlertsDelayed when a wait grows long. Afterwards the group reads the windows
 // that it has missed in one query, and commits them one by one.
+//
+// A rule that cannot finish a window owes it, and stays behind with its readers while the others go on. See lanes.go.
 package ruler
 
 import (
@@ -74,6 +76,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
+
+func (c *Config) writesV8() bool { return c.ClusterVersion != nil && c.ClusterVersion().WritesV8() }
 
 // Catalog is this node's copy of the catalog.
 type Catalog interface {

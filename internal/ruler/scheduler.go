@@ -48,7 +48,7 @@ type Scheduler struct {
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	time           clusterTime
 	nodeQuota      nodeQuota
-	leaderStatuses sync.Map // group ID → *leaderStatus
+	leaderStatuses sync.Map // lane ID → *leaderStatus
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
@@ -200,31 +200,31 @@ func (s *Scheduler) followCatalog() {
 		h.rulesVersion = version
 		groups := byGroup(sources)
 		for _, source := range sources {
-			s.assign(h, source.Created, source.Tenant, groups[source.Created])
+			s.assign(h, source.Created, source.Created, source.Tenant, groups[source.Created])
 		}
-		for id, j := range h.jobs {
+		for _, j := range h.jobs {
 			if j.listedAt != version {
-				s.assign(h, id, j.queue.tenant, nil)
+				s.assign(h, j.id, j.lane, j.queue.tenant, groups[j.id])
 			}
 		}
 		for _, g := range h.Rules().Groups() {
-			if h.jobs[g.ID] == nil && g.Revision < version {
-				s.assign(h, g.ID, g.Tenant, nil)
+			if h.jobs[g.ID] == nil && g.IsMain() && g.Revision < version {
+				s.assign(h, g.ID, g.ID, g.Tenant, nil)
 			}
 		}
 	}
 	s.metrics.groups.Set(float64(s.groups))
 }
 
-// assign gives a group's job its revisions.
-func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, listed revisions) {
-	j := h.jobs[id]
+// assign gives the job of a group's lane its revisions.
+func (s *Scheduler) assign(h *ownerPartition, id, lane uint64, tenant string, listed revisions) *job {
+	j := h.jobs[lane]
 	if j == nil {
 		if s.tenants[tenant] == nil {
 			s.tenants[tenant] = &tenantQueue{tenant: tenant}
 		}
-		j = &job{id: id, owner: h, queue: s.tenants[tenant], revisions: listed}
-		h.jobs[id] = j
+		j = &job{id: id, lane: lane, owner: h, queue: s.tenants[tenant], revisions: listed}
+		h.jobs[lane] = j
 		j.queue.jobs++
 		s.groups++
 		j.queue.enqueue(j, immediately)
@@ -236,6 +236,7 @@ func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, listed r
 			j.queue.enqueue(j, immediately)
 		}
 	}
+	return j
 }
 
 func (s *Scheduler) dropJob(j *job) {
@@ -243,9 +244,9 @@ func (s *Scheduler) dropJob(j *job) {
 	j.queue.remove(j)
 	j.queue.jobs--
 	s.groups--
-	delete(j.owner.jobs, j.id)
-	j.owner.parsed.Delete(j.id)
-	s.leaderStatuses.Delete(j.id)
+	delete(j.owner.jobs, j.lane)
+	j.owner.parsed.Delete(j.lane)
+	s.leaderStatuses.Delete(j.lane)
 }
 
 // followWatermarks looks at the earliest window of each tenant that waits for the watermark, and asks the
@@ -344,7 +345,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l.running++
 	s.running++
 	st := &step{
-		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
+		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
@@ -366,13 +367,16 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	l := j.queue
 	l.running--
 	s.running--
+	s.followLanes(j)
 	switch {
 	case j.dropped:
+	case j.lane != j.id && st.state() == nil:
+		s.dropJob(j)
 	case !slices.Equal(j.revisions, st.listed), st.clockResets != s.clockResets:
 		l.enqueue(j, immediately)
 	case err != nil:
 		st.noteWait(err)
-		if st.unreadable {
+		if st.stalled {
 			l.catchingUp = j
 		}
 		j.backoff = min(max(2*j.backoff, firstRetry), lastRetry)
@@ -380,7 +384,7 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	case len(j.revisions) == 0:
 		s.dropJob(j)
 	default:
-		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
+		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
 		j.backoff = 0
 		l.enqueue(j, due)
 		if due < l.outlook.Tenant && j.work.early.farBehind(due) {

@@ -22,7 +22,7 @@ import (
 
 // A rule that takes all the memory or time that a query may have would take it again in
 // every window, and its group would fall ever further behind. Such a rule is set aside: for a while
-// it fails without being evaluated. Like any rule that fails, it keeps its alerts as they were.
+// it is not evaluated. An alerting rule fails meanwhile, and keeps its alerts as they were. A recording rule owes its window.
 
 const (
 	setAsideAlert = "TidemarkRuleSetAside"
@@ -34,7 +34,7 @@ const (
 	failuresOutsideSandbox = 3
 )
 
-// costlyQueries are the expressions of one revision of a group that have lately been too
+// costlyQueries are the expressions of one lane that have lately been too
 // costly, by their text. Only the group's leader knows them, so a new leader tries each once more.
 type costlyQueries map[string]*costlyQuery
 
@@ -120,7 +120,8 @@ func (s *Scheduler) watchSetAside(ctx context.Context) {
 		var notices []announce.Notice
 		for owner, r := range held {
 			for _, source := range s.cfg.Catalog.RuleGroupsAt(owner) {
-				if alert, ok := setAsideAlertOf(source, r.Rules().Group(source.Created)); ok {
+				state := rulestate.Whole(r.Rules().Lanes(source.Created))
+				if alert, ok := setAsideAlertOf(source, state); ok {
 					alert.StartsAt = now
 					notices = append(notices, announce.Notice{Tenant: source.Tenant, Partition: owner, Alert: alert})
 				}

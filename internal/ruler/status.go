@@ -36,8 +36,20 @@ type GroupStatus struct {
 	Rules map[rulestate.RuleKey]RuleStatus
 	// Early has the rules that the present leader has evaluated early. Those whose Through is before Next are out of date.
 	Early map[rulestate.RuleKey]rules.EarlyStatus
+	// Lanes is empty unless some rules are behind the others. The fields above then describe the slowest.
+	Lanes []LaneStatus
 
 	turnout turnout
+}
+
+// A LaneStatus is how far some of a group's rules have got.
+type LaneStatus struct {
+	Members  rulestate.Members `json:"members"`
+	Revision uint64            `json:"revision"`
+	Last     int64             `json:"last"`
+	Next     int64             `json:"next"`
+	// Wait is known only to the leader.
+	Wait *Wait `json:"wait,omitempty"`
 }
 
 // RuleStatus is the state of one rule.
@@ -75,6 +87,7 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 		g := GroupStatus{
 			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
 			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early, turnout: p.turnout,
+			Lanes: p.Lanes,
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {

@@ -53,16 +53,20 @@ type work struct {
 	succession succession
 	// withdrawn is the latest change of the group for which withdraw has run.
 	withdrawn uint64
+	// changed and members are the group's last change and the lane's members, as of the last step.
+	changed, members uint64
+	stall            stall
 
 	took time.Duration
 }
 
-// A step brings one group's rule state one operation closer to the catalog and the watermark.
+// A step brings one lane's rule state one operation closer to the catalog and the watermark.
 type step struct {
 	*Scheduler
-	id    uint64
-	owner *ownerPartition
-	work  *work
+	// id is the group's, and lane the ID of the lane's state.
+	id, lane uint64
+	owner    *ownerPartition
+	work     *work
 	// listed are the job's revisions, and revisions those that it has not left behind. The step works by the first, its source.
 	listed, revisions revisions
 	source            *catalog.RuleGroup
@@ -81,12 +85,15 @@ type step struct {
 	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
 	gapsAwaited []model.Partition
 	lostGaps    []catalog.DroppedGap
-	// unreadable says that the window, or one that it waits for, needs a block that no replica can read.
-	unreadable bool
+	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
+	stalled bool
 }
 
 // run returns the time that the watermark must pass before the next step, or why this one must be tried again.
 func (s *step) run(ctx context.Context) (due int64, err error) {
+	if s.lane != s.id && len(s.listed) == 0 {
+		return 0, nil // The main lane removes the whole group.
+	}
 	var ok bool
 	s.tenant, ok = s.cfg.Catalog.Tenant(s.tenantID)
 	if !ok && len(s.listed) == 0 && s.state() == nil {
@@ -103,6 +110,9 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		return 0, waitf(WaitCatalog, "the group's tenant has been deleted")
 	}
 	state := s.state()
+	if state == nil && s.lane != s.id {
+		return never, nil // The lane has joined another.
+	}
 	// A deleted group that has finished runs again only if a recovered catalog has it, under a new revision.
 	if state != nil && state.Next == never && state.Revision > s.listed.newest().Revision {
 		return never, nil
@@ -111,13 +121,18 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if err := s.load(); err != nil {
 		return 0, err
 	}
+	s.forgetOutdated(state)
 	if s.source.Superseded() && s.work.withdrawn != s.listed.changed() && state != nil && state.Revision == s.source.Revision {
 		return immediately, s.withdraw(ctx, state)
 	}
 	if err := s.awaitLostGaps(ctx); err != nil {
 		return 0, err
 	}
-	return s.advance(ctx, state)
+	due, err = s.advance(ctx, state)
+	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
+		return immediately, s.oweHandover(ctx, state, owed)
+	}
+	return due, err
 }
 
 // advance does what the group's state calls for. That is nil for a new group.
@@ -142,7 +157,7 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)
-		if err != nil && s.unreadable {
+		if err != nil && s.stalled {
 			s.evaluateAround(ctx, state)
 		}
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Limit && s.outlook.Held():
@@ -155,13 +170,15 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 	if state == nil || state.Revision != s.source.Revision {
 		return 0, catalogBehind()
 	}
-	if !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
+	// Results that were read for other members may be from before their input was written.
+	regrouped := state.Members.Sum() != s.work.members
+	if regrouped || !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
 		s.streak = streak{}
 	}
 	return s.due(state), nil
 }
 
-func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.id) }
+func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
 
 // due is the time that the watermark must pass before the group's next window is evaluated, or its revision gives way.
 func (s *step) due(state *rulestate.Group) int64 {
@@ -197,8 +214,11 @@ func (s *step) remove(ctx context.Context) error {
 	if err := s.awaitRoomForGaps(state); err != nil {
 		return err
 	}
-	if state.Next != never {
-		if err := s.endSeries(ctx, state, s.time.now()); err != nil {
+	for _, lane := range s.owner.Rules().Lanes(s.id) {
+		if lane.Next == never {
+			continue
+		}
+		if err := s.endSeries(ctx, lane, s.time.now()); err != nil {
 			return err
 		}
 	}
@@ -221,53 +241,74 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		return err
 	} else if skip {
 		return s.commit(ctx, rulestate.Advance{
-			Group: s.id, Revision: state.Revision, Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Skipped: true,
+			Group: s.lane, Revision: state.Revision, Members: state.Members.Sum(),
+			Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Skipped: true,
 		})
 	}
-
-	if !s.work.window.Follows(state) {
-		inForce := s.rulesInForce()
-		if err := s.endMoved(ctx, inForce, inForce.Lacking(state), state, state.Next); err != nil {
-			return err
-		}
-		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external())
+	if err := s.restAfterStall(state); err != nil {
+		return err
 	}
-	s.work.window.SetSuccession(s.work.succession.Succession)
-	s.work.window.SetExpiry(s.expiry())
-	s.showGaps(state)
-	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
-	if s.streak.batch == nil {
-		s.streak.batch = rules.NewBatch(s.lastReady(state))
+	if err := s.prepareWindow(ctx, state); err != nil {
+		return err
 	}
 	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
 	if err != nil {
 		return err
 	}
 	began := s.cfg.Clock.Mono()
-	op, err := func() (rulestate.Advance, error) {
+	outcome, err := func() (rules.Outcome, error) {
 		defer leave()
 		return s.work.window.Run(ctx, s, s.streak.batch)
 	}()
-	if errors.Is(err, rules.ErrLost) {
+	if errors.Is(err, rules.ErrLost) || errors.Is(err, rules.ErrUnreadable) {
 		return waitf(WaitQuery, "a rule cannot be evaluated: %v", err)
 	}
 	if err != nil {
 		return err
 	}
+	if outcome.Stalled != nil {
+		return s.stallOn(ctx, state, outcome)
+	}
 	took := s.cfg.Clock.Mono() - began
 	if s.onTime {
 		time.Sleep(untilBatch(s.cfg.Clock.Now(), 0))
 	}
-	if err := s.commit(ctx, op); err != nil {
+	if err := s.commit(ctx, outcome.Ops...); err != nil {
 		return err
 	}
+	s.noteEvaluated(state, took)
+	return nil
+}
 
+// prepareWindow begins the lane's next window unless an earlier step has, and tells it what is known by now.
+func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error {
+	if policy := s.policy(state); !s.work.window.Follows(state, policy) {
+		inForce := s.rulesInForce()
+		if err := s.endMoved(ctx, inForce, inForce.Lacking(state), state, state.Next); err != nil {
+			return err
+		}
+		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external(), policy)
+	}
+	s.work.window.SetSuccession(s.work.succession.Succession)
+	s.work.window.SetExpiry(s.expiry())
+	s.work.window.SetLags(s.lags(state, state.Next))
+	s.showGaps(state)
+	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
+	if s.streak.batch == nil {
+		s.streak.batch = rules.NewBatch(s.lastReady(state))
+	}
+	s.view = nil // It must be no older than what the window has just been told.
+	return nil
+}
+
+// noteEvaluated counts a window that has been committed, given the state before it.
+func (s *step) noteEvaluated(state *rulestate.Group, took time.Duration) {
 	now := s.cfg.Clock.Now().UnixMilli()
 	s.work.window = nil
 	s.work.took = took
 	s.metrics.duration.Observe(took.Seconds())
 	s.metrics.delay.Observe(float64(now-state.Next-state.Delay) / 1000)
-	s.metrics.evaluations.Add(float64(len(g.Rules)))
+	s.metrics.evaluations.Add(float64(min(len(s.work.group.Rules), len(state.Rules))))
 	if after := s.state(); after != nil {
 		for _, r := range after.Rules {
 			if r.Error != "" {
@@ -275,83 +316,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 			}
 		}
 	}
-	return nil
-}
-
-// showGaps tells the step's window what it needs to deal with gaps.
-func (s *step) showGaps(state *rulestate.Group) {
-	gaps := append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...)
-	s.work.window.SetDependencyGaps(gaps)
-	s.work.window.SetGapHistories(true)
-	s.work.window.SetFailedRecorders(true)
-	s.work.window.SetGapNames(s.gapName)
-	s.work.window.SetSuccessors(s.successors())
-	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
-		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
-	}
-}
-
-// awaitDependencies fails while a group that feeds this one owes it a window. Otherwise
-// it reports whether the window comes before a dependency had recorded anything.
-func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (skip bool, err error) {
-	graph := s.tenantGroups.graph()
-	window := state.Next
-	for _, source := range s.owing(window) {
-		if p, ok := s.localProgress(source.Owner, source.Created); ok && !s.mayLackGaps(p) {
-			s.tenantGroups.entries[p.ID].noteProgress(p)
-		}
-	}
-	if sources := s.owing(window); len(sources) > 0 {
-		for id, p := range s.gather(ctx, sources, false) {
-			if s.mayLackGaps(p) {
-				return false, catalogBehind()
-			}
-			s.tenantGroups.entries[id].noteProgress(p)
-			s.unreadable = s.unreadable || p.Leader.Unreadable
-		}
-	}
-	if sources := s.owing(window); len(sources) > 0 {
-		return false, waitf(WaitDependency, "group %s/%s has yet to write what this one reads", sources[0].Namespace, sources[0].Name)
-	}
-
-	if state.First != 0 || window-s.source.CreatedAt > maxFirstWindowDelay.Milliseconds() {
-		return false, nil
-	}
-	for _, f := range graph.Dependencies(s.id) {
-		// A group that is made or deleted much later is no reason to pass over a window of a hold.
-		e := s.tenantGroups.entries[f.ID]
-		first, next := e.progress()
-		if e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds() && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// owing returns the groups that are not known to have written all that a window may read.
-func (s *step) owing(window int64) (sources []*catalog.RuleGroup) {
-	graph := s.tenantGroups.graph()
-	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
-	for _, f := range graph.Dependencies(s.id) {
-		e := s.tenantGroups.entries[f.ID]
-		if _, next := e.progress(); graph.Waits(s.id, window, horizon, f.ID, next) {
-			sources = append(sources, e.source)
-		}
-	}
-	return sources
-}
-
-// lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a window.
-func (s *step) lastReady(state *rulestate.Group) int64 {
-	last := state.Next
-	for range maxBatchWindows - 1 {
-		window := last + s.work.group.Interval.Milliseconds()
-		if window+s.wait() >= s.outlook.Tenant || (s.source.Superseded() && window >= s.source.EndedAt) || len(s.owing(window)) > 0 {
-			break
-		}
-		last = window
-	}
-	return last
 }
 
 func (s *step) expiry() rules.Expiry {
@@ -410,9 +374,12 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if err != nil {
 		return nil, err
 	}
-	s.unreadable = len(answer.Unreadable) > 0
+	s.stalled = s.stalled || len(answer.Unreadable) > 0
 	if answer.Lost {
 		return nil, rules.ErrLost
+	}
+	if len(answer.Unreadable) > 0 {
+		return nil, fmt.Errorf("%w, in partitions %v", rules.ErrUnreadable, answer.Unreadable)
 	}
 	if !answer.Complete {
 		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
@@ -438,6 +405,7 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 const (
 	WaitWatermark  = "watermark"  // more data may be on its way
 	WaitDependency = "dependency" // for another group's recording rules or ALERTS
+	WaitOwed       = "owed"       // a rule lacks room, is set aside or needs a lost block
 	WaitQuery      = "query"      // a query was refused or incomplete
 	WaitWrite      = "write"      // the group's output was not acknowledged
 	WaitLog        = "log"        // the owner partition takes no entries
@@ -467,8 +435,8 @@ type leaderStatus struct {
 	Took  time.Duration                           `json:"took,omitempty"`
 	Wait  *Wait                                   `json:"wait,omitempty"`
 	Early map[rulestate.RuleKey]rules.EarlyStatus `json:"early,omitempty"`
-	// Unreadable is as in a step.
-	Unreadable bool `json:"unreadable,omitempty"`
+	// Stalled is as in a step.
+	Stalled bool `json:"unreadable,omitempty"`
 }
 
 func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
@@ -480,8 +448,8 @@ func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
 
 func (s *step) noteWait(err error) {
 	n := s.leaderStatusOf(s.id)
-	n.Unreadable = s.unreadable
-	if s.unreadable {
+	n.Stalled = s.stalled
+	if s.stalled {
 		n.Early = s.work.early.progress.Statuses()
 	}
 	if !errors.As(err, &n.Wait) {

@@ -35,6 +35,9 @@ type groupEntry struct {
 	flowKnown sync.Once
 	flow      rules.Flow
 
+	// parsedForLanes has, by revision, a function that returns the parsed group.
+	parsedForLanes sync.Map
+
 	redefinedKnown sync.Once
 	redefined      []rules.ShortOutput
 
@@ -42,12 +45,13 @@ type groupEntry struct {
 	recorders      []rules.Recorder
 
 	mu sync.Mutex
-	// first and next are the most that is known of the group's progress. They never go back:
+	// first and next are the most that is known of the main lane's progress. They never go back:
 	// after a wrong date all the entries are dropped.
 	first, next int64
-	// gaps and added are as of next.
-	gaps  map[rulestate.RuleKey]rulestate.Gap
-	added map[rulestate.RuleKey]int64
+	// The rest is as of next.
+	sideLanes []LaneStatus
+	gaps      map[rulestate.RuleKey]rulestate.Gap
+	added     map[rulestate.RuleKey]int64
 }
 
 // groupsAt returns the tenant's groups as the catalog has them now.
@@ -99,55 +103,6 @@ func (e *groupEntry) knownFlow(p Processors) rules.Flow {
 	return e.flow
 }
 
-// knownRedefined has what rules.Group.Redefined says of each superseded revision.
-func (e *groupEntry) knownRedefined(p Processors) []rules.ShortOutput {
-	e.redefinedKnown.Do(func() {
-		if len(e.revisions) == 1 {
-			return
-		}
-		newest, _ := parse(p, e.source) // A revision that is not valid records nothing.
-		for _, source := range e.revisions[:len(e.revisions)-1] {
-			if old, _ := parse(p, source); old != nil && newest != nil {
-				e.redefined = append(e.redefined, old.Redefined(newest, source.EndedAt)...)
-			}
-		}
-	})
-	return e.redefined
-}
-
-// knownRecorders has those of every revision.
-func (e *groupEntry) knownRecorders(p Processors) []rules.Recorder {
-	e.recordersKnown.Do(func() {
-		for _, source := range e.revisions {
-			if g, _ := parse(p, source); g != nil { // A revision that is not valid records nothing.
-				e.recorders = append(e.recorders, g.Recorders(source.Created)...)
-			}
-		}
-	})
-	return e.recorders
-}
-
-// circlesOf returns the circles that a group's recording rules could be in. It parses the groups of its cycle, since flows do not show them.
-func (b *tenantGroups) circlesOf(id uint64, p Processors) *rules.Circles {
-	b.circlesMu.Lock()
-	if b.circles[id] == nil {
-		cycle := b.graph().Cycle(id)
-		find := sync.OnceValue(func() *rules.Circles {
-			var recorders []rules.Recorder
-			for _, member := range cycle {
-				recorders = append(recorders, b.entries[member].knownRecorders(p)...)
-			}
-			return rules.NewCircles(recorders)
-		})
-		for _, member := range cycle {
-			b.circles[member] = find
-		}
-	}
-	find := b.circles[id]
-	b.circlesMu.Unlock()
-	return find()
-}
-
 // shareParsed spares the graph its work on a group that its own job has parsed.
 func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
 	if e := b.entries[source.Created]; e != nil && !e.revisions[0].Superseded() && e.source.Revision == source.Revision {
@@ -174,23 +129,27 @@ func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
 	return g.Flow()
 }
 
-// noteProgress takes note of a replica's answer. One about an older revision, whose windows may be further
-// apart, says nothing of the time after that ended, and nothing at all if the catalog has not kept it.
+// noteProgress takes note of a replica's answer.
 func (e *groupEntry) noteProgress(p progress) {
-	if p.Revision < e.revisions.changed() {
-		i := slices.IndexFunc(e.revisions, func(source *catalog.RuleGroup) bool { return source.Revision == p.Revision })
-		if i < 0 {
-			return
-		}
-		p.Next = min(p.Next, e.revisions[i].EndedAt)
+	main, sideLanes := p.split()
+	next := e.revisions.reached(main.Revision, main.Next)
+	if next == 0 {
+		return
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if p.Next > e.next {
-		e.gaps, e.added = p.Gaps, p.Added
+	// Side lanes move while the main lane stands still. An older answer about them is still true, and only delays a reader.
+	if next > e.next || (next == e.next && len(sideLanes)+len(e.sideLanes) > 0) {
+		e.sideLanes, e.gaps, e.added = sideLanes, p.Gaps, p.Added
 	}
 	e.first = max(e.first, p.First)
-	e.next = max(e.next, p.Next)
+	e.next = max(e.next, next)
+}
+
+func (e *groupEntry) knownSideLanes() []LaneStatus {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.sideLanes
 }
 
 func (e *groupEntry) progress() (first, next int64) {
@@ -217,16 +176,4 @@ func (b *tenantGroups) unrecorded(id uint64, window int64) []string {
 		defer e.mu.Unlock()
 		return e.first, e.added
 	})
-}
-
-// dependencyGaps returns what is known of the gaps in the groups that feed one.
-func (b *tenantGroups) dependencyGaps(id uint64) (short []rules.ShortOutput) {
-	for _, f := range b.graph().Dependencies(id) {
-		e := b.entries[f.ID]
-		e.mu.Lock()
-		gaps := e.gaps
-		e.mu.Unlock()
-		short = append(short, b.graph().ShortOutputs(f.ID, gaps)...)
-	}
-	return short
 }

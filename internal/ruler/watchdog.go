@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
@@ -116,8 +118,12 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	waiting := 0
 	for owner, r := range *w.replicas.Load() {
 		leading := r.Status().Leading
-		for _, source := range w.cfg.Catalog.RuleGroupsAt(owner) {
-			age := behind(source, progressOf(source.Created, r.Rules().Group(source.Created)), now)
+		for _, source := range w.cfg.Catalog.RuleRevisionsAt(owner) {
+			lanes := r.Rules().Lanes(source.Created)
+			if source.Superseded() && len(lanes) < 2 {
+				continue
+			}
+			age := behind(source, progressOf(source.Created, rulestate.Whole(lanes)), now)
 			if age > tooLong {
 				t, ok := w.cfg.Catalog.Tenant(source.Tenant)
 				suspects[source.Tenant] = suspects[source.Tenant] || (ok && age > tooLong+t.Settings.Lateness())
@@ -147,7 +153,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	}
 	now := w.present()
 	limit := tooLong + t.Settings.Lateness()
-	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), now)
+	statuses := w.watched(ctx, id, now)
 	for i, g := range statuses {
 		if !g.Known {
 			// Its next window was the tenant's lateness behind already.
@@ -180,8 +186,31 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
 				len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
 			"cause", worst.Wait.Error(),
-			"remedy", cmp.Or(worst.Wait.Remedy, "Run `tidemark status --tenant "+id+"`, and look up the cause on the page \"On call\" of the manual."),
+			"remedy", remedy(worst, late),
 		),
 		StartsAt: now - (worst.Behind - limit).Milliseconds(), AboutOutage: true,
 	}
+}
+
+// watched returns the statuses of a tenant's groups, with the deleted groups in which some rules are still behind.
+func (w *watchdog) watched(ctx context.Context, tenant string, now int64) []GroupStatus {
+	listed := w.cfg.Catalog.RuleRevisions(tenant)
+	groups := byGroup(listed)
+	newest := slices.DeleteFunc(slices.Clone(listed), func(g *catalog.RuleGroup) bool { return g != groups[g.Created].newest() })
+	return slices.DeleteFunc(w.status(ctx, newest, now), func(g GroupStatus) bool {
+		return g.Source.Superseded() && len(g.Lanes) == 0
+	})
+}
+
+// remedy says what would end the worst delay. A group that waits for another needs what that one does.
+func remedy(worst GroupStatus, late []GroupStatus) string {
+	owes := func(g GroupStatus) bool { return g.Wait.Reason == WaitOwed }
+	if i := slices.IndexFunc(late, owes); i >= 0 && worst.Wait.Reason == WaitDependency {
+		worst = late[i]
+	}
+	if owes(worst) {
+		return skipRemedy(worst.Source)
+	}
+	return cmp.Or(worst.Wait.Remedy, "Run `tidemark status --tenant "+worst.Source.Tenant+
+		"`, and look up the cause on the page \"On call\" of the manual.")
 }

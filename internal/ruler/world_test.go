@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
@@ -68,6 +69,8 @@ type world struct {
 	ahead   atomic.Int64
 	queries atomic.Int64
 	views   atomic.Int64
+	// unfinalized says that the cluster still writes version 8.
+	unfinalized atomic.Bool
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
 
@@ -120,6 +123,20 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	return w
 }
 
+// newV8World returns a world whose upgrade has yet to be finalized, so that its recorders leave gaps.
+func newV8World(t *testing.T) *world {
+	w := newWorld(t, "http://a")
+	w.unfinalized.Store(true)
+	return w
+}
+
+func (w *world) clusterVersion() release.Version {
+	if w.unfinalized.Load() {
+		return release.V8
+	}
+	return release.V9
+}
+
 func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
@@ -127,8 +144,8 @@ func (w *world) start(i int) {
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
 		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),
-		SilentFor: n.network.SilentFor,
-		Members:   func() []rpc.NodeID { return w.Replicas(0) },
+		SilentFor: n.network.SilentFor, ClusterVersion: w.clusterVersion,
+		Members: func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {
 			w.mu.Lock()
 			defer w.mu.Unlock()
@@ -277,6 +294,21 @@ func (w *world) delete(name string) {
 	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
 		w.supersede(w.groups[i])
 		w.groups = slices.Delete(w.groups, i, i+1)
+	}
+}
+
+// skip does what catalog.SkipWindows does.
+func (w *world) skip(name string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finishes++
+	for _, list := range [][]*catalog.RuleGroup{w.groups, w.superseded} {
+		for i, g := range list {
+			if g.Name == name {
+				list[i] = new(*g)
+				list[i].SkippedUntil = time.Now().UnixMilli() + w.ahead.Load()
+			}
+		}
 	}
 }
 

@@ -75,6 +75,8 @@ type Settings struct {
 	MaxRuleBytes int `json:"max_rule_bytes"`
 	// MaxAlertStateBytes bounds, in each of its partitions, the alerts, unsent pages and recorded series that its rules remember.
 	MaxAlertStateBytes int `json:"max_alert_state_bytes"`
+	// SkipOwedWindows has a rule give up each window that it would otherwise owe, as if someone had skipped it.
+	SkipOwedWindows bool `json:"skip_owed_windows"`
 	// MaxDashboardBytes bounds its saved dashboards, once they are compressed.
 	MaxDashboardBytes int64 `json:"max_dashboard_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.

@@ -36,6 +36,7 @@ type fake struct {
 	groups  []*catalog.RuleGroup
 	err     error
 	omitted int
+	skips   []catalog.SkipWindows
 }
 
 func (f *fake) Sync(context.Context) error                       { return f.err }
@@ -64,6 +65,11 @@ func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 
 func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string, _ int64) error {
 	f.groups = slices.DeleteFunc(f.groups, func(g *catalog.RuleGroup) bool { return g.Namespace == namespace })
+	return f.err
+}
+
+func (f *fake) SkipRuleWindows(_ context.Context, skip catalog.SkipWindows) error {
+	f.skips = append(f.skips, skip)
 	return f.err
 }
 
@@ -209,4 +215,15 @@ func TestAListThatLacksAlertsSaysSo(t *testing.T) {
 		require.Contains(t, serve(f, "GET", path, "").Body.String(), "incomplete: 7 alerts", path)
 	}
 	require.Contains(t, serve(f, "GET", "/api/v1/rules?exclude_alerts=true", "").Body.String(), `"complete":true`)
+}
+
+func TestOnlyTheWindowsOfAGroupThatExistsAreSkipped(t *testing.T) {
+	f := &fake{}
+	serve(f, "POST", "/prometheus/config/v1/rules/ns", "{name: g, rules: [{record: r, expr: up}]}")
+	for query, status := range map[string]int{
+		"": 400, "group=g": 400, "namespace=other": 404, "namespace=ns&group=other": 404, "namespace=ns&group=g": 202,
+	} {
+		require.Equal(t, status, serve(f, "POST", "/api/v1/rules/skip?"+query, "").Code, query)
+	}
+	require.Equal(t, []catalog.SkipWindows{{Namespace: "ns", Name: "g"}}, f.skips)
 }

@@ -37,6 +37,7 @@ type Catalog interface {
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
+	SkipRuleWindows(ctx context.Context, skip catalog.SkipWindows) error
 }
 
 // Reporter tells the state of groups.
@@ -69,6 +70,7 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 		{Pattern: "POST " + root + "/{namespace}", Scope: rest.Rules, Serve: limit(a.put)},
 		{Pattern: "DELETE " + root + "/{namespace}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
+		{Pattern: "POST /api/v1/rules/skip", Scope: rest.Rules, Serve: a.skip},
 		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules)},
 		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
@@ -242,6 +244,28 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	accepted(w, a.bind(r, append(groups, a.unfinished(tenant, r.PathValue("namespace"), r.PathValue("group"))...)))
+}
+
+// skip gives up the windows that the rules of a group, or of a whole namespace, owe by now. The group may have been deleted.
+func (a api) skip(w http.ResponseWriter, r *http.Request, tenant string) {
+	query := r.URL.Query()
+	skip := catalog.SkipWindows{
+		Tenant: tenant, Namespace: query.Get("namespace"), Name: query.Get("group"), Until: a.reporter.Now(),
+	}
+	if skip.Namespace == "" {
+		rest.Fail(w, http.StatusBadRequest, "say whose owed windows to give up, with ?namespace=NAME and optionally &group=NAME")
+		return
+	}
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		fail(w, err)
+		return
+	}
+	if !slices.ContainsFunc(a.catalog.RuleRevisions(tenant), skip.Matches) {
+		rest.Fail(w, http.StatusNotFound, "no rule groups found")
+		return
+	}
+	rest.Describe(r, "namespace", skip.Namespace, "group", skip.Name)
+	accepted(w, a.catalog.SkipRuleWindows(r.Context(), skip))
 }
 
 func accepted(w http.ResponseWriter, err error) {

@@ -45,6 +45,8 @@ type progressJSON struct {
 	NextWindow       float64         `json:"next_window"`
 	BehindSeconds    float64         `json:"behind_seconds"`
 	WaitingFor       *ruler.Wait     `json:"waiting_for"`
+	// Split says that some rules are behind the others. Each of those then has its own WaitingFor.
+	Split bool `json:"split,omitempty"`
 }
 
 type ruleJSON struct {
@@ -57,6 +59,7 @@ type ruleJSON struct {
 	EvaluationTime float64       `json:"evaluationTime"`
 	LastEvaluation time.Time     `json:"lastEvaluation"`
 	Tidemark       *earlyJSON    `json:"tidemark,omitempty"`
+	WaitingFor     *ruler.Wait   `json:"waiting_for,omitempty"`
 	*alertingJSON
 }
 
@@ -321,21 +324,23 @@ func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) grou
 		Rules: make([]ruleJSON, len(g.Rules)), EvaluationTime: status.Took.Seconds(), LastEvaluation: moment(status.Last),
 		Tidemark: progressJSON{
 			Partition: status.Source.Owner, EvaluatedThrough: float64(status.Last) / 1000, NextWindow: float64(status.Next) / 1000,
-			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait,
+			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait, Split: len(status.Lanes) > 0,
 		},
 	}
 	for i, r := range g.Rules {
 		state := status.Rules[r.Key]
 		j := ruleJSON{
 			Type: "recording", Name: r.Name, Query: r.Expr.String(), Labels: r.Labels, Health: "ok", LastError: state.Error,
-			EvaluationTime: out.EvaluationTime / float64(len(g.Rules)), LastEvaluation: out.LastEvaluation,
+			EvaluationTime: out.EvaluationTime / float64(len(g.Rules)),
 		}
-		if early, ok := status.Early[r.Key]; ok && early.Through >= status.Next {
+		lane := laneOf(r, status)
+		j.LastEvaluation, j.WaitingFor = moment(lane.Last), lane.Wait
+		if early, ok := status.Early[r.Key]; ok && early.Through >= lane.Next {
 			j.Tidemark = describeEarly(early)
 		}
 		if state.Error != "" {
 			j.Health = "err"
-		} else if status.Last == 0 {
+		} else if lane.Last == 0 {
 			j.Health = "unknown"
 		}
 		if !r.Recording {
@@ -350,6 +355,16 @@ func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) grou
 		out.Rules[i] = j
 	}
 	return out
+}
+
+// laneOf returns how far a rule has got. That has a Wait only if its group is split.
+func laneOf(r *rules.Rule, status ruler.GroupStatus) ruler.LaneStatus {
+	for _, lane := range status.Lanes {
+		if r.In(lane.Members) {
+			return lane
+		}
+	}
+	return ruler.LaneStatus{Last: status.Last, Next: status.Next}
 }
 
 func ruleState(state ruler.RuleStatus, known bool) string {

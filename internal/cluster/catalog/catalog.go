@@ -136,6 +136,8 @@ type RuleGroup struct {
 	// EndedBy and EndedAt are the version and the time of the change that superseded this revision, or 0. See revisions.go.
 	EndedBy uint64 `json:"ended_by,omitempty"`
 	EndedAt int64  `json:"ended_at,omitempty"`
+	// SkippedUntil is the time up to which someone has given up the windows that the group's rules owe, or 0.
+	SkippedUntil int64 `json:"skipped_until,omitempty"`
 }
 
 // Token is what the cluster keeps of a credential.

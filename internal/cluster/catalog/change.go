@@ -130,6 +130,7 @@ type Change struct {
 	Grant           *Token           `json:"grant,omitempty"`
 	SetStored       *SetStored       `json:"set_stored,omitempty"`
 	FinishRevisions *FinishRevisions `json:"finish_revisions,omitempty"`
+	SkipWindows     *SkipWindows     `json:"skip_windows,omitempty"`
 	// DeleteTenant is the ID of a tenant. Its deletion is pending until a FinishDeletion.
 	DeleteTenant   string          `json:"delete_tenant,omitempty"`
 	FinishDeletion *FinishDeletion `json:"finish_deletion,omitempty"`
@@ -236,6 +237,8 @@ func (s *state) apply(c Change) (err error) {
 		s.deleteGroups(*c.DeleteGroups)
 	case c.FinishRevisions != nil:
 		s.finishRevisions(*c.FinishRevisions)
+	case c.SkipWindows != nil:
+		s.skipWindows(*c.SkipWindows)
 	case c.PutPager != nil:
 		err = s.putPager(*c.PutPager)
 	case c.DeletePager != "":
@@ -404,6 +407,7 @@ func (s *state) putGroup(g RuleGroup) error {
 		g.Owner = old.Owner
 		g.Created = old.Created
 		g.CreatedAt = old.CreatedAt
+		g.SkippedUntil = old.SkippedUntil
 	} else {
 		partitions := t.Layout.Partitions()
 		g.Owner = partitions[xxh3.HashString(g.Namespace+"/"+g.Name)%uint64(len(partitions))]

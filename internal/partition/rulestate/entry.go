@@ -44,14 +44,16 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
 			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names,
 			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
-			Paces: codec.Convert(m.Paces, paceFromProto),
+			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members,
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
 		return Advance{
 			Group: m.Group, Revision: m.Group + m.RevisionsSince, Window: m.Window, Next: m.Window + m.Interval,
-			Skipped: m.Skipped, Changes: codec.Convert(m.Changes, d.change),
+			Skipped: m.Skipped, Changes: codec.Convert(m.Changes, d.change), Members: m.Members,
 		}
+	case *rulestatepb.Op_Owe:
+		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Early:
 		m := op.Early
 		return Early{
@@ -88,14 +90,14 @@ func (d Define) toProto() *rulestatepb.Op {
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
 		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names,
 		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
-		Paces: codec.Convert(d.Paces, Pace.toProto),
+		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members,
 	}}}
 }
 
 func (a Advance) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Advance{Advance: &rulestatepb.Advance{
 		Group: a.Group, RevisionsSince: a.Revision - a.Group, Window: a.Window, Interval: a.Next - a.Window,
-		Skipped: a.Skipped, Changes: codec.Convert(a.Changes, Change.toProto),
+		Skipped: a.Skipped, Changes: codec.Convert(a.Changes, Change.toProto), Members: a.Members,
 	}}}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// An Op is one change to a rule state: a Define, Advance, Early, RecordAhead, Rewind, Remove, Stamp, Deliver, Discard, Announce or Asker.
+// An Op is one change to a rule state. Where it has a Group, that is the ID of a lane.
 type Op interface {
 	toProto() *rulestatepb.Op
 	apply(s *State) bool
@@ -39,6 +39,8 @@ type Define struct {
 	FormerGaps bool
 	// Paces replace the group's.
 	Paces Paces
+	// Members is the Sum of the lane's.
+	Members uint64
 }
 
 func (d Define) apply(s *State) bool {
@@ -48,7 +50,7 @@ func (d Define) apply(s *State) bool {
 	} else if d.Catalog < s.removedAt {
 		return false
 	}
-	if g.Next != d.Expect || d.Revision <= g.Revision || d.Next <= g.Last {
+	if !g.isAt(d.Expect, d.Members) || d.Revision <= g.Revision || d.Next <= g.Last {
 		return false
 	}
 	keys := slices.Compact(slices.Sorted(slices.Values(d.Rules)))
@@ -97,7 +99,7 @@ func (d Define) apply(s *State) bool {
 		s.takeBackGaps(&g, d.KeepGaps)
 		s.rememberGaps(&before, &g, d.Catalog)
 	}
-	s.groups[g.ID] = &g
+	s.moveLane(&g)
 	return true
 }
 
@@ -112,6 +114,8 @@ type Advance struct {
 	Skipped bool
 	// Changes name only the rules whose state differs from the last window's.
 	Changes []Change
+	// Members is the Sum of the lane's.
+	Members uint64
 }
 
 // A Change is what one window did to one rule.
@@ -130,7 +134,7 @@ type Change struct {
 
 func (a Advance) apply(s *State) bool {
 	old := s.groups[a.Group]
-	if old == nil || old.Revision != a.Revision || old.Next != a.Window || a.Next <= a.Window {
+	if old == nil || old.Revision != a.Revision || !old.isAt(a.Window, a.Members) || a.Next <= a.Window {
 		return false
 	}
 	g := *old
@@ -161,7 +165,7 @@ func (a Advance) apply(s *State) bool {
 		}
 		g.Rules = slices.DeleteFunc(g.Rules, Rule.spent)
 	}
-	s.groups[g.ID] = &g
+	s.moveLane(&g)
 	return true
 }
 
@@ -249,11 +253,11 @@ func (w Rewind) apply(s *State) bool {
 		}
 		r.Since, r.Alerts = min(r.Since, w.At), s.changeAlerts(&g, r, c)
 	}
-	s.groups[g.ID] = &g
+	s.moveLane(&g)
 	return true
 }
 
-// Remove forgets a group and resolves its alerts.
+// Remove forgets a group with all its lanes, and resolves its alerts.
 type Remove struct {
 	Group uint64
 	// Catalog is a catalog version that no longer holds the group.
@@ -269,11 +273,13 @@ func (r Remove) apply(s *State) bool {
 	if g == nil || g.Next != r.Expect || r.Catalog <= g.Revision {
 		return false
 	}
-	for _, rule := range g.Rules {
-		s.resolveAll(g, rule)
-	}
-	if r.FormerGaps {
-		s.rememberGaps(g, &Group{}, r.Catalog)
+	for _, lane := range s.lanes(g.ID) {
+		for _, rule := range lane.Rules {
+			s.resolveAll(lane, rule)
+		}
+		if r.FormerGaps {
+			s.rememberGaps(lane, &Group{}, r.Catalog)
+		}
 	}
 	s.remove(g.ID, r.Catalog)
 	s.removedAt = max(s.removedAt, r.Catalog)

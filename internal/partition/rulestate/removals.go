@@ -22,8 +22,9 @@ func (s *State) MayHaveRemoved(group, since uint64) bool {
 }
 
 func (s *State) remove(group, catalog uint64) {
-	delete(s.groups, group)
-	delete(s.ahead, group)
+	for _, lane := range s.lanes(group) {
+		s.dropLane(lane)
+	}
 	s.removals = append(s.removals, removal{group, catalog})
 	if len(s.removals) > maxRemovals {
 		s.unlistedAt = max(s.unlistedAt, s.removals[0].catalog)

@@ -41,7 +41,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s.askers = codec.Convert(m.Askers, askerFromProto)
 	var d decoder
 	for _, g := range m.Groups {
-		s.groups[g.Id] = d.group(g)
+		s.addLane(d.group(g))
 		if g.Ahead != nil {
 			s.ahead[g.Id] = aheadFromProto(g.Ahead)
 		}
@@ -66,7 +66,7 @@ func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 	return &rulestatepb.Group{
 		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
-		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(),
+		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(), Of: g.Of, Names: g.Members.Names,
 	}
 }
 
@@ -74,7 +74,7 @@ func (d *decoder) group(m *rulestatepb.Group) *Group {
 	g := &Group{
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
 		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
-		Rules: codec.Convert(m.Rules, d.rule),
+		Rules: codec.Convert(m.Rules, d.rule), Of: m.Of, Members: Members{Names: m.Names, Only: m.Of != 0},
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)

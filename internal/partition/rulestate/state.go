@@ -10,6 +10,7 @@
 //   - An alert that starts to fire opens a Page in the same change, and closes it
 //     when it stops. A page outlives its alert, rule and group until it is discarded.
 //   - An alert may start or stop firing ahead of its group's windows, which then do not page for it again. See early.go.
+//   - Each rule is in one lane of its group, and lanes that have come equally far are one. See lanes.go.
 //   - A group that was removed is never brought back by a leader whose catalog is older.
 //   - Groups and pages are immutable once handed out; a change replaces them.
 //
@@ -25,12 +26,14 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// A Group is the state of one rule group. Windows are named by the time of the
+// A Group is the state of one rule group, or of one of its lanes. Windows are named by the time of the
 // data that they evaluate.
 type Group struct {
-	// ID is the catalog version that created the group.
-	ID     uint64
-	Tenant string
+	// ID is the catalog version that created the group. A side lane has an ID of its own, and its group's in Of.
+	ID, Of uint64
+	// Members are the rules that the lane evaluates. See lanes.go.
+	Members Members
+	Tenant  string
 	// Revision is the catalog version of the definition in force.
 	Revision uint64
 	// First and Last are the earliest and latest windows evaluated, or 0.
@@ -41,7 +44,7 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
-	// Paces are known from release.KnownPaces on.
+	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.
 	Rules []Rule
@@ -96,78 +99,6 @@ type Rule struct {
 // spent reports whether a rule is retired and has nothing left to keep.
 func (r Rule) spent() bool { return r.Retired && len(r.Outputs) == 0 && r.Gap.IsZero() }
 
-// A Gap spans the windows in which a rule's output lacked series, or was computed from an output that did.
-type Gap struct {
-	From, To int64
-	// Cause is the latest window in which the series at the root of it were left out. After a lost block it
-	// is put before To, by which readers know that what the rule did store is not to be judged either.
-	Cause int64
-
-	// The rest is zero in a gap from before release.GapHistories.
-
-	// Interval is the time between its windows, or 0 if that is not known. Revision is the group's in the last of them.
-	Interval int64  `json:",omitempty"`
-	Revision uint64 `json:",omitempty"`
-	// Fed is the latest window in which it was taken over from a rule that its own does not feed in turn.
-	Fed int64 `json:",omitempty"`
-	// Failed, from release.FailedRecorders on, is the last of the windows straight after To in which the rule failed while a query could
-	// still see its last points. Those windows have no points, so unlike the gap's own they say nothing of which series are whole.
-	Failed int64 `json:",omitempty"`
-	// Result, from release.KnownResults on, is the last window up to the gap's end in which its recording rule had a result, or
-	// the first one after its end. In that case the rule has replaced its short points itself.
-	Result int64 `json:",omitempty"`
-	// Metric, from release.FormerGaps on, names a recording rule for a catalog that has never had it. Earlier gaps go by that of the latest.
-	// From release.HashedGapNames on, a hash stands for a long name.
-	Metric string `json:"-"`
-	// Earlier are the rule's gaps before this one, oldest first. They have no Earlier of their own.
-	Earlier []Gap `json:",omitempty"`
-}
-
-// IsZero reports whether there is no gap.
-func (g Gap) IsZero() bool { return g.From == 0 && g.To == 0 && g.Cause == 0 }
-
-// End returns the last window in which the rule's newest points were short.
-func (g Gap) End() int64 { return max(g.To, g.Failed) }
-
-// All yields the earlier gaps, and then this one without them.
-func (g Gap) All(yield func(Gap) bool) {
-	for _, earlier := range g.Earlier {
-		if !yield(earlier) {
-			return
-		}
-	}
-	g.Earlier = nil
-	yield(g)
-}
-
-// endedBy returns the gap without those of its parts that end after a time.
-func (g Gap) endedBy(at int64) Gap {
-	if g.To <= at {
-		return g
-	}
-	for i, earlier := range slices.Backward(g.Earlier) {
-		if earlier.To <= at {
-			earlier.Metric = g.Metric
-			earlier.Earlier = append([]Gap(nil), g.Earlier[:i]...)
-			return earlier
-		}
-	}
-	return Gap{}
-}
-
-// Gaps returns the gaps of the rules that have one, or nil if none has.
-func (g *Group) Gaps() (gaps map[RuleKey]Gap) {
-	for _, r := range g.Rules {
-		if !r.Gap.IsZero() {
-			if gaps == nil {
-				gaps = map[RuleKey]Gap{}
-			}
-			gaps[r.Key] = r.Gap
-		}
-	}
-	return gaps
-}
-
 // AddedAfter returns the First of each rule for which that is later than a time, or nil if there is none.
 func (g *Group) AddedAfter(t int64) (added map[RuleKey]int64) {
 	for _, r := range g.Rules {
@@ -203,6 +134,8 @@ type State struct {
 	mu     sync.RWMutex
 	groups map[uint64]*Group
 	ahead  map[uint64]*Ahead
+	// sideLanes has the IDs of each group's, in order.
+	sideLanes map[uint64][]uint64
 	// removedAt is the newest catalog version on whose word a group was removed.
 	removedAt uint64
 	// removals are the latest, oldest first. unlistedAt is removedAt for the others. See removals.go.
@@ -223,17 +156,18 @@ func New() *State {
 	return &State{
 		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
+		sideLanes: map[uint64][]uint64{},
 	}
 }
 
-// Group returns the state of a group, or nil.
+// Group returns the state of a lane, or nil. A group's own ID is that of its main lane.
 func (s *State) Group(id uint64) *Group {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.groups[id]
 }
 
-// Groups returns every group, in no order.
+// Groups returns every lane of every group, in no order.
 func (s *State) Groups() []*Group {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -263,7 +197,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, g := range s.groups {
-		if g.Tenant == tenant {
+		if g.Tenant == tenant && g.IsMain() {
 			s.remove(id, catalog)
 		}
 	}

@@ -71,7 +71,10 @@ type ruleProgress struct {
 	hurryUntil int64
 	// recorded is the latest window that has been written for each output of a recording rule.
 	recorded map[string]int64
-	status   EarlyStatus
+	// leftOut has the outputs for which there was no room, and the latest window that was not written for that reason.
+	// None is written ahead until the group has passed that, since readers take a series for whole up to its last point.
+	leftOut map[string]int64
+	status  EarlyStatus
 }
 
 // Waiting reports whether another pass could decide more, even if the outlook stays the same.
@@ -100,7 +103,7 @@ func (e *EarlyPass) lastBehind(mark int64) int64 {
 // left to the group's own windows, which will report the error. Run returns the last of those errors.
 func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyProgress) (failure error) {
 	// The first windows of a new group may be passed over, if what it reads was not being recorded yet.
-	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Dependencies(e.State.ID)) > 0) {
+	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Dependencies(e.State.GroupID())) > 0) {
 		return nil
 	}
 	// Late series can take a result over a limit, or bring it back under. That fails the rule or not, for all its outputs alike.
@@ -166,7 +169,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if gap := e.State.Rule(r.Key).Gap; gap.To != 0 && gap.To == e.State.Last && slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
 		return watermark.Outlook{}, false // Its input may still be short.
 	}
-	if r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
+	if !r.In(e.State.Members) || r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
 		return watermark.Outlook{}, false
 	}
 	o := e.Outlook
@@ -195,7 +198,7 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 	if e.OnlyAlerts || !e.Graph.isRead(r) || readFirst[r.Name] || readFirst[""] {
 		return false
 	}
-	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.ID), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.ID, f.ID) })
+	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.GroupID()), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.GroupID(), f.ID) })
 }
 
 // moveOn brings a rule's progress up to the outlook, if a replay could decide more than the one before. It returns the last window of that replay.

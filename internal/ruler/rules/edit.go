@@ -174,7 +174,11 @@ func HandoverAfter(last, end int64, groups []Handover) Handover {
 // EndMoved deals with the series of the rules that a group no longer has, if other groups record their metric too. Those that the
 // successors would not have given in the group's last window are marked stale at the handover. They would otherwise be
 // counted beside the new series for five minutes. If no other group records the metric, the group ends them as usual.
-func EndMoved(ctx context.Context, store Store, gone []rulestate.Rule, last int64, handover func(metric string) (_ Handover, moved bool)) error {
+// If a successor would owe that window, the error is an *OwedHandover.
+func EndMoved(
+	ctx context.Context, store Store, policy Policy, gone []rulestate.Rule, last int64,
+	handover func(metric string) (_ Handover, moved bool),
+) error {
 	byMetric := map[string][]model.Labels{}
 	for _, r := range gone {
 		for key := range r.Outputs {
@@ -189,7 +193,10 @@ func EndMoved(ctx context.Context, store Store, gone []rulestate.Rule, last int6
 			continue
 		}
 		continued, err := seriesOf(ctx, store, h.Rules, last)
-		if err != nil && !isFault(err) {
+		if policy.owes(err, true) {
+			return &OwedHandover{metric: metric, cause: owedBy(metric, err)}
+		}
+		if err = policy.giveUp(err); err != nil && !isFault(err) {
 			return err
 		}
 		out := output{at: h.At}

@@ -141,6 +141,34 @@ func fixedTime(v *parser.VectorSelector, path []parser.Node) int64 {
 	return *at - offset.Milliseconds()
 }
 
+// A readSet is the selectors of some rules. The zero value is empty.
+type readSet struct {
+	// byName are the metrics that they name, and broad the selectors that name none or can see ALERTS.
+	byName map[string]bool
+	broad  []selector
+}
+
+func (set *readSet) add(reads []selector) {
+	if set.byName == nil {
+		set.byName = map[string]bool{}
+	}
+	for _, s := range reads {
+		if s.name == "" || s.seesAlerts() {
+			set.broad = append(set.broad, s)
+		} else {
+			set.byName[s.name] = true
+		}
+	}
+}
+
+// sees reports whether one of the selectors may read the series that r writes.
+func (set *readSet) sees(r *Rule) bool {
+	if r.Recording && set.byName[r.Name] {
+		return true
+	}
+	return slices.ContainsFunc(set.broad, func(s selector) bool { return s.sees(r.Name, r.Recording) })
+}
+
 // A Dependency is a group whose output another may read.
 type Dependency struct {
 	ID uint64
@@ -155,9 +183,8 @@ const cachedPerGroup = 128
 type Graph struct {
 	flows           map[uint64]Flow
 	records, alerts map[string][]uint64
-	// readByName are the metrics that any group names, and broadReads the selectors that name none or can see ALERTS.
-	readByName map[string]bool
-	broadReads []selector
+	// reads are those of all the groups.
+	reads readSet
 	// recordedLabels are those that the series of each recorded metric may have.
 	recordedLabels map[metricLabel]bool
 	// ceases has, for each metric that a superseded revision records, the latest end of such a rule.
@@ -177,17 +204,10 @@ type metricLabel struct{ metric, label string }
 // NewGraph indexes the groups, which are keyed by ID.
 func NewGraph(flows map[uint64]Flow) *Graph {
 	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, dependencies: map[uint64][]Dependency{}}
-	g.readByName = map[string]bool{}
 	g.recordedLabels = map[metricLabel]bool{}
 	g.ceases = map[string]int64{}
 	for id, f := range flows {
-		for _, s := range f.reads {
-			if s.name == "" || s.seesAlerts() {
-				g.broadReads = append(g.broadReads, s)
-			} else {
-				g.readByName[s.name] = true
-			}
-		}
+		g.reads.add(f.reads)
 		for i, name := range f.records {
 			g.records[name] = append(g.records[name], id)
 			if until, ends := f.until[f.keys[i]]; ends {
@@ -205,17 +225,12 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 }
 
 // isRead reports whether any rule of the tenant may read the series that r writes.
-func (g *Graph) isRead(r *Rule) bool {
-	if r.Recording && g.readByName[r.Name] {
-		return true
-	}
-	return slices.ContainsFunc(g.broadReads, func(s selector) bool { return s.sees(r.Name, r.Recording) })
-}
+func (g *Graph) isRead(r *Rule) bool { return g.reads.sees(r) }
 
 // mayRead reports whether any rule of the tenant may read one series.
 func (g *Graph) mayRead(ls series.Labels) bool {
 	name := string(ls.Get(model.MetricNameLabel))
-	return g.readByName[name] || slices.ContainsFunc(g.broadReads, func(s selector) bool {
+	return g.reads.byName[name] || slices.ContainsFunc(g.reads.broad, func(s selector) bool {
 		excludes := func(m *labels.Matcher) bool { return m.Type == labels.MatchEqual && string(ls.Get(m.Name)) != m.Value }
 		return (s.name == "" || s.name == name) && !slices.ContainsFunc(s.matchers, excludes)
 	})
@@ -358,4 +373,17 @@ const lookback = 5 * time.Minute
 // would find the series absent only because the two groups' phases differ.
 func (g *Graph) Precedes(reader uint64, window int64, f Dependency, first int64) bool {
 	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inSameCycle(reader, f.ID)
+}
+
+// sees reports whether a selector may read the series that a rule of the given name writes.
+func (s selector) sees(name string, recording bool) bool {
+	if recording {
+		return s.admits(model.MetricNameLabel, name)
+	}
+	return s.seesAlerts() && s.admits(model.AlertNameLabel, name)
+}
+
+// readsRules reports whether one of the selectors may see what a rule writes.
+func (g *Graph) readsRules(reads []selector) bool {
+	return slices.ContainsFunc(reads, func(s selector) bool { return s.seesAlerts() || g.seesRecorded(s) })
 }

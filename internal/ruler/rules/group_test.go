@@ -177,8 +177,10 @@ func hosts(n int) (v promql.Vector) {
 	return v
 }
 
+func changesOf(o Outcome) []rulestate.Change { return o.Ops[0].(rulestate.Advance).Changes }
+
 func firstWindow(g *Group) *Window {
-	return NewWindow(g, &rulestate.Group{Next: 1000}, NewGraph(nil), External{})
+	return NewWindow(g, &rulestate.Group{Next: 1000}, NewGraph(nil), External{}, Owe)
 }
 
 func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {
@@ -190,8 +192,8 @@ func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {
 	op, err := w.Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	require.Equal(t, 5, store.queries)
-	require.Len(t, op.Changes, 2)
-	require.Equal(t, "1", string(op.Changes[1].Put[0].Annotations.Get("n")))
+	require.Len(t, changesOf(op), 2)
+	require.Equal(t, "1", string(changesOf(op)[1].Put[0].Annotations.Get("n")))
 }
 
 // Of two points at one time the first stays, so a stale marker that is written too soon hides the series for a window.
@@ -201,7 +203,7 @@ func TestASeriesThatAnotherRuleTakesOverDoesNotEnd(t *testing.T) {
 	ended := model.FromStrings("__name__", "b", "host", "gone")
 	retired := rulestate.Rule{Key: 1, Retired: true, Outputs: map[string]struct{}{string(kept): {}, string(ended): {}}}
 	store := &cannedStore{vector: hosts(1)}
-	_, err := NewWindow(g, &rulestate.Group{Next: 1000, Rules: []rulestate.Rule{retired}}, NewGraph(nil), External{}).Run(t.Context(), store, NewBatch(1000))
+	_, err := NewWindow(g, &rulestate.Group{Next: 1000, Rules: []rulestate.Rule{retired}}, NewGraph(nil), External{}, Owe).Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	first := func(ls model.Labels) int {
 		return slices.IndexFunc(store.written, func(s model.Series) bool { return bytes.Equal(s.Labels, ls) })
@@ -222,7 +224,7 @@ func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
 		for err != nil {
 			op, err = w.Run(t.Context(), store, NewBatch(1000))
 		}
-		require.Equal(t, want, op.Changes[0].Error)
+		require.Equal(t, want, changesOf(op)[0].Error)
 	}
 }
 
@@ -237,7 +239,7 @@ func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
 		store := &cannedStore{vector: hosts(1000)}
 		op, err := firstWindow(mustParse(t, rules)).Run(t.Context(), store, NewBatch(1000))
 		require.NoError(t, err)
-		require.Contains(t, op.Changes[0].Error, want)
+		require.Contains(t, changesOf(op)[0].Error, want)
 		require.Empty(t, store.written)
 	}
 }

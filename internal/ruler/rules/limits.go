@@ -12,12 +12,12 @@ import (
 // A Priority says how near to its tenant's max_series a rule's new series is still stored.
 //
 // Senders and rules draw on the same limit, and a sender that is refused holds back the watermark. So series
-// on which no page depends stop early, and those on which one may depend go somewhat over.
+// on which no page depends stop early, and those whose window would be owed without them go far over.
 type Priority int
 
 // The priorities, from the lowest.
 const (
-	// Expendable are stale markers, and the ALERTS of a rule that puts $value in a label.
+	// Expendable are stale markers, and the unread ALERTS of a rule that puts $value in a label.
 	Expendable Priority = iota
 	// History are ALERTS that no rule reads.
 	History
@@ -34,18 +34,16 @@ func (p Priority) Headroom(maxSeries int) int {
 		return -maxSeries / 2
 	case History:
 		return -maxSeries / 10
-	case Input:
-		return max(maxSeries/10, 1000)
 	}
-	return 0
+	return max(maxSeries, 1000)
 }
 
 func (r *Rule) priority(graph *Graph) Priority {
 	switch {
-	case r.valueLabel() != "":
-		return Expendable
 	case graph.isRead(r):
 		return Input
+	case r.valueLabel() != "":
+		return Expendable
 	case r.Recording:
 		return Recorded
 	}

@@ -21,6 +21,8 @@ type output struct {
 	points  []model.Series
 	markers []model.Labels
 	names   metricNames
+	// read are the metrics that the rules of the points read, with the empty name if one may read any.
+	read metricNames
 	// bytes is roughly the size of the points and markers.
 	bytes int
 	// writers has the rule of each point that was merged in, and graph tells whether others read its series.
@@ -30,7 +32,7 @@ type output struct {
 	leftOut map[*Rule]int
 	// missed has the rules for which one of those is a series that some rule may read.
 	missed map[*Rule]bool
-	// kept has the first maxKeptLeftOut of their points, but for histograms. See left_out.go.
+	// kept has the first maxKeptLeftOut of their points, but for histograms. See v8_left_out.go.
 	kept map[*Rule][]model.Series
 }
 
@@ -38,10 +40,7 @@ func (o *output) note(ls model.Labels) {
 	o.bytes += itemBytes + len(ls)
 	name := ls.Get(prommodel.MetricNameLabel)
 	if _, ok := o.names[string(name)]; !ok {
-		if o.names == nil {
-			o.names = metricNames{}
-		}
-		o.names[string(name)] = struct{}{}
+		o.names.add(string(name))
 	}
 }
 
@@ -80,6 +79,24 @@ func (o *output) merge(r *Rule, other output) {
 	for _, ls := range other.markers {
 		o.stale(ls)
 	}
+	if len(other.points) == 0 {
+		return
+	}
+	for _, s := range r.reads {
+		o.read.add(s.name)
+	}
+}
+
+// mustPrecede reports whether the output must be stored before a rule is evaluated. The rule may read it. Or it may
+// overwrite what the output was made from, which it must not do if that finds no room and has to be made again.
+func (o *output) mustPrecede(r *Rule) bool {
+	if o.bytes > maxResultBytes || slices.ContainsFunc(r.reads, o.names.visibleTo) || o.read.has("") {
+		return true
+	}
+	if r.Recording {
+		return o.read.has(r.Name)
+	}
+	return o.read.has(alertsMetric) || o.read.has(forStateMetric)
 }
 
 type metricNames map[string]struct{}
@@ -88,8 +105,19 @@ func (n metricNames) visibleTo(s selector) bool {
 	if s.name == "" {
 		return len(n) > 0
 	}
-	_, ok := n[s.name]
+	return n.has(s.name)
+}
+
+func (n metricNames) has(name string) bool {
+	_, ok := n[name]
 	return ok
+}
+
+func (n *metricNames) add(name string) {
+	if *n == nil {
+		*n = metricNames{}
+	}
+	(*n)[name] = struct{}{}
 }
 
 // batch returns the points, and the markers of the series that no rule has a point for.
@@ -187,7 +215,7 @@ func EndAlerts(ctx context.Context, store Store, state *rulestate.Group, keep []
 func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, graph *Graph, at int64) error {
 	out := output{at: max(at, state.Last+1)}
 	for _, r := range state.Rules {
-		out.retire(state.ID, r, graph)
+		out.retire(state.GroupID(), r, graph)
 	}
 	return out.flush(ctx, store)
 }

@@ -293,35 +293,6 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 	return nil
 }
 
-// checkGaps fails if the rule can see a gap from one of its windows up to the last. It must follow the query, since a recorder
-// notes its gap before it writes the points that make a series look complete beyond that.
-func (e *replay) checkGaps(ctx context.Context, last int64) error {
-	if len(e.DroppedGaps) == 0 && !slices.ContainsFunc(e.rule.reads, e.Graph.seesRecorded) {
-		return nil
-	}
-	gaps, err := e.store.Gaps(ctx, e.rule)
-	if err != nil {
-		return err
-	}
-	// With an offset, a rule comes to a gap of its own group only some windows after that has been noted.
-	own := map[rulestate.RuleKey]rulestate.Gap{}
-	for _, r := range e.Group.Rules {
-		if gap := e.State.Rule(r.Key).Gap; r.Recording && gap.To != 0 {
-			own[r.Key] = gap
-		}
-	}
-	for _, o := range slices.Concat(gaps, e.DroppedGaps, e.Graph.ShortOutputs(e.State.ID, own)) {
-		for _, s := range e.rule.reads {
-			first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds())
-			_, mayLast := e.Graph.prolonged(o, s, first)
-			if first <= last && (mayLast || o.affects(s, first) || o.flawIn(s, first) != flawless) {
-				return fault{errGapAhead}
-			}
-		}
-	}
-	return nil
-}
-
 // fit returns the first transitions, as many as one entry and the rule's share of its tenant's memory have room for.
 func (e *replay) fit(found []rulestate.Transition, committed rulestate.Rule) []rulestate.Transition {
 	if len(found) == 0 {
@@ -390,6 +361,7 @@ func (e *replay) annotate(ctx context.Context, found []rulestate.Transition, vec
 func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next *base) error {
 	outputs := map[string]struct{}{}
 	maps.Copy(outputs, from.outputs)
+	maps.DeleteFunc(e.progress.leftOut, func(_ string, window int64) bool { return window < e.State.Next })
 	recorded := map[string]int64{}
 	var batch []model.Series
 	var unfinished error
@@ -418,7 +390,9 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 			delete(outputs, string(ls))
 		}
 		for _, point := range out.batch() {
-			if e.decided(point.Labels, out.at) {
+			if since := e.progress.leftOut[string(point.Labels)]; since != 0 {
+				e.progress.leftOut[string(point.Labels)] = max(since, out.at)
+			} else if e.decided(point.Labels, out.at) {
 				recorded[string(point.Labels)] = max(out.at, e.progress.recorded[string(point.Labels)])
 				if out.at > e.progress.recorded[string(point.Labels)] {
 					batch = append(batch, point)
@@ -433,19 +407,33 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 	if next.next == e.window(len(windows)) {
 		next.outputs = outputs
 	}
-	if len(batch) > 0 {
-		if err := e.checkGaps(ctx, e.last); err != nil {
-			return err
-		}
-		if err := e.store.RecordAhead(ctx, e.last); err != nil {
-			return err
-		}
-		e.batch.forget(metricNames{e.rule.Name: {}}.visibleTo)
-		priority := e.rule.priority(e.Graph)
-		if _, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority }); err != nil {
-			return err
-		}
+	if err := e.writeAhead(ctx, batch, recorded); err != nil {
+		return err
 	}
 	e.progress.recorded = recorded
 	return unfinished
+}
+
+// writeAhead stores a recording rule's points. It takes the series that find no room out of recorded.
+func (e *replay) writeAhead(ctx context.Context, batch []model.Series, recorded map[string]int64) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	if err := e.checkGaps(ctx, e.last); err != nil {
+		return err
+	}
+	if err := e.store.RecordAhead(ctx, e.last); err != nil {
+		return err
+	}
+	e.batch.forget(metricNames{e.rule.Name: {}}.visibleTo)
+	priority := e.rule.priority(e.Graph)
+	leftOut, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority })
+	if e.progress.leftOut == nil {
+		e.progress.leftOut = map[string]int64{}
+	}
+	for _, ls := range leftOut {
+		e.progress.leftOut[string(ls)] = e.last
+		delete(recorded, string(ls))
+	}
+	return err
 }

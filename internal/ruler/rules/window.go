@@ -36,7 +36,7 @@ const (
 type Store interface {
 	// Query returns a complete answer that reflects every earlier Write, or an
 	// error. Errors of package query that blame the expression fail the rule;
-	// any other makes the window wait, but see ErrLost.
+	// any other makes the window wait, but see owed.go.
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
 	// QueryBatch returns such an answer or nil for each request. With an outlook, an
 	// answer lists the selected series that the outlook does not show to be complete.
@@ -72,7 +72,7 @@ func clipTo(text string, limit int) string {
 	return strings.ToValidUTF8(text, "")
 }
 
-// A Window is the evaluation of a group's next window. It can be run again
+// A Window is the evaluation of a lane's next window. It can be run again
 // after an error, and goes on from the rule at which it had to stop.
 type Window struct {
 	group    *Group
@@ -84,45 +84,33 @@ type Window struct {
 	batch  *Batch
 	filled bool
 
-	done    int
-	strikes int
-	out     output
-	changes []rulestate.Change
-	logged  int
-	// gaps are those of the group's own rules, with what this window has added.
-	gaps            map[*Rule]rulestate.Gap
-	dependencyGaps  []ShortOutput
-	gapHistories    bool
-	failedRecorders bool
-	gapName         func(metric string) string
-	circles         *Circles
-	unrecorded      []string
-	succession      Succession
-	successors      *Successors
-	recordings      map[uint64]Recordings
-	debts           map[debt]bool
+	done       int
+	strikes    int
+	out        output
+	changes    []rulestate.Change
+	logged     int
+	unrecorded []string
+	succession Succession
+	policy     Policy
+	lags       []Lag
+	arrears    arrears
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
-	// recorded has the recording rules that have had a result in this window.
-	recorded map[*Rule]bool
+
+	gapState
 }
 
-// NewWindow begins the window state.Next. The state must be of the group's revision.
-func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External) *Window {
-	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
-	w.recorded, w.recordings, w.debts = map[*Rule]bool{}, map[uint64]Recordings{}, map[debt]bool{}
-	if gaps := state.Gaps(); len(gaps) > 0 {
-		for _, r := range g.Rules {
-			if gap, ok := gaps[r.Key]; ok {
-				w.gaps[r] = gap
-			}
-		}
+// NewWindow begins the window state.Next, for the rules of that lane. The state must be of the group's revision.
+func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External, policy Policy) *Window {
+	w := &Window{
+		group: g, state: state, external: external, policy: policy, out: output{at: state.Next, graph: graph},
+		gapState: newGapState(g, state),
 	}
 	var retired output
 	for _, r := range g.Lacking(state) {
 		if (len(r.Outputs) > 0 || r.Error != "") && w.logged <= maxChangeBytes-maxResultBytes {
-			retired.retire(state.ID, r, graph)
+			retired.retire(state.GroupID(), r, graph)
 			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
 		}
 	}
@@ -134,7 +122,8 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 
 // Lacking returns those of a state's rules that the group does not have. They are retired, or were kept to finish what they had recorded ahead.
 func (g *Group) Lacking(state *rulestate.Group) []rulestate.Rule {
-	if len(state.Rules) == len(g.Rules) && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Retired }) {
+	hasAll := len(state.Members.Names) == 0 && len(state.Rules) == len(g.Rules)
+	if hasAll && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Retired }) {
 		return nil
 	}
 	has := make(map[rulestate.RuleKey]bool, len(g.Rules))
@@ -162,51 +151,80 @@ func (w *Window) placeMarkers(series []model.Labels) {
 	}
 }
 
-// Follows reports whether the window was begun from the given state.
-func (w *Window) Follows(state *rulestate.Group) bool { return w != nil && w.state == state }
+// Follows reports whether the window was begun from the given state and policy.
+func (w *Window) Follows(state *rulestate.Group, policy Policy) bool {
+	return w != nil && w.state == state && w.policy == policy
+}
+
+// SetSuccession tells the window what has become of its rules, if the group has been edited or deleted since.
+func (w *Window) SetSuccession(s Succession) { w.succession = s }
 
 // Run evaluates the rules in order and stores their output. An error means that
 // the window must wait; a rule's own failure is part of the result instead.
 //
 // The batch is new, or is the one that the window before was given. Results for later windows may be left in it.
-func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (rulestate.Advance, error) {
+func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (Outcome, error) {
 	w.batch = batch
 	w.filled = false
 	for ; w.done < len(w.group.Rules); w.done++ {
-		r := w.group.Rules[w.done]
-		if w.includes(r) {
-			if err := w.evaluate(ctx, store, r, w.state.Rule(r.Key)); err != nil {
-				return rulestate.Advance{}, err
-			}
-		}
-		for _, ls := range w.retiring[r] {
-			w.out.stale(ls)
+		if err := w.runRule(ctx, store, w.group.Rules[w.done]); err != nil {
+			return Outcome{}, err
 		}
 		w.strikes = 0
 	}
 	if err := w.flush(ctx, store); err != nil {
-		return rulestate.Advance{}, err
+		return Outcome{}, err
 	}
 	w.reportLeftOut()
 	w.keepGaps()
-	return rulestate.Advance{
-		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
-		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
-	}, nil
+	return w.outcome(), nil
+}
+
+// runRule evaluates a rule, unless it is another lane's or has to stay behind.
+func (w *Window) runRule(ctx context.Context, store Store, r *Rule) error {
+	if !w.includes(r) {
+		w.noteIfLagging(r)
+		return nil
+	}
+	if w.out.mustPrecede(r) {
+		if err := w.flush(ctx, store); err != nil {
+			return err
+		}
+	}
+	if w.holds(r) {
+		return nil
+	}
+	if err := w.evaluate(ctx, store, r, w.state.Rule(r.Key)); err != nil || w.arrears.outputs.has(r) {
+		return err
+	}
+	for _, ls := range w.retiring[r] {
+		w.out.stale(ls)
+	}
+	return nil
+}
+
+// flush stores the output so far, and deals with the rules of which series were left out.
+func (w *Window) flush(ctx context.Context, store Store) error {
+	w.batch.forget(w.out.names.visibleTo)
+	if err := w.out.flush(ctx, store); err != nil || len(w.out.leftOut) == 0 {
+		return err
+	}
+	switch w.policy {
+	case Owe:
+		w.oweLeftOut()
+	case LeaveGaps:
+		w.noteLeftOutGaps()
+	}
+	return nil
 }
 
 // includes reports whether a rule is evaluated in this window. An alerting rule judges no time before it
 // was added. A recording rule starts at once, so that one that replaces another leaves no gap.
 func (w *Window) includes(r *Rule) bool {
-	return r.Recording || w.state.Rule(r.Key).Since <= w.state.Next
+	return r.In(w.state.Members) && (r.Recording || w.state.Rule(r.Key).Since <= w.state.Next)
 }
 
 func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
-	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.names.visibleTo) {
-		if err := w.flush(ctx, store); err != nil {
-			return err
-		}
-	}
 	out := output{at: w.state.Next}
 	var change rulestate.Change
 	err := store.Guard(ctx, r, func(ctx context.Context) (err error) {
@@ -216,45 +234,46 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	if err == nil && w.logged+size(change) > maxChangeBytes {
 		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
 	}
-	if errors.Is(err, ErrLost) {
-		err = w.lostError(r)
-	}
 	if errors.Is(err, query.ErrLimit) && before.Error == "" {
 		w.strikes++
 		if w.strikes < limitStrikes {
 			return err
 		}
 	}
-	if errors.Is(err, ErrSetAside) && r.Recording {
-		// Its input is there, so its readers must neither take the hole for an absence nor go on by its last points.
-		w.noteGap(r, w.state.Next-1)
+	err = w.judge(r, err)
+	if w.policy.owes(err, r.Recording) {
+		w.arrears.owe(r, err)
+		return nil
 	}
-	if r.Recording {
-		w.recorded[r] = err == nil && !w.expiry.covers(r, out.at)
+	if err != nil && !isFault(err) {
+		return err
 	}
 	if err != nil {
-		if !isFault(err) {
-			return err
-		}
-		if r.Recording {
-			w.noteFailure(r)
-		}
-		change = rulestate.Change{Rule: r.Key, Error: clip(err)}
 		out = output{at: out.at}
-		for _, a := range before.Alerts {
-			out.alert(a)
-		}
+		change = w.fail(r, before, err, &out)
 	}
 	w.out.merge(r, out)
-	// An earlier leader may have learnt of the cluster version before this one.
-	keepsResults := r.Recording && (w.successors != nil || before.Results.From != 0)
-	if results := before.Results.With(w.state.Last, w.state.Next, err != nil); keepsResults && results != before.Results {
-		change.Results = results
-	}
+	change.Results = w.noteResult(r, before, err != nil)
 	if size(change) > 0 || change.Error != before.Error || change.Results.From != 0 {
 		w.keep(change)
 	}
 	return nil
+}
+
+// fail returns the change of a rule that has no result. Its alerts stay as they were. So do its series, as in
+// Prometheus, unless the window is being skipped.
+func (w *Window) fail(r *Rule, before rulestate.Rule, err error, out *output) rulestate.Change {
+	change := rulestate.Change{Rule: r.Key, Error: clip(err)}
+	for _, a := range before.Alerts {
+		out.alert(a)
+	}
+	if w.policy == Skip && Owe.owes(err, r.Recording) {
+		change.Vanished = missing(before.Outputs, nil)
+		for _, ls := range change.Vanished {
+			out.stale(ls)
+		}
+	}
+	return change
 }
 
 // reportLeftOut gives an error to each rule of which series were left out.
@@ -308,23 +327,10 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if w.expiry.covers(r, out.at) {
 		return r.passOver(before, out), nil
 	}
-	if err := w.checkFailedInputs(r); err != nil {
+	doubts, err := w.checkGaps(ctx, store, r)
+	if err != nil {
 		return rulestate.Change{}, err
 	}
-	if err := w.prolongLeftGaps(ctx, store, r); err != nil {
-		return rulestate.Change{}, err
-	}
-	// A recording rule goes on with what there is, since its series would otherwise end.
-	suspended, shortInput := w.checkInputs(r)
-	var completed *query.Prepared
-	if suspended {
-		if completed = w.withLeftOut(r); completed == nil {
-			return rulestate.Change{}, shortInput
-		}
-		shortInput = faultf("max_series: series that this rule reads were not stored; it goes on with their values for as long as they are few")
-	}
-	old, oldGap := w.checkOldGaps(r)
-	shortInput = cmp.Or(shortInput, oldGap)
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
 		vector, err := w.query(ctx, store, r)
@@ -335,10 +341,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
 		}
 		change, err := r.record(vector, before, out)
-		change.Error = r.stateError(fitOutputs(&change, reserve))
-		if shortInput != nil {
-			change.Error = clip(shortInput)
-		}
+		change.Error = cmp.Or(doubts.text, r.stateError(fitOutputs(&change, reserve)))
 		return change, err
 	}
 	if precedes, err := w.precedesInput(ctx, store, r); precedes || err != nil {
@@ -347,30 +350,22 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return rulestate.Change{Rule: r.Key}, err
 	}
-	breaches, err := w.breaches(ctx, store, r, before, old, completed)
+	breaches, err := w.breaches(ctx, store, r, before, doubts)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
 	leftOut := fitAlerts(breaches, before, reserve)
 	change := r.transition(breaches, before, out)
-	change.Error = r.stateError(leftOut)
-	if shortInput != nil {
-		change.Error = clip(shortInput)
-	}
+	change.Error = cmp.Or(doubts.text, r.stateError(leftOut))
 	return change, nil
 }
 
-// breaches evaluates an alerting rule, by the expression from withLeftOut if there is one.
-func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, old oldGaps, completed *query.Prepared) (map[string]rulestate.Alert, error) {
-	if completed != nil {
-		vector, err := instant(ctx, store, completed, w.state.Next)
-		if err != nil {
-			return nil, err
-		}
-		return w.breachesIn(ctx, store, r, vector)
-	}
-	if old.flaws != nil {
-		return w.breachesDespite(ctx, store, r, before, old)
+// breaches evaluates an alerting rule.
+func (w *Window) breaches(
+	ctx context.Context, store Store, r *Rule, before rulestate.Rule, doubts gapDoubts,
+) (map[string]rulestate.Alert, error) {
+	if doubts.changeQuery() {
+		return w.breachesBesideGaps(ctx, store, r, before, doubts)
 	}
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
@@ -398,7 +393,10 @@ func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector
 	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
 		return vector, nil
 	}
-	return w.queryAlone(ctx, store, r)
+	if w.policy == LeaveGaps {
+		return w.queryAroundLoss(ctx, store, r)
+	}
+	return instant(ctx, store, r.Expr, w.state.Next)
 }
 
 // missingSpans returns a span for each rule that is still to come and has no result. It reaches to the batch's last

@@ -47,6 +47,7 @@ const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stat
 const awaited: Record<string, string> = {
   watermark: "the watermark",
   dependency: "another group",
+  owed: "a rule that owes a window",
   query: "a whole answer",
   write: "its output to be stored",
   log: "its partition",

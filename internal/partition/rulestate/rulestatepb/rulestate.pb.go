@@ -82,6 +82,7 @@ type Op struct {
 	//	*Op_Stamp
 	//	*Op_Announce
 	//	*Op_Asker
+	//	*Op_Owe
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -223,6 +224,15 @@ func (x *Op) GetAsker() *Asker {
 	return nil
 }
 
+func (x *Op) GetOwe() *Owe {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Owe); ok {
+			return x.Owe
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -271,6 +281,10 @@ type Op_Asker struct {
 	Asker *Asker `protobuf:"bytes,12,opt,name=asker,proto3,oneof"`
 }
 
+type Op_Owe struct {
+	Owe *Owe `protobuf:"bytes,13,opt,name=owe,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -293,6 +307,8 @@ func (*Op_Announce) isOp_Op() {}
 
 func (*Op_Asker) isOp_Op() {}
 
+func (*Op_Owe) isOp_Op() {}
+
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -312,7 +328,9 @@ type Define struct {
 	// From cluster version 7.
 	FormerGaps bool `protobuf:"varint,12,opt,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
 	// From cluster version 8.
-	Paces         []*Pace `protobuf:"bytes,13,rep,name=paces,proto3" json:"paces,omitempty"`
+	Paces []*Pace `protobuf:"bytes,13,rep,name=paces,proto3" json:"paces,omitempty"`
+	// From cluster version 9.
+	Members       uint64 `protobuf:"fixed64,14,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +456,13 @@ func (x *Define) GetPaces() []*Pace {
 	return nil
 }
 
+func (x *Define) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
 // A Pace says when a group had its windows. It needs cluster version 8.
 type Pace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -507,9 +532,11 @@ type Advance struct {
 	RevisionsSince uint64 `protobuf:"varint,2,opt,name=revisions_since,json=revisionsSince,proto3" json:"revisions_since,omitempty"`
 	Window         int64  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
 	// The time from this window to the next.
-	Interval      int64     `protobuf:"varint,4,opt,name=interval,proto3" json:"interval,omitempty"`
-	Skipped       bool      `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	Changes       []*Change `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Interval int64     `protobuf:"varint,4,opt,name=interval,proto3" json:"interval,omitempty"`
+	Skipped  bool      `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Changes  []*Change `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	// From cluster version 9.
+	Members       uint64 `protobuf:"fixed64,13,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +613,150 @@ func (x *Advance) GetChanges() []*Change {
 	return nil
 }
 
+func (x *Advance) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+// Owe says why rules cannot finish a lane's next window, and may move them to a new lane. It needs cluster version 9.
+type Owe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Expect        int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	Members       uint64                 `protobuf:"fixed64,4,opt,name=members,proto3" json:"members,omitempty"`
+	Debts         []*Debt                `protobuf:"bytes,5,rep,name=debts,proto3" json:"debts,omitempty"`
+	Leaving       []uint64               `protobuf:"fixed64,6,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owe) Reset() {
+	*x = Owe{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owe) ProtoMessage() {}
+
+func (x *Owe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owe.ProtoReflect.Descriptor instead.
+func (*Owe) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Owe) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Owe) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Owe) GetExpect() int64 {
+	if x != nil {
+		return x.Expect
+	}
+	return 0
+}
+
+func (x *Owe) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Owe) GetDebts() []*Debt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+func (x *Owe) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+type Debt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rule          uint64                 `protobuf:"fixed64,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	Error         []byte                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Debt) GetRule() uint64 {
+	if x != nil {
+		return x.Rule
+	}
+	return 0
+}
+
+func (x *Debt) GetError() []byte {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // A Change is what one window did to one rule.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +775,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +787,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +800,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetRule() uint64 {
@@ -700,7 +871,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +883,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +896,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Results) GetFrom() int64 {
@@ -772,7 +943,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +955,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +968,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -886,7 +1057,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1069,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1082,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Alert) GetLabels() []byte {
@@ -979,7 +1150,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1162,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1175,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Early) GetGroup() uint64 {
@@ -1059,7 +1230,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1242,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1255,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transition) GetAlert() *Alert {
@@ -1113,7 +1284,7 @@ type RecordAhead struct {
 
 func (x *RecordAhead) Reset() {
 	*x = RecordAhead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1296,7 @@ func (x *RecordAhead) String() string {
 func (*RecordAhead) ProtoMessage() {}
 
 func (x *RecordAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1309,7 @@ func (x *RecordAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
 func (*RecordAhead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordAhead) GetGroup() uint64 {
@@ -1173,7 +1344,7 @@ type Ahead struct {
 
 func (x *Ahead) Reset() {
 	*x = Ahead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1356,7 @@ func (x *Ahead) String() string {
 func (*Ahead) ProtoMessage() {}
 
 func (x *Ahead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1369,7 @@ func (x *Ahead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
 func (*Ahead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ahead) GetRevision() uint64 {
@@ -1237,7 +1408,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1420,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1433,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -1314,7 +1485,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1497,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1510,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -1387,7 +1558,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1570,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1583,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -1475,7 +1646,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1658,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1671,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stamp) GetTenant() string {
@@ -1530,7 +1701,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1713,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1726,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Asker) GetTenant() string {
@@ -1597,7 +1768,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1780,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1793,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -1652,7 +1823,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1835,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1848,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -1727,7 +1898,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1910,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1923,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Discard) GetTenant() string {
@@ -1799,7 +1970,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1982,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1995,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -1902,7 +2073,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2085,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2098,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -1954,7 +2125,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2137,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2150,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2011,7 +2182,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2194,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2207,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2086,16 +2257,19 @@ type Group struct {
 	Rules    []*Rule                `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`
 	Ahead    *Ahead                 `protobuf:"bytes,9,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The next window before the last rewind that was to be remembered, and how far that set the group back.
-	Left          int64   `protobuf:"varint,15,opt,name=left,proto3" json:"left,omitempty"`
-	SetBack       int64   `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
-	Paces         []*Pace `protobuf:"bytes,17,rep,name=paces,proto3" json:"paces,omitempty"`
+	Left    int64   `protobuf:"varint,15,opt,name=left,proto3" json:"left,omitempty"`
+	SetBack int64   `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
+	Paces   []*Pace `protobuf:"bytes,17,rep,name=paces,proto3" json:"paces,omitempty"`
+	// From cluster version 9: the group of a side lane, and the names that this lane has or that a main lane lacks.
+	Of            uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
+	Names         []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2281,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2294,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2207,6 +2381,20 @@ func (x *Group) GetPaces() []*Pace {
 	return nil
 }
 
+func (x *Group) GetOf() uint64 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
+func (x *Group) GetNames() []uint64 {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Rule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2226,7 +2414,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2426,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2439,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2352,7 +2540,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2552,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2565,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Page) GetTenant() string {
@@ -2477,7 +2665,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2677,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2690,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2539,7 +2727,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xf2\x04\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x9f\x05\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -2552,8 +2740,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stamp\x12:\n" +
 	"\bannounce\x18\n" +
 	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounce\x121\n" +
-	"\x05asker\x18\f \x01(\v2\x19.tidemark.rulestate.AskerH\x00R\x05askerB\x04\n" +
-	"\x02op\"\xd8\x02\n" +
+	"\x05asker\x18\f \x01(\v2\x19.tidemark.rulestate.AskerH\x00R\x05asker\x12+\n" +
+	"\x03owe\x18\r \x01(\v2\x17.tidemark.rulestate.OweH\x00R\x03oweB\x04\n" +
+	"\x02op\"\xf2\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -2569,18 +2758,30 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\tkeep_gaps\x18\v \x03(\x06R\bkeepGaps\x12\x1f\n" +
 	"\vformer_gaps\x18\f \x01(\bR\n" +
 	"formerGaps\x12.\n" +
-	"\x05paces\x18\r \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\"N\n" +
+	"\x05paces\x18\r \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x18\n" +
+	"\amembers\x18\x0e \x01(\x06R\amembers\"N\n" +
 	"\x04Pace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x1a\n" +
-	"\binterval\x18\x03 \x01(\x03R\binterval\"\xcc\x01\n" +
+	"\binterval\x18\x03 \x01(\x03R\binterval\"\xe6\x01\n" +
 	"\aAdvance\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0frevisions_since\x18\x02 \x01(\x04R\x0erevisionsSince\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x03R\x06window\x12\x1a\n" +
 	"\binterval\x18\x04 \x01(\x03R\binterval\x12\x18\n" +
 	"\askipped\x18\x05 \x01(\bR\askipped\x124\n" +
-	"\achanges\x18\x06 \x03(\v2\x1a.tidemark.rulestate.ChangeR\achanges\"\x8d\x02\n" +
+	"\achanges\x18\x06 \x03(\v2\x1a.tidemark.rulestate.ChangeR\achanges\x12\x18\n" +
+	"\amembers\x18\r \x01(\x06R\amembers\"\xb3\x01\n" +
+	"\x03Owe\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x18\n" +
+	"\amembers\x18\x04 \x01(\x06R\amembers\x12.\n" +
+	"\x05debts\x18\x05 \x03(\v2\x18.tidemark.rulestate.DebtR\x05debts\x12\x18\n" +
+	"\aleaving\x18\x06 \x03(\x06R\aleaving\"0\n" +
+	"\x04Debt\x12\x12\n" +
+	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\x8d\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\fR\x05error\x12+\n" +
@@ -2698,7 +2899,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xdf\x02\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\x85\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -2711,7 +2912,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05ahead\x18\t \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\x12\x12\n" +
 	"\x04left\x18\x0f \x01(\x03R\x04left\x12\x19\n" +
 	"\bset_back\x18\x10 \x01(\x03R\asetBack\x12.\n" +
-	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\"\xed\x02\n" +
+	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x0e\n" +
+	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
+	"\x05names\x18\x13 \x03(\x06R\x05names\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -2759,82 +2962,86 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
 	(*Define)(nil),       // 2: tidemark.rulestate.Define
 	(*Pace)(nil),         // 3: tidemark.rulestate.Pace
 	(*Advance)(nil),      // 4: tidemark.rulestate.Advance
-	(*Change)(nil),       // 5: tidemark.rulestate.Change
-	(*Results)(nil),      // 6: tidemark.rulestate.Results
-	(*Gap)(nil),          // 7: tidemark.rulestate.Gap
-	(*Alert)(nil),        // 8: tidemark.rulestate.Alert
-	(*Early)(nil),        // 9: tidemark.rulestate.Early
-	(*Transition)(nil),   // 10: tidemark.rulestate.Transition
-	(*RecordAhead)(nil),  // 11: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),        // 12: tidemark.rulestate.Ahead
-	(*Rewind)(nil),       // 13: tidemark.rulestate.Rewind
-	(*Remove)(nil),       // 14: tidemark.rulestate.Remove
-	(*Deliver)(nil),      // 15: tidemark.rulestate.Deliver
-	(*Stamp)(nil),        // 16: tidemark.rulestate.Stamp
-	(*Asker)(nil),        // 17: tidemark.rulestate.Asker
-	(*Announce)(nil),     // 18: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 19: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 20: tidemark.rulestate.Discard
-	(*Snapshot)(nil),     // 21: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 22: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 23: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 24: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 25: tidemark.rulestate.Group
-	(*Rule)(nil),         // 26: tidemark.rulestate.Rule
-	(*Page)(nil),         // 27: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 28: tidemark.rulestate.Delivery
+	(*Owe)(nil),          // 5: tidemark.rulestate.Owe
+	(*Debt)(nil),         // 6: tidemark.rulestate.Debt
+	(*Change)(nil),       // 7: tidemark.rulestate.Change
+	(*Results)(nil),      // 8: tidemark.rulestate.Results
+	(*Gap)(nil),          // 9: tidemark.rulestate.Gap
+	(*Alert)(nil),        // 10: tidemark.rulestate.Alert
+	(*Early)(nil),        // 11: tidemark.rulestate.Early
+	(*Transition)(nil),   // 12: tidemark.rulestate.Transition
+	(*RecordAhead)(nil),  // 13: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 14: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 15: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 16: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 17: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 18: tidemark.rulestate.Stamp
+	(*Asker)(nil),        // 19: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 20: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 21: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 22: tidemark.rulestate.Discard
+	(*Snapshot)(nil),     // 23: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 24: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 25: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 26: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 27: tidemark.rulestate.Group
+	(*Rule)(nil),         // 28: tidemark.rulestate.Rule
+	(*Page)(nil),         // 29: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 30: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
 	2,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
 	4,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
-	9,  // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	13, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	14, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	15, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	20, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	11, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
-	16, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	18, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	17, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
-	3,  // 12: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	5,  // 13: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	8,  // 14: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	7,  // 15: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	6,  // 16: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	7,  // 17: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	10, // 18: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	8,  // 19: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	12, // 20: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	19, // 21: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	25, // 22: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	27, // 23: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	19, // 24: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	24, // 25: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	17, // 26: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	22, // 27: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	23, // 28: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	7,  // 29: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	26, // 30: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	12, // 31: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 32: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	8,  // 33: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	10, // 34: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	7,  // 35: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	6,  // 36: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	28, // 37: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
+	15, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	16, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	17, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	22, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	13, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	18, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	20, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	19, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	5,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
+	3,  // 13: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	7,  // 14: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 15: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	10, // 16: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	9,  // 17: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 18: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	9,  // 19: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	12, // 20: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	10, // 21: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	14, // 22: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	21, // 23: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	27, // 24: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	29, // 25: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	21, // 26: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	26, // 27: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	19, // 28: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	24, // 29: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	25, // 30: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 31: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	28, // 32: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	14, // 33: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 34: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	10, // 35: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	12, // 36: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	9,  // 37: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 38: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	30, // 39: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2854,6 +3061,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Stamp)(nil),
 		(*Op_Announce)(nil),
 		(*Op_Asker)(nil),
+		(*Op_Owe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2861,7 +3069,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

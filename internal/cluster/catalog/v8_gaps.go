@@ -52,6 +52,9 @@ func (c *Catalog) GapsAwaited() []model.Partition {
 }
 
 func (s Snapshot) gapsAwaitedAfterRestart() (all []model.Partition) {
+	if !s.Versions.Current.WritesV8() {
+		return nil
+	}
 	for p := range model.Partition(s.InitialCluster.Cluster.Partitions) {
 		all = append(all, p)
 	}

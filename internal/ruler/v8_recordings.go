@@ -112,3 +112,22 @@ func (s *Scheduler) serveRecordings(_ context.Context, _ rpc.NodeID, request rec
 	}
 	return rules.Recordings{}, errors.New("this node has no replica that has come so far")
 }
+
+// paces returns a rulestate.Define's Paces, given its first window. A group that has none yet is known by the revision that it leaves.
+func (s *step) paces(state *rulestate.Group, first int64) rulestate.Paces {
+	next := rulestate.Pace{First: first, Interval: s.work.group.Interval.Milliseconds()}
+	if state == nil {
+		return rulestate.Paces{next}
+	}
+	next.After = state.Last
+	paces := state.Paces
+	for _, left := range s.listed {
+		if len(paces) > 0 || left.Revision != state.Revision {
+			continue
+		}
+		if g := (rules.Group{Interval: flowOf(s.cfg.Processors, left).Interval}); g.Interval > 0 {
+			paces = rulestate.Paces{{After: left.UpdatedAt, First: g.WindowFrom(s.id, left.UpdatedAt+1), Interval: g.Interval.Milliseconds()}}
+		}
+	}
+	return paces.With(next)
+}

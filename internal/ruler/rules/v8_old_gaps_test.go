@@ -12,11 +12,10 @@ import (
 )
 
 // windowWithHoles returns one whose first rule was set aside at some times, and whose second reads that 27 hours later.
-func windowWithHoles(t *testing.T, histories bool, holes ...time.Duration) *Window {
+func windowWithHoles(t *testing.T, holes ...time.Duration) *Window {
 	g, err := Parse([]byte(`{name: g, interval: 1m, rules: [{record: holed, expr: costly}, {alert: Gone, expr: 'absent_over_time(holed[1m] offset 27h)'}]}`))
 	require.NoError(t, err)
-	w := NewWindow(g, &rulestate.Group{ID: 1}, NewGraph(map[uint64]Flow{1: g.Flow()}), External{})
-	w.SetGapHistories(histories)
+	w := NewWindow(g, &rulestate.Group{ID: 1}, NewGraph(map[uint64]Flow{1: g.Flow()}), External{}, LeaveGaps)
 	for _, hole := range holes {
 		w.state.Next = hole.Milliseconds()
 		w.noteGap(g.Rules[0], w.state.Next-1)
@@ -32,7 +31,7 @@ func (w *Window) readsGapAt(at time.Duration) bool {
 }
 
 func TestAHoleIsRememberedThoughAnotherFollowsADayLater(t *testing.T) {
-	w := windowWithHoles(t, true, time.Hour, 26*time.Hour)
+	w := windowWithHoles(t, time.Hour, 26*time.Hour)
 	assert.True(t, w.readsGapAt(28*time.Hour), "a false page: the first hole is judged")
 	assert.False(t, w.readsGapAt(40*time.Hour), "a missed page: the time between the holes is not judged")
 	assert.True(t, w.readsGapAt(53*time.Hour), "a false page: the second hole is judged")
@@ -44,7 +43,7 @@ func TestAHoleIsRememberedThoughAnotherFollowsADayLater(t *testing.T) {
 
 // After a recovery of the catalog, a group evaluates windows from before a gap that it has taken back.
 func TestAHoleIsRememberedThoughAnEarlierOneIsNotedAfterIt(t *testing.T) {
-	w := windowWithHoles(t, true, 5*time.Hour, time.Hour)
+	w := windowWithHoles(t, 5*time.Hour, time.Hour)
 	assert.True(t, w.readsGapAt(28*time.Hour), "a false page: the earlier hole is judged")
 	assert.True(t, w.readsGapAt(32*time.Hour), "a false page: the later hole is judged")
 }
@@ -54,7 +53,7 @@ func TestTheOldestHolesAreJoinedAndNoneIsForgotten(t *testing.T) {
 	for i := range 3 * maxEarlierGaps {
 		holes = append(holes, time.Duration(1+25*i)*time.Hour)
 	}
-	w := windowWithHoles(t, true, holes...)
+	w := windowWithHoles(t, holes...)
 	assert.Len(t, w.gaps[w.group.Rules[0]].Earlier, maxEarlierGaps)
 	for i, hole := range holes {
 		assert.True(t, w.readsGapAt(hole+27*time.Hour), "a false page for hole %d", i)
@@ -65,7 +64,7 @@ func TestTheOldestHolesAreJoinedAndNoneIsForgotten(t *testing.T) {
 // Series are left out once a day. If the group has been edited meanwhile, it may have had any interval between two holes.
 func TestASeriesCanBeWholeInJoinedHolesUnlessTheGroupWasEdited(t *testing.T) {
 	for _, edited := range []bool{false, true} {
-		w := windowWithHoles(t, true)
+		w := windowWithHoles(t)
 		r := w.group.Rules[0]
 		for day := range 2 * maxEarlierGaps {
 			if edited && day == 3 {
@@ -80,7 +79,7 @@ func TestASeriesCanBeWholeInJoinedHolesUnlessTheGroupWasEdited(t *testing.T) {
 
 // The group may have had any interval between the first two holes.
 func TestAGapIsNotExtendedAcrossWindowsOfAnotherRevision(t *testing.T) {
-	w := windowWithHoles(t, true, time.Hour)
+	w := windowWithHoles(t, time.Hour)
 	r := w.group.Rules[0]
 	for _, minute := range []int64{90, 91} {
 		w.state.Revision++
@@ -92,11 +91,4 @@ func TestAGapIsNotExtendedAcrossWindowsOfAnotherRevision(t *testing.T) {
 		minutes = append(minutes, gap.From/time.Minute.Milliseconds(), gap.To/time.Minute.Milliseconds())
 	}
 	assert.Equal(t, []int64{60, 60, 90, 91}, minutes)
-}
-
-func TestAGapHasNoHistoryBeforeTheUpgradeIsFinalized(t *testing.T) {
-	w := windowWithHoles(t, false, time.Hour, 26*time.Hour)
-	r, at := w.group.Rules[0], w.state.Next
-	w.noteFed(r, at)
-	assert.Equal(t, rulestate.Gap{From: at, To: at, Cause: at - 1}, w.gaps[r])
 }

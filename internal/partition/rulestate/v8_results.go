@@ -4,7 +4,7 @@ import "github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb
 
 // Results say in which windows a recording rule has had a result, even an empty one, and has not failed. It had one in each window
 // from From to To, and has since Again. To is 0 if it has not failed since From, and Again while it still fails. Nothing is known of the time
-// before From. All are 0 until the rule's first result at release.KnownResults.
+// before From. All are 0 until the rule's first result at cluster version 8.
 type Results struct {
 	From  int64 `json:"from,omitempty"`
 	To    int64 `json:"to,omitempty"`

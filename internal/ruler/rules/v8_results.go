@@ -59,7 +59,7 @@ type Successors struct {
 	Lateness time.Duration
 }
 
-// SetSuccessors also lets the window write what release.KnownResults has added. It must not be called before that version.
+// SetSuccessors also has the window begin to keep its rules' Results.
 func (w *Window) SetSuccessors(s Successors) { w.successors = &s }
 
 // awaitsSuccessor reports whether a rule that may have been handed the series of a gap has had no result between the gap's end and a time.
@@ -206,7 +206,7 @@ func (w *Window) recordingsOf(ctx context.Context, id uint64) (known Recordings,
 	if known, asked := w.recordings[id]; asked {
 		return known, nil
 	}
-	if id == w.state.ID {
+	if id == w.state.GroupID() {
 		known = RecordingsOf(w.state)
 	} else if known, err = w.successors.Of(ctx, id); err != nil {
 		return known, err

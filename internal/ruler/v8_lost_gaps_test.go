@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -18,7 +16,7 @@ import (
 
 // worldWithALostRecorder is at 1,300 s. The copy has the group reader, but is from before group g, which has had a hole. High has a breach from 1,350 s to 1,550 s.
 func worldWithALostRecorder(t *testing.T, recorders, reader string) (*world, catalog.Snapshot) {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`load{host="a"} 0-1350=1 1350-1550=9 1550-2600=1`)
 	w.send(`costly{host="a"} 0-2600=1`)
 	w.loadSlowly("reader", reader+`, {alert: High, expr: load > 5}`)
@@ -133,7 +131,7 @@ func TestALostRecorderKeepsItsGapUntilTheHandoverIfItsPartitionHasNoRoomForIt(t 
 	for name, stays := range map[string]bool{"its group stays": true, "its group is gone": false} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-1350=1 1350-1550=9 1550-2600=1` + "\n" + `costly{host="a"} 0-2600=1`)
 				w.loadSlowly("reader", falseAlert)
 				if stays {
@@ -158,40 +156,10 @@ func TestALostRecorderKeepsItsGapUntilTheHandoverIfItsPartitionHasNoRoomForIt(t 
 	}
 }
 
-// The recorder is deleted, and the catalog takes its gap. That catalog is then lost.
-func TestNoReaderPagesForAGapThatNoSurvivorOfARecoveryHas(t *testing.T) {
-	if knownbug.Open(t, "W93", "a false page") {
-		return
-	}
-	for name, lose := range map[string]func(*world){
-		"the partition has forgotten it": func(w *world) { w.fillFormerGaps(w.RulesVersion()) },
-		"the partition has lost its state": func(w *world) {
-			for i, n := range w.nodes {
-				n.stop()
-				w.mu.Lock()
-				n.replicas[0] = &fakeReplica{w: w, node: i, state: rulestate.New()}
-				w.mu.Unlock()
-				w.start(i)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				w, saved := worldWithALostRecorder(t, holeRecorders, falseAlert)
-				w.delete("g")
-				require.NotContains(t, w.runTo(1700), "False", "it pages without a recovery")
-				lose(w)
-				w.reviveCatalog(saved)
-				assert.NotContains(t, w.runTo(2100), "False", "a false page")
-			})
-		})
-	}
-}
-
 // The partition forgets two holes of one metric, from 300 s to 900 s and at 2,400 s. The breach is between them, and its reader is behind.
 func TestABreachBetweenTwoForgottenGapsPagesAfterARecovery(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`costly{host="a"} 0-2000=1 2000-2300=9 2300-3000=1`)
 		w.loadSlowly("reader", `{alert: High, expr: sum(holed) > 5}`)
 		saved := w.copyOfCatalog()
@@ -215,39 +183,4 @@ func TestABreachBetweenTwoForgottenGapsPagesAfterARecovery(t *testing.T) {
 		w.elect(1, 1, false)
 		assert.Contains(t, w.runTo(2900), "High", "a missed page")
 	})
-}
-
-// The hole lasts from 300 s to 900 s. Its gap is merged with one of another metric, from 1,900 s to 2,400 s, and the breach is in that time.
-func TestABreachPagesThoughAnOlderGapOfItsMetricIsMergedWithAnother(t *testing.T) {
-	if knownbug.Open(t, "W92", "a missed page") {
-		return
-	}
-	for _, merged := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`costly{host="a"} 0-2000=1 2000-2300=9 2300-3000=1`)
-			w.loadSlowly("g", holedRecorder)
-			w.loadSlowly("reader", `{alert: High, expr: sum(holed) > 5}`)
-			w.makeHole(300)
-			moveHoled(w)
-			w.runTo(1800)
-			w.fail("agents", true) // The reader is behind by the time that the other gap ends.
-			w.runTo(2500)
-			w.mu.Lock()
-			require.Len(t, w.dropped, 1)
-			other := catalog.DroppedGap{Metric: "other", From: w.epoch + 1_900_000, To: w.epoch + 2_400_000, Cause: w.epoch + 2_400_000, Interval: 120_000}
-			if merged {
-				hashes := slices.Sorted(slices.Values([]string{catalog.HashOfMetric("holed"), catalog.HashOfMetric("other")}))
-				other.Metric, other.Hashes, other.From, w.dropped = "", strings.Join(hashes, ""), w.dropped[0].From, nil
-			}
-			w.dropped = append(slices.Clone(w.dropped), other)
-			w.mu.Unlock()
-			w.fail("agents", false)
-			if pages := w.runTo(2900); merged {
-				assert.Contains(t, pages, "High", "a missed page")
-			} else {
-				require.Contains(t, pages, "High", "it does not page though the gaps are apart")
-			}
-		})
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 const (
@@ -62,7 +61,7 @@ func TestAHoleIsRememberedWhenItsRecorderMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-9000=1`)
 				w.send(`costly{host="a"} 0-2200=1 2200-9000=9`)
 				w.loadSlowly("g", holeRecorders)
@@ -101,7 +100,7 @@ func (w *world) copyOfCatalog() catalog.Snapshot {
 
 // reviveCatalog does what a recovery does, and lets the catalog finish revisions again.
 func (w *world) reviveCatalog(from catalog.Snapshot) {
-	from.Versions.Current, from.InitialCluster.Cluster.Partitions = release.V8, partitions
+	from.Versions.Current, from.InitialCluster.Cluster.Partitions = w.clusterVersion(), partitions
 	s := from.Restarted(1)
 	w.mu.Lock()
 	w.awaited = s.GapsAwaited
@@ -117,7 +116,7 @@ func TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-2200=1`)
 				w.send(`costly{host="a"} 0-2200=1`)
 				w.loadSlowly("g", holeRecorders)
@@ -155,7 +154,7 @@ func TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-9000=1`)
 				w.send(`costly{host="a"} 0-2600=1 2600-9000=9`)
 				w.loadSlowly("g", holedRecorder+", "+falseAlert)
@@ -188,7 +187,7 @@ func TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt(t *testing.T) {
 func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.T) {
 	for name, deleted := range map[string]bool{"it was running": false, "it had been deleted": true} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="a"} 0-2600=1`)
 			w.send(`costly{host="a"} 0-2600=1`)
 			saved := w.copyOfCatalog()
@@ -212,7 +211,7 @@ func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.
 // The copy has the reader, but is from before the recorder was made. The recorder's partition has no leader for a while after the recovery.
 func TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-2200=1`)
 		w.send(`costly{host="a"} 0-2200=1`)
 		w.loadSlowly("reader", falseAlert)
@@ -230,7 +229,7 @@ func TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot(t *test
 func TestTheRulesThatWaitForLostGapsGoOnOnceThoseAreHandedOver(t *testing.T) {
 	for name, stays := range map[string]bool{"its group stays": true, "its group is gone": false} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="a"} 0-1350=1 1350-1550=9 1550-2200=1`)
 			w.send(`costly{host="a"} 0-2200=1`)
 			if stays {
@@ -282,7 +281,7 @@ func TestRulesGoOnThoughARevivedCatalogFailsBeforeAPartitionIsBack(t *testing.T)
 
 // worldThatAwaitsGaps is at 100 s, and its catalog has been revived while partition 0 has no leader. High has a breach from 200 s to 260 s.
 func worldThatAwaitsGaps(t *testing.T) *world {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`load{host="a"} 0-200=1 200-260=9 260-900=1`)
 	w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 1)
 	w.runTo(60)
@@ -297,7 +296,7 @@ func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 	for name, finished := range map[string]bool{"it is revived in the hold": false, "the lost catalog had finished them": true} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-100=1 100-130=9 130-900=1` + "\n" + `load{host="b"} 0-180=1 180-210=90 210-900=1`)
 				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
 				w.runTo(60)
@@ -359,7 +358,7 @@ func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
 // That node then comes to lead the reader's partition.
 func TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-2600=1`)
 		w.send(`costly{host="a"} 0-2600=1`)
 		w.loadSlowly("g", holeRecorders)
@@ -391,7 +390,7 @@ func TestAMergedGapHoldsTheReadersOfItsMetrics(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-2200=1 2200-9000=9`)
 				w.send(`costly{host="a"} 0-9000=1`)
 				w.loadSlowly("g", holeRecorders)
@@ -419,7 +418,7 @@ func TestAMergedGapHoldsTheReadersOfItsMetrics(t *testing.T) {
 // So many gaps leave another group of the recorder's partition that it forgets some, on the word of a catalog version that no node has yet.
 func TestAReaderWaitsForACatalogThatHasTheGapsWhichAPartitionHasForgotten(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-100=1 100-300=9`)
 		w.load(`{name: g, interval: 10s, rules: [`+wholeRecorder+`]}`, 0)
 		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: whole > 5}]}`, 1)

@@ -50,7 +50,7 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 	count := 0
 	for _, r := range before.Rules {
 		if !r.Gap.IsZero() && after.Rule(r.Key).Gap.IsZero() {
-			s.putFormerGap(FormerGap{Rule: RuleID{before.ID, r.Key}, Tenant: before.Tenant, Gap: r.Gap, Catalog: catalog})
+			s.putFormerGap(FormerGap{Rule: RuleID{before.GroupID(), r.Key}, Tenant: before.Tenant, Gap: r.Gap, Catalog: catalog})
 			count++
 		}
 	}
@@ -67,7 +67,7 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 // takeBackGaps gives each of the listed rules its former gap, unless it has one. A rule that the group lacks is added as retired.
 func (s *State) takeBackGaps(g *Group, keys []RuleKey) {
 	for _, key := range keys {
-		f, known := s.formerGaps[g.ID][key]
+		f, known := s.formerGaps[g.GroupID()][key]
 		switch i, exists := g.find(key); {
 		case known && !exists:
 			g.Rules = slices.Insert(g.Rules, i, Rule{Key: key, Retired: true, Gap: f.Gap})

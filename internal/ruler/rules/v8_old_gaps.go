@@ -49,7 +49,7 @@ func (o ShortOutput) flawIn(s selector, window int64) flaw {
 	case !o.recording || o.gap.From > newest || o.gap.End() < oldest-o.interval.Milliseconds() || !o.isSeenBy(s):
 		return flawless
 	case !o.derived && o.gap.Cause == o.gap.To-longestHold.Milliseconds():
-		return flawless // Those windows were recorded by a new expression. See queryAlone.
+		return flawless // Those windows were recorded by a new expression. See queryAroundLoss.
 	case o.derived || newest < o.gap.End()+o.interval.Milliseconds():
 		return unreliable
 	}
@@ -73,8 +73,9 @@ type seenGap struct {
 func (w *Window) checkOldGaps(r *Rule) (old oldGaps, _ error) {
 	var worst ShortOutput
 	var fed int64
-	id := rulestate.RuleID{Group: w.state.ID, Key: r.Key}
-	patience := sync.OnceValue(func() time.Duration { return w.patienceOf(id) })
+	id := rulestate.RuleID{Group: w.state.GroupID(), Key: r.Key}
+	// A circle passes a gap round for so long after it was last fed.
+	patience := sync.OnceValue(func() time.Duration { return longestHold + w.circles.reach(id) })
 	consider := func(o ShortOutput, closesCircle func() bool) {
 		for i, s := range r.reads {
 			f := o.flawIn(s, w.state.Next)
@@ -133,32 +134,10 @@ func (w *Window) checkOldGaps(r *Rule) (old oldGaps, _ error) {
 
 // noteFed raises the Fed of a rule's gap, if this window is in it.
 func (w *Window) noteFed(r *Rule, fed int64) {
-	if gap := w.gaps[r]; w.gapHistories && gap.To == w.state.Next {
+	if gap := w.gaps[r]; gap.To == w.state.Next {
 		gap.Fed = max(gap.Fed, fed)
 		w.gaps[r] = gap
 	}
-}
-
-// patienceOf returns for how long a rule's circle passes a gap round after it was last fed.
-func (w *Window) patienceOf(id rulestate.RuleID) time.Duration {
-	reach := w.circles.reach(id)
-	if !w.gapHistories {
-		// No gap says when it was fed, and any range of the group may have been doing that.
-		reach = max(reach, w.recordersReach())
-	}
-	return longestHold + reach
-}
-
-// recordersReach returns how far back the group's recording rules read what rules have recorded.
-func (w *Window) recordersReach() (longest time.Duration) {
-	for _, r := range w.group.Rules {
-		for _, s := range r.reads {
-			if r.Recording && w.out.graph.seesRecorded(s) {
-				longest = max(longest, s.reach)
-			}
-		}
-	}
-	return longest
 }
 
 // ofWholeSeries returns the bounds that come from the series which have a point in every window of the gaps that a rule reads. It knows

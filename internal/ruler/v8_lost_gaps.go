@@ -13,7 +13,7 @@ import (
 
 // A revived catalog may be older than a recording rule. It then has neither the rule's gap nor a revision to finish, so the leader of
 // the rule's partition hands it the gap by itself. Nothing tells a reader that there was such a rule, so all wait until their partitions have done so.
-// Meanwhile they ask those leaders themselves, since the catalog may have failed again. See asked_gaps.go.
+// Meanwhile they ask those leaders themselves, since the catalog may have failed again. See v8_asked_gaps.go.
 
 const (
 	// maxGapName bounds the name that a gap carries, since a partition keeps thousands that no quota counts.
@@ -92,7 +92,7 @@ func namedGaps(in *rulestate.State) (named []rulestate.FormerGap) {
 	for _, g := range in.Groups() {
 		for key, gap := range g.Gaps() {
 			if gap.Metric != "" {
-				named = append(named, rulestate.FormerGap{Rule: rulestate.RuleID{Group: g.ID, Key: key}, Tenant: g.Tenant, Gap: gap})
+				named = append(named, rulestate.FormerGap{Rule: rulestate.RuleID{Group: g.GroupID(), Key: key}, Tenant: g.Tenant, Gap: gap})
 			}
 		}
 	}
@@ -167,7 +167,7 @@ func (known knownGaps) covers(part catalog.DroppedGap) bool {
 	})
 }
 
-// gapName returns the rulestate.Gap.Metric for a metric, which is empty if the cluster version has none for it.
+// gapName returns the rulestate.Gap.Metric for a metric.
 func (s *Scheduler) gapName(metric string) string {
 	if len(metric) <= maxGapName {
 		return metric

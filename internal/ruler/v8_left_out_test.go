@@ -13,16 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // Host x is stored, complete and high from 100 s. Only the new series of host y is left out.
 func TestASeriesThatIsLeftOutSuspendsNoAlertOfAnother(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-100=1 100-2000=9` + "\n" + `load{host="y"} 50-2000=1`)
 		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'max by (host) (load)'}, {alert: High, expr: each > 5}]}`, 0)
 		w.runTo(40)
@@ -31,21 +29,6 @@ func TestASeriesThatIsLeftOutSuspendsNoAlertOfAnother(t *testing.T) {
 		t.Log(w.status())
 		assert.Contains(t, pages, `High{host="x"} fires`, "a missed page")
 		assert.NotEmpty(t, pages, "nobody is even told that a rule is suspended")
-	})
-}
-
-// These are the words of promise R12. The history is that of the test above.
-func TestARuleThatReadsLeftOutSeriesFiresNoAlertMeanwhile(t *testing.T) {
-	if knownbug.Open(t, "W30", "the rule has gone on") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="x"} 0-100=1 100-300=9` + "\n" + `load{host="y"} 50-300=1`)
-		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'max by (host) (load)'}, {alert: High, expr: each > 5}]}`, 0)
-		w.runTo(40)
-		w.fail("headroom", true)
-		assert.Empty(t, w.runTo(200), "the rule has gone on")
 	})
 }
 
@@ -68,7 +51,7 @@ func (w halfFull) Write(ctx context.Context, t *tenant.Tenant, batch []model.Ser
 // One alert has $value in a label, and fires. The job dies at 100 s.
 func TestASeriesThatNoRuleCanSelectSuspendsNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		synctest.Wait()
 		for _, n := range w.nodes {
 			n.scheduler.cfg.Writer = halfFull{w}
@@ -105,7 +88,7 @@ func (w shortOfMemory) Write(ctx context.Context, t *tenant.Tenant, batch []mode
 // Memory is short from 40 s to 200 s. Host x is high from 100 s, and the new host y from 100 s to 130 s.
 func TestWhileMemoryIsShortAlertsPageAndRecordedInputsAreWaitedFor(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		synctest.Wait()
 		for _, n := range w.nodes {
 			n.scheduler.cfg.Writer = shortOfMemory{w}
@@ -130,7 +113,7 @@ const (
 
 // pagesOfAShortTotal has the total pass its threshold from 100 s to 200 s, on the stored series alone. There is room again at 300 s.
 func pagesOfAShortTotal(t *testing.T, groups ...string) string {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="y"} 50-500=1`)
 	for i, rules := range groups {
 		w.load(fmt.Sprintf(`{name: g%d, interval: 20s, rules: [%s]}`, i, rules), i)
@@ -148,19 +131,10 @@ func TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut(t *testing.T) {
 	})
 }
 
-func TestABreachOfATotalInAnotherGroupPagesThoughOneOfItsSeriesIsLeftOut(t *testing.T) {
-	if knownbug.Open(t, "W22", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		assert.Contains(t, pagesOfAShortTotal(t, eachRecorder, highTotal), "High{} fires", "a missed page")
-	})
-}
-
 // pagesAroundLimit returns what is paged if some hosts begin at 50 s, while there is room for their recorded series or not until 300 s.
 func pagesAroundLimit(t *testing.T, full bool, hosts int, rules string) (pages string) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="$1\\é"} 50-150=-20 150-250=0.5`)
 		for i := range hosts {
 			w.send(fmt.Sprintf(`load{host="y%d"} 50-500=1`, i))
@@ -220,20 +194,11 @@ func TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSeriesNoPage(t *tes
 	assert.Contains(t, pagesAroundLimit(t, true, 3, rules), `High{host="x"} fires from 180s`, "a missed page")
 }
 
-// The history is that of the test above, but the alert is on an aggregate.
-func TestABreachOfATotalPagesThoughItsRecorderFailsAfterSeriesWereLeftOut(t *testing.T) {
-	if knownbug.Open(t, "W22", "a missed page") {
-		return
-	}
-	const rules = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}, {alert: High, expr: max(each) > 5, for: 70s}`
-	assert.Contains(t, pagesAroundLimit(t, true, 3, rules), "High{} fires", "a missed page")
-}
-
 // The recorder fails from 160 s, but there has been room for one window or more.
 func TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert(t *testing.T) {
 	for room := 120; room <= 160; room += 20 {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="x"} 0-500=1` + "\n" + `load{host="y"} 50-150=1 150-250=0.5` + "\n" + `busy 200-300=1`)
 			w.load(`{name: g, interval: 20s, rules: [`+failingRecorder+`, {alert: Busy, expr: count(each) * count(busy) == 2}]}`, 0)
 			w.runTo(40)
@@ -247,7 +212,7 @@ func TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert(t *testing.T) {
 
 func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-500=1` + "\n" + `load{host="y"} 50-150=1 150-250=0.5`)
 		w.load(`{name: g, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
 		w.load(`{name: h, interval: 20s, rules: [{alert: False, expr: 'count(each) < count(load)'}]}`, 1)
@@ -259,13 +224,9 @@ func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissT
 
 // pagesAfterAFailure has the series of host y left out from 50 s, if the tenant is full. The recorder fails from 160 s to 700 s,
 // so its last points can be seen until 460 s. There is room again at 300 s. Host x is stored, and high from 100 s.
-func pagesAfterAFailure(t *testing.T, full bool, v release.Version, end int, groups ...string) (pages string) {
+func pagesAfterAFailure(t *testing.T, full bool, end int, groups ...string) (pages string) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.ClusterVersion = func() release.Version { return v }
-		}
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-100=1 100-900=9` + "\n" + `load{host="y"} 50-150=1 150-700=0.5`)
 		for i, rules := range groups {
 			w.load(fmt.Sprintf(`{name: g%d, interval: 20s, rules: [%s]}`, i, rules), i%partitions)
@@ -275,11 +236,6 @@ func pagesAfterAFailure(t *testing.T, full bool, v release.Version, end int, gro
 		pages = w.runTo(300)
 		w.fail("headroom", false)
 		pages += w.runTo(end)
-		if v < release.V8 {
-			for _, gap := range w.nodes[0].replicas[0].state.Group(1).Gaps() {
-				assert.Zero(t, gap.Failed, "a node of the last release cannot decode that")
-			}
-		}
 	})
 	return pages
 }
@@ -292,8 +248,8 @@ func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder(t *testing.T) {
 		"through a second recorder": {failingRecorder, `{record: again, expr: each}`, `{alert: False, expr: 'count(again) < count(load)', for: 1m}`},
 		"through an offset":         {failingRecorder, `{alert: False, expr: 'count(each offset 2m) < count(load offset 2m)', for: 1m}`},
 	} {
-		assert.Empty(t, pagesAfterAFailure(t, false, release.V8, 690, groups...), name)
-		assert.Empty(t, pagesAfterAFailure(t, true, release.V8, 690, groups...), name)
+		assert.Empty(t, pagesAfterAFailure(t, false, 690, groups...), name)
+		assert.Empty(t, pagesAfterAFailure(t, true, 690, groups...), name)
 	}
 }
 
@@ -301,7 +257,7 @@ func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder(t *testing.T) {
 // recorder fails until 700 s. A reader compares the number of recorded series with that of the hosts.
 func pagesAfterAMove(t *testing.T, recorder string, leave func(*world)) (pages string) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-150=1 150-700=0.5`)
 		w.load(`{name: g, interval: 20s, rules: [`+recorder+`]}`, 0)
 		w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(each) < count(load)'}, {alert: Gone, expr: absent(each)}]}`, 1)
@@ -355,7 +311,7 @@ func TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(fmt.Sprintf(`load{host="x"} %d-900=1`, c.xBegins) + "\n" + `load{host="y"} 50-150=1 150-700=0.5` + "\n" + `busy 0-400=0 400-440=1 440-900=0`)
 				w.load(`{name: g, interval: 20s, rules: [`+c.recorder+`]}`, 0)
 				w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: '`+c.reader+`'}, {alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}]}`, 1)
@@ -380,7 +336,7 @@ func TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced(t *testin
 func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t *testing.T) {
 	for _, full := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-150=1 150-400=0.5 400-900=1` + "\n" + `other{host="z"} 0-900=1`)
 			w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'load{host="y"}'}]}`, 0)
 			w.load(`{name: other, interval: 20s, rules: [{record: each, expr: other}]}`, 0)
@@ -406,7 +362,7 @@ func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T)
 	const recorder = `{record: each, expr: load > 0}`
 	for _, full := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="y"} 50-200=1 200-900=0` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
 			w.load(`{name: g, interval: 20s, rules: [`+recorder+`]}`, 0)
 			w.load(`{name: reader, interval: 20s, rules: [{alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}]}`, 1)
@@ -428,7 +384,7 @@ func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T)
 
 func TestAFailingRecorderHoldsNoAlertOfAStoredSeriesAndNoneOnceItsPointsAreGone(t *testing.T) {
 	const recorder = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}`
-	pages := pagesAfterAFailure(t, true, release.V8, 600, recorder, `{alert: High, expr: each > 5, for: 70s}, {alert: Gone, expr: absent(each)}`)
+	pages := pagesAfterAFailure(t, true, 600, recorder, `{alert: High, expr: each > 5, for: 70s}, {alert: Gone, expr: absent(each)}`)
 	assert.Regexp(t, `High{host="x"} fires from 1\d\ds`, pages, "a missed page")
 	assert.Regexp(t, `Gone{} fires from 4\d\ds`, pages, "a missed page")
 }

@@ -2,11 +2,8 @@ package rules
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
-
-	"github.com/prometheus/common/model"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -64,7 +61,7 @@ func (o ShortOutput) isWorseThan(other ShortOutput) bool {
 // ownOutput names the gap of one of the window's own rules.
 func (w *Window) ownOutput(r *Rule, gap rulestate.Gap) ShortOutput {
 	return ShortOutput{
-		rule: rulestate.RuleID{Group: w.state.ID, Key: r.Key}, name: r.Name, recording: r.Recording,
+		rule: rulestate.RuleID{Group: w.state.GroupID(), Key: r.Key}, name: r.Name, recording: r.Recording,
 		interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(r.reads),
 	}
 }
@@ -107,11 +104,6 @@ func (g *Graph) Feeds(id uint64, r *Rule) bool {
 	})
 }
 
-// readsRules reports whether one of the selectors may see what a rule writes.
-func (g *Graph) readsRules(reads []selector) bool {
-	return slices.ContainsFunc(reads, func(s selector) bool { return s.seesAlerts() || g.seesRecorded(s) })
-}
-
 // judgesSeriesApart reports whether a series that is left out can change no alert of a rule but its own, even once it is stored.
 func (g *Graph) judgesSeriesApart(r *Rule) bool {
 	return r.analysis.keepsSeriesApart() && !g.mayOverwriteRecorded(r) &&
@@ -129,22 +121,8 @@ func (o ShortOutput) affects(s selector, window int64) bool {
 		o.isSeenBy(s)
 }
 
-// sees reports whether a selector may read the series that a rule of the given name writes.
-func (s selector) sees(name string, recording bool) bool {
-	if recording {
-		return s.admits(model.MetricNameLabel, name)
-	}
-	return s.seesAlerts() && s.admits(model.AlertNameLabel, name)
-}
-
 // SetDependencyGaps tells the window of the gaps in the other groups whose output it may read, and of those that have been dropped.
 func (w *Window) SetDependencyGaps(short []ShortOutput) { w.dependencyGaps = short }
-
-// SetGapHistories tells the window whether it may write what release.GapHistories has added to a gap.
-func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
-
-// SetFailedRecorders does the same for release.FailedRecorders.
-func (w *Window) SetFailedRecorders(allowed bool) { w.failedRecorders = allowed }
 
 // SetGapNames tells the window the Metric for a gap of each recording rule's name, which may be empty.
 func (w *Window) SetGapNames(name func(metric string) string) { w.gapName = name }
@@ -152,7 +130,7 @@ func (w *Window) SetGapNames(name func(metric string) string) { w.gapName = name
 // noteFailure says in a recording rule's gap that the rule has failed in this window too, if its last points are of that gap and can still be seen.
 func (w *Window) noteFailure(r *Rule) {
 	at := w.state.Next
-	if gap, known := w.gaps[r]; known && w.failedRecorders && gap.End() == w.state.Last && at-gap.To <= lookback.Milliseconds() {
+	if gap, known := w.gaps[r]; known && gap.End() == w.state.Last && at-gap.To <= lookback.Milliseconds() {
 		gap.Failed = at
 		w.gaps[r] = gap
 	}
@@ -164,8 +142,7 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	gap, known := w.gaps[r]
 	// After a recovery of the catalog, a group may evaluate windows from before a gap that it has taken back.
 	ended := !known || at-gap.To > gapMemory.Milliseconds() || at < gap.To
-	// An earlier leader may have learnt of the cluster version before this one.
-	if r.Recording && (w.gapHistories || gap.Interval != 0) {
+	if r.Recording {
 		// Readers count a series' points in a gap, so its windows must be evenly spaced. An edit may have changed that for a while.
 		interval := w.group.Interval.Milliseconds()
 		if ended || gap.Interval != interval || (gap.Revision != w.state.Revision && at-gap.To > interval) {
@@ -278,20 +255,6 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 		return suspended, faultf("the output of %s has a gap, after a rule was set aside, a block was lost or max_series was reached, so for now %s", name, outcome)
 	}
 	return suspended, faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", name, outcome)
-}
-
-// flush stores the output so far, and gives a gap to each rule of which series were left out that a rule may read.
-func (w *Window) flush(ctx context.Context, store Store) error {
-	w.batch.forget(w.out.names.visibleTo)
-	if err := w.out.flush(ctx, store); err != nil {
-		return err
-	}
-	for r := range w.out.missed {
-		if r != nil {
-			w.noteGap(r, w.state.Next)
-		}
-	}
-	return nil
 }
 
 // keepGaps adds to the changes the gaps that this window has extended, each of whose rules has an error, or has given a Result.

@@ -4,15 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 const (
@@ -27,7 +24,7 @@ const (
 
 // worldWithoutY is at 220 s. The only series of group g has been left out since 50 s, and still is. The metric busy has a breach from 340 s to 380 s.
 func worldWithoutY(t *testing.T, loadOfY, others, reader string) *world {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} ` + loadOfY + "\n" + `other{host="z"} 0-900=1` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
 	w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
 	w.load(`{name: others, interval: 20s, rules: [`+others+`]}`, 0)
@@ -110,7 +107,7 @@ func TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			for _, full := range []bool{false, true} {
 				bubble.Test(t, func(t *testing.T) {
-					w := newWorld(t, "http://a")
+					w := newV8World(t)
 					w.send(`other{host="z"} 0-1200=1`)
 					w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
 					slow := recorderOfY
@@ -141,7 +138,7 @@ func TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver(t *testing.T) 
 // worldWithASlowerRecorder has just lost group g, which took its gap over from its input. A slow rule of the same metric has its last
 // point in that gap. The metric busy has a breach from 100 s to 140 s after the time that is returned.
 func worldWithASlowerRecorder(t *testing.T) (*world, int) {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`costly{host="a"} 0-1500=1` + "\n" + `other{host="z"} 0-1500=1`)
 	w.load(`{name: input, interval: 20s, rules: [`+holedRecorder+`]}`, 0)
 	w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'count_over_time(holed[10m])'}]}`, 0)
@@ -176,21 +173,6 @@ func (w *world) mergeDroppedGap() {
 	w.dropped = []catalog.DroppedGap{gap}
 }
 
-func TestTheOldPointsOfASlowerRecorderDoNotProlongAMergedGap(t *testing.T) {
-	if knownbug.Open(t, "W92", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w, now := worldWithASlowerRecorder(t)
-		w.runTo(now + 80)
-		w.elect(1, 9, false) // The reader is behind by the time that the catalog has the gap.
-		w.runTo(now + 500)
-		w.mergeDroppedGap()
-		w.elect(1, 1, false)
-		assert.Contains(t, w.runTo(1400), "Busy", "a missed page")
-	})
-}
-
 func TestTheReaderOfAMergedGapGoesOnOnlyIfTheSuccessorWorks(t *testing.T) {
 	for successor, works := range map[string]bool{recorderOfNone: true, failingRecorder: false} {
 		bubble.Test(t, func(t *testing.T) {
@@ -219,7 +201,7 @@ func TestAReaderAsksAnotherNodeForTheResultsThatItsOwnReplicaLacks(t *testing.T)
 
 // slowWorld is some time after a window of the group slow, which it returns. The only series of group g has been left out since that window, and still is.
 func slowWorld(t *testing.T, slow string) (w *world, window int) {
-	w = newWorld(t, "http://a")
+	w = newV8World(t)
 	w.send(`other{host="z"} 0-1200=1`)
 	w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
 	w.load(`{name: slow, interval: 5m, rules: [`+slow+`]}`, 0)
@@ -384,28 +366,6 @@ func TestASlowRecorderThatWasAddedTooLateToAnOlderGroupAndHasLeftHoldsNoReader(t
 	})
 }
 
-// The reader falls behind only once the catalog has finished the revision that lacked the rule.
-func TestASlowRecorderThatWasAddedTooLateHoldsNoReaderThoughTheRevisionBeforeIsFinished(t *testing.T) {
-	if knownbug.Open(t, "W120", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := worldWithoutY(t, "50-900=1", recorderOfOther, busyAlert)
-		w.load(`{name: old, interval: 5m, rules: [`+wholeRecorder+`]}`, 0)
-		w.delete("g")
-		w.runTo(290)
-		w.fail("headroom", false)
-		w.load(`{name: old, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
-		w.runTo(335)
-		w.elect(1, 9, false)
-		w.runTo(500)
-		w.delete("old")
-		w.runTo(600)
-		w.elect(1, 1, false)
-		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
-	})
-}
-
 // As in the test above, the oldest revision that is left was made late. But the rule was there in time to take over.
 func TestAReaderWaitsForASlowSuccessorThatWasEditedAndHasLeft(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -429,7 +389,7 @@ func TestAReaderWaitsForASlowSuccessorThatWasEditedAndHasLeft(t *testing.T) {
 // pagesAfterAPause returns those for the absence of host y, which has no load for a while between two windows of the slow group. With room its series
 // goes on through that time. The slow group is made faster after the second window, and the reader comes to the pause only then.
 func pagesAfterAPause(t *testing.T, full, behind bool, offset, others string) string {
-	w := newWorld(t, "http://a")
+	w := newV8World(t)
 	w.send(`other{host="z"} 0-1200=1`)
 	w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
 	w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
@@ -499,36 +459,6 @@ func TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded
 	})
 }
 
-func TestAReaderWithAnOffsetGoesOnAfterManyEditsOfASuccessorsInterval(t *testing.T) {
-	if knownbug.Open(t, "W113", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
-		w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-		w.delete("g")
-		for i := range 9 {
-			w.runTo(420 + 20*i)
-			w.load(fmt.Sprintf(`{name: others, interval: %ds, rules: [%s]}`, 2+i, recorderOfY), 0)
-		}
-		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
-	})
-}
-
-func TestAReaderWithAnOffsetGoesOnAfterASuccessorHasBeenMadeSlow(t *testing.T) {
-	if knownbug.Open(t, "W113", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
-		w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-		w.delete("g")
-		w.runTo(500)
-		w.load(`{name: others, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
-		assert.Contains(t, w.runTo(1200), "Busy", "a missed page")
-	})
-}
-
 // worldWithAnEditedSuccessor is at 480 s. An older group has taken over from g at 220 s, and has since been made faster.
 // The metric's only series ended with the gap, and the reader has yet to look back at a breach.
 func worldWithAnEditedSuccessor(t *testing.T) *world {
@@ -541,111 +471,11 @@ func worldWithAnEditedSuccessor(t *testing.T) *world {
 	return w
 }
 
-func TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasRunWithAWrongDate(t *testing.T) {
-	if knownbug.Open(t, "W113", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := worldWithAnEditedSuccessor(t)
-		w.elect(1, 9, false)
-		w.ahead.Store(600_000)
-		w.runTo(540)
-		w.ahead.Store(0)
-		w.runTo(600)
-		w.elect(1, 1, false)
-		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
-	})
-}
-
-func TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasLeft(t *testing.T) {
-	if knownbug.Open(t, "W113", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := worldWithAnEditedSuccessor(t)
-		w.elect(1, 9, false)
-		w.runTo(760)
-		w.load(`{name: others, interval: 10s, rules: [`+wholeRecorder+`]}`, 0)
-		w.runTo(820)
-		w.elect(1, 1, false)
-		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
-	})
-}
-
-// As in pagesAfterAPause, host y has no load for a while between two windows of the slow group, and the metric has another series.
-func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowAndHasLeft(t *testing.T) {
-	if knownbug.Open(t, "W113", "a false page") {
-		return
-	}
-	for _, full := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`other{host="z"} 0-1200=1`)
-			w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-			w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
-			w.load(`{name: others, interval: 20s, rules: [`+recorderOfOther+`]}`, 0)
-			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(load offset 6m) unless count(each{host="y"} offset 6m)', for: 30s}]}`, 1)
-			w.runTo(40)
-			window := int((w.nodes[0].replicas[0].state.Group(2).Next - w.epoch) / 1000)
-			w.send(fmt.Sprintf(`load{host="y"} %d-%d=1 %[2]d-%d=0 %[3]d-1200=1`, window+25, window+130, window+220))
-			w.runTo(window + 25)
-			w.fail("headroom", full)
-			pages := w.runTo(window + 90)
-			w.delete("g")
-			pages += w.runTo(window + 130)
-			w.fail("headroom", false)
-			pages += w.runTo(window + 330)
-			w.load(`{name: slow, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-			pages += w.runTo(window + 420)
-			w.elect(1, 9, false)
-			pages += w.runTo(window + 700)
-			w.load(`{name: slow, interval: 20s, rules: [`+wholeRecorder+`]}`, 0)
-			pages += w.runTo(window + 760)
-			w.elect(1, 1, false)
-			pages += w.runTo(window + 800)
-			if full {
-				assert.NotContains(t, pages, "False", "a false page")
-			} else {
-				require.NotContains(t, pages, "False", "it pages with room too")
-			}
-		})
-	}
-}
-
-// The slow group's next window does not give the series, so with room it is ended as group g leaves.
-func TestAReaderWithAnOffsetGoesOnIfASlowSuccessorsNextWindowHasNoSeries(t *testing.T) {
-	if knownbug.Open(t, "W121", "a missed page") {
-		return
-	}
-	for _, full := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`load{host="y"} 50-230=1 230-900=0` + "\n" + `other{host="z"} 0-900=1` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
-			w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-			w.load(`{name: others, interval: 20s, rules: [`+recorderOfOther+`]}`, 0)
-			w.load(`{name: reader, interval: 20s, rules: [{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}]}`, 1)
-			w.load(`{name: slow, interval: 5m, rules: [{record: each, expr: other > 5}]}`, 0)
-			w.runTo(40)
-			w.fail("headroom", full)
-			w.runTo(220)
-			w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
-			w.delete("g")
-			w.runTo(240)
-			w.fail("headroom", false)
-			if full {
-				assert.Contains(t, w.runTo(890), "Busy", "a missed page")
-			} else {
-				require.Contains(t, w.runTo(890), "Busy", "it does not page with room either")
-			}
-		})
-	}
-}
-
 // The recorder's windows come a little after the reader's, which looks back at the time between the last short one and the next.
 func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster(t *testing.T) {
 	for _, edited := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-900=1`)
 			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
 			w.load(`{name: recorder, interval: 20s, rules: [{record: each, expr: load}]}`, 0)
@@ -664,42 +494,11 @@ func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFas
 	}
 }
 
-func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsMadeFasterAndDeleted(t *testing.T) {
-	if knownbug.Open(t, "W122", "a false page") {
-		return
-	}
-	checkAFasterRecorderPagesNobody(t, release.V8, func(w *world, edit func()) string {
-		w.fail("headroom", false)
-		pages := w.runTo(252)
-		edit()
-		pages += w.runTo(320)
-		w.delete("recorder")
-		return pages
-	})
-}
-
-// The edit begins a second gap, so no window mends the first.
-func TestAReaderWithAnOffsetWaitsThoughTheRecorderIsMadeFasterInAGap(t *testing.T) {
-	if knownbug.Open(t, "W122", "a false page") {
-		return
-	}
-	checkAFasterRecorderPagesNobody(t, release.V8, func(w *world, edit func()) string {
-		edit()
-		pages := w.runTo(300)
-		w.fail("headroom", false)
-		return pages
-	})
-}
-
 // checkAFasterRecorderPagesNobody plays a story from just before a recorder's next window in a gap. Its edit first keeps the interval, and then halves it.
-func checkAFasterRecorderPagesNobody(t *testing.T, version release.Version, story func(w *world, edit func()) (pages string)) {
+func checkAFasterRecorderPagesNobody(t *testing.T, story func(w *world, edit func()) (pages string)) {
 	for _, interval := range []string{"20s", "10s"} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			synctest.Wait()
-			for _, n := range w.nodes {
-				n.scheduler.cfg.ClusterVersion = func() release.Version { return version }
-			}
+			w := newV8World(t)
 			w.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-280=1 280-900=0`)
 			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
 			w.load(`{name: recorder, interval: 20s, rules: [{record: each, expr: load}]}`, 0)

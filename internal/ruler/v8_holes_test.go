@@ -12,7 +12,7 @@ import (
 func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
 	for _, trouble := range []string{"sandbox", "kernels", "bug-in-engine"} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`costly 0-800=1`)
 			w.loadRules(`{record: each, expr: costly}, {alert: Gone, expr: 'absent_over_time(each[30s])'}`)
 			w.load(`{name: reader, interval: 10s, rules: [{alert: Away, expr: 'absent_over_time(each[30s])'}]}`, 1)
@@ -32,7 +32,7 @@ func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
 // The readers' group waits for a block, so only its early passes come to the hole. The breach ends 10 s after the hole begins.
 func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-1000=1`)
 		w.send(`costly{host="a"} 0-170=1 170-210=9 210-1000=1`)
 		w.loadRules(`{record: busy, expr: max by (host) (costly)}`)
@@ -52,7 +52,7 @@ func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
 // The group begins to wait after its recorder's hole, and before its reader has come to that.
 func TestAnEarlyPassDoesNotJudgeAHoleOfItsOwnGroupThroughAnOffset(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-1000=1`)
 		w.send(`costly{host="a"} 0-170=1 170-210=9 210-600=1 600-1000=9`)
 		w.loadRules(`{record: busy, expr: max by (host) (costly)}, ` + weeklyAlert + `, {alert: Busy, expr: busy offset 2m > 5, for: 1m}`)
@@ -77,7 +77,7 @@ func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *tes
 		{g: "RECORDER, {alert: Gone, expr: absent(busy)}, " + weeklyAlert, other: "READER"},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`load{host="a"} 0-1000=0.5`)
 			define := func(expr, threshold string) {
 				fill := strings.NewReplacer("RECORDER", `{record: busy, expr: '`+expr+`'}`, "READER", `{alert: Busy, expr: 'busy > `+threshold+`'}`).Replace

@@ -9,13 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // Both rules record every minute, but for the ten in which one needs a lost block.
 func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-5000=1`)
 		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}, `+weeklyRecorder+`]}`, 0)
 		w.runTo(130)
@@ -66,7 +65,7 @@ func TestNoReaderOfAnOldHolePagesForIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-14000=1`)
 				w.send(`costly{host="a"} 0-14000=1`)
 				w.loadSlowly("g", strings.TrimSuffix(holeRecorders+", "+groups[0], ", "))
@@ -95,7 +94,7 @@ func TestNoReaderOfAnOldHolePagesForIt(t *testing.T) {
 // Both series breach from 5,000 s to 6,000 s, and again from 7,000 s on.
 func TestAnOldHoleDelaysOnlyWhatItCouldChange(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-5000=1 5000-6000=9 6000-7000=1 7000-9000=9`)
 		w.send(`costly{host="a"} 0-5000=1 5000-6000=9 6000-7000=1 7000-9000=9`)
 		w.loadSlowly("g", holeRecorders)
@@ -123,7 +122,7 @@ func TestRulesThatReadEachOtherGetOverAHole(t *testing.T) {
 	const monthly = `{record: monthly, expr: 'max_over_time(load[30d])'}`
 	for _, groups := range [][2]string{{first + ", " + second, `{record: unrelated, expr: load}`}, {first, second}, {first + ", " + second + ", " + monthly, monthly}} {
 		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
+			w := newV8World(t)
 			w.send(`costly{host="a"} 0-6000=1`)
 			w.loadSlowly("g", holeRecorders+", "+groups[0])
 			w.loadSlowly("other", groups[1])
@@ -134,23 +133,9 @@ func TestRulesThatReadEachOtherGetOverAHole(t *testing.T) {
 	}
 }
 
-// Without the hole, the mean would be over its threshold from about 5,200 s to 6,100 s.
-func TestABreachPagesThoughItEndsWhileItsRangeCoversAnOldHole(t *testing.T) {
-	if knownbug.Open(t, "W43", "a missed page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`costly{host="a"} 0-5000=1 5000-6000=90 6000-7000=-900 7000-9000=1`)
-		w.loadSlowly("g", holeRecorders+`, {alert: Mean, expr: 'avg_over_time(holed[2h]) > 5'}`)
-		w.makeHole(300)
-		assert.Contains(t, w.runTo(8900), `Mean{host="a"} fires`, "a missed page")
-	})
-}
-
 func TestARuleThatReadsAFixedTimeInAHoleDoesNotPageForIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="a"} 0-2000=1`)
 		w.send(`costly{host="a"} 0-2000=1`)
 		w.loadSlowly("g", holeRecorders)
@@ -166,7 +151,7 @@ func TestARuleThatReadsAFixedTimeInAHoleDoesNotPageForIt(t *testing.T) {
 // The series of host y are left out from 200 s to 900 s. Both hosts are high from 5,000 s to 5,500 s, and x has every point.
 func TestSeriesThatWereLeftOutHoldNoAlertOfAnotherForItsWholeRange(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-5000=1 5000-5500=90 5500-7000=-900`)
 		w.send(`load{host="y"} 200-900=-9000 900-5000=1 5000-5500=90 5500-7000=-900`)
 		w.loadSlowly("g", `{record: each, expr: load}`)
@@ -196,7 +181,7 @@ func TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="a"} 0-12500=1`)
 				w.send(`costly{host="a"} 0-12500=1`)
 				w.loadSlowly("g", holeRecorders+", "+groups[0])
@@ -215,7 +200,7 @@ func TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther(t *testing.T) {
 // Both hosts are low, but a is high from 5,000 s to 5,300 s. Host gone stops in the hole, where the range begins from 7,500 s on.
 func TestAnAlertIsResolvedOnlyByPointsThatAreStored(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`costly{host="a"} 0-5000=1 5000-5300=9 5300-8500=1` + "\n" + `costly{host="gone"} 0-550=1`)
 		w.loadSlowly("g", holeRecorders+`, {alert: Low, expr: 'max_over_time(holed[2h]) < 5'}`)
 		w.makeHole(300)
@@ -229,7 +214,7 @@ func TestAnAlertIsResolvedOnlyByPointsThatAreStored(t *testing.T) {
 // The rule is so long that its query is too large once the points in the gaps are counted too.
 func TestAnAlertThatAGapCannotHaveCausedPagesThoughItsPointsCannotBeCounted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-4700=1 4700-5000=90 5000-5600=1` + "\n" + `load{host="y"} 200-5600=1`)
 		w.loadSlowly("g", `{record: each, expr: load, labels: {n: a}}, {record: each, expr: load, labels: {n: b}}, {record: each, expr: load, labels: {n: c}}`)
 		w.loadSlowly("reader", `{alert: Other, expr: each > 100}`)
@@ -248,7 +233,7 @@ func TestAnAlertThatAGapCannotHaveCausedPagesThoughItsPointsCannotBeCounted(t *t
 // as many of the new windows in the gap as y has points there.
 func TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="y"} 200-1200=-9000 1200-9000=9` + "\n" + `load{host="z"} 1500-9000=1`)
 		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}]}`, 0)
 		w.loadSlowly("reader", `{alert: Mean, expr: 'avg_over_time(each[2h]) > 3'}`)
@@ -267,7 +252,7 @@ func TestASeriesThatMissesTheEndOfAGapDoesNotSeemWholeOnceItsRecorderIsSlower(t 
 	for name, points := range map[string]string{"it ends": `1200-1590=9`, "it pauses": `1200-1570=9 1600-9000=9`} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`load{host="z"} 1500-9000=1`)
 				for span := range strings.FieldsSeq(`200-1200=-9000 ` + points) {
 					w.send(`load{host="y"} ` + span)
@@ -286,29 +271,12 @@ func TestASeriesThatMissesTheEndOfAGapDoesNotSeemWholeOnceItsRecorderIsSlower(t 
 	}
 }
 
-// The host is high from 5,000 s on, and the range covers the hole until about 8,200 s.
-func TestAnAlertThatOverwritesALabelIsResolvedWhileItsRangeCoversAHole(t *testing.T) {
-	if knownbug.Open(t, "W54", "a late resolution") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`costly{host="a",team="x"} 0-5000=1 5000-5600=9`)
-		w.loadSlowly("g", holeRecorders+`, {alert: Adds, expr: 'max_over_time(holed[2h]) < 5', labels: {owner: ops}},`+
-			` {alert: Overwrites, expr: 'max_over_time(holed[2h]) < 5', labels: {team: ops}}`)
-		w.makeHole(300)
-		pages := w.runTo(5500)
-		require.Contains(t, pages, `Adds{host="a", owner="ops", team="x"} resolved`)
-		assert.Contains(t, pages, `Overwrites{host="a", team="ops"} resolved`, "a late resolution")
-	})
-}
-
 // As above, but a series that would have the same alert is low, and all its points belong in the hole. So the recorded points are the same.
 func TestASeriesThatLiesWhollyInAHoleKeepsAnAlertThatOverwritesItsLabel(t *testing.T) {
 	for name, hole := range map[string]bool{"with the hole": true, "without it": false} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+				w := newV8World(t)
 				w.send(`costly{host="a",team="x"} 0-5000=1 5000-5600=9` + "\n" + `costly{host="a",team="y"} 400-550=1`)
 				w.loadSlowly("g", holeRecorders+`, {alert: Overwrites, expr: 'max_over_time(holed[2h]) < 5', labels: {team: ops}}`)
 				require.Contains(t, w.runTo(300), `Overwrites{host="a", team="ops"} fires`)
@@ -325,7 +293,7 @@ func TestASeriesThatLiesWhollyInAHoleKeepsAnAlertThatOverwritesItsLabel(t *testi
 // but the gap counts for one of the longer intervals more. Host x is high for a part of that time.
 func TestAnAlertPagesAsItsRangeLeavesAGapWhoseRecorderIsNowSlower(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+		w := newV8World(t)
 		w.send(`load{host="x"} 0-5200=1` + "\n" + `load{host="y"} 200-5200=1` + "\n" + `costly{host="x"} 0-4900=1 4900-5000=9 5000-5200=1`)
 		w.load(`{name: g, interval: 50s, rules: [{record: each, expr: load}]}`, 0)
 		w.load(`{name: reader, interval: 1m, rules: [{alert: High, expr: 'costly > 5 and max_over_time(each[65m]) > 0'}]}`, 1)

@@ -82,7 +82,7 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 }
 
 // seesLastPoints reports whether a prolonged gap's last points are still the newest at its end. If all series were left out
-// there are none. Before release.KnownResults it then lasts until a successor has some, since nothing else tells that it works.
+// there are none. Without Successors it then lasts until a successor has some, since nothing else tells that it works.
 func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput, s selector) (bool, error) {
 	// The To of a dropped gap includes the windows in which its rule failed, so its last points may be as early as its cause.
 	name, from, to := o.name, max(o.gap.From, o.gap.Cause), o.gap.To

@@ -1,0 +1,141 @@
+package ruler
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// A window waits as a whole for the main lanes of the groups that feed it, which are behind only briefly. A side lane
+// may be behind for days, so only the rules that read it wait for that.
+
+// awaitDependencies fails while the main lane of a group that feeds this one is behind. Otherwise
+// it reports whether the window comes before a dependency had recorded anything.
+func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (skip bool, err error) {
+	graph := s.tenantGroups.graph()
+	window := state.Next
+	for _, source := range s.notKnownReady(state, window) {
+		if p, ok := s.localProgress(source.Owner, source.Created); ok && !s.mayLackGaps(p) {
+			s.tenantGroups.entries[p.ID].noteProgress(p)
+		}
+	}
+	if sources := s.notKnownReady(state, window); len(sources) > 0 {
+		for id, p := range s.gather(ctx, sources, false) {
+			if s.mayLackGaps(p) {
+				return false, catalogBehind()
+			}
+			s.tenantGroups.entries[id].noteProgress(p)
+			s.stalled = s.stalled || p.Leader.Stalled
+		}
+	}
+	if sources := s.awaited(window); len(sources) > 0 {
+		return false, waitForGroup(sources[0])
+	}
+
+	if state.First != 0 || window-s.source.CreatedAt > maxFirstWindowDelay.Milliseconds() {
+		return false, nil
+	}
+	for _, f := range graph.Dependencies(s.id) {
+		// A group that is made or deleted much later is no reason to pass over a window of a hold.
+		e := s.tenantGroups.entries[f.ID]
+		first, next := e.progress()
+		if e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds() && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func waitForGroup(source *catalog.RuleGroup) *Wait {
+	return waitf(WaitDependency, "group %s/%s has yet to write what this one reads", source.Namespace, source.Name)
+}
+
+// waitsFor reports whether a window must wait for a lane of a dependency, whose next window is given.
+func (s *step) waitsFor(window int64, dependency uint64, next int64) bool {
+	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
+	return s.tenantGroups.graph().Waits(s.id, window, horizon, dependency, next)
+}
+
+// awaited returns the groups whose main lanes are not known to have written all that a window may read.
+func (s *step) awaited(window int64) (sources []*catalog.RuleGroup) {
+	for _, f := range s.tenantGroups.graph().Dependencies(s.id) {
+		e := s.tenantGroups.entries[f.ID]
+		if _, next := e.progress(); s.waitsFor(window, f.ID, next) {
+			sources = append(sources, e.source)
+		}
+	}
+	return sources
+}
+
+// notKnownReady is awaited, with the groups whose side lanes hold one of the lane's rules.
+func (s *step) notKnownReady(state *rulestate.Group, window int64) (sources []*catalog.RuleGroup) {
+	for _, f := range s.tenantGroups.graph().Dependencies(s.id) {
+		e := s.tenantGroups.entries[f.ID]
+		_, next := e.progress()
+		if _, lags := s.lagOf(e, state, window); lags || s.waitsFor(window, f.ID, next) {
+			sources = append(sources, e.source)
+		}
+	}
+	return sources
+}
+
+// lags returns what the side lanes of the dependencies, and the group's own other lanes, have yet to write for a window.
+func (s *step) lags(state *rulestate.Group, window int64) (lags []rules.Lag) {
+	graph := s.tenantGroups.graph()
+	for _, f := range graph.Dependencies(s.id) {
+		if lag, ok := s.lagOf(s.tenantGroups.entries[f.ID], state, window); ok {
+			lags = append(lags, lag)
+		}
+	}
+	var behind []rulestate.Members
+	for _, lane := range s.owner.Rules().Lanes(s.id) {
+		// Of two lanes at one window, that with the older revision goes first, so they never wait for each other.
+		next := s.listed.reached(lane.Revision, lane.Next)
+		goesFirst := next < window || (next == window && lane.Revision <= state.Revision)
+		if lane.ID != state.ID && goesFirst {
+			behind = append(behind, lane.Members)
+		}
+	}
+	if behind != nil {
+		lags = append(lags, rules.Lag{Outputs: graph.OutputsOf(s.id, behind), Cause: rules.ErrOtherLane})
+	}
+	return lags
+}
+
+// lagOf returns what the side lanes of a dependency have yet to write for a window, if one of the lane's rules reads that.
+func (s *step) lagOf(e *groupEntry, state *rulestate.Group, window int64) (_ rules.Lag, ok bool) {
+	var behind []rulestate.Members
+	for _, lane := range e.knownSideLanes() {
+		if s.waitsFor(window, e.source.Created, e.revisions.reached(lane.Revision, lane.Next)) {
+			behind = append(behind, lane.Members)
+		}
+	}
+	if behind == nil {
+		return rules.Lag{}, false
+	}
+	outputs := s.tenantGroups.graph().OutputsOf(e.source.Created, behind)
+	return rules.Lag{Outputs: outputs, Cause: waitForGroup(e.source)}, s.reads(state, outputs)
+}
+
+// reads reports whether one of a lane's rules may read some outputs.
+func (s *step) reads(state *rulestate.Group, o rules.Outputs) bool {
+	return slices.ContainsFunc(s.work.group.Rules, func(r *rules.Rule) bool { return r.In(state.Members) && o.ReadBy(r) })
+}
+
+// lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a window.
+func (s *step) lastReady(state *rulestate.Group) int64 {
+	last := state.Next
+	for range maxBatchWindows - 1 {
+		window := last + s.work.group.Interval.Milliseconds()
+		due := window+s.wait() < s.outlook.Tenant && (!s.source.Superseded() || window < s.source.EndedAt)
+		holdsARule := func(l rules.Lag) bool { return s.reads(state, l.Outputs) }
+		if !due || len(s.awaited(window)) > 0 || slices.ContainsFunc(s.lags(state, window), holdsARule) {
+			break
+		}
+		last = window
+	}
+	return last
+}

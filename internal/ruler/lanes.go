@@ -1,0 +1,120 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
+)
+
+// Each lane of a group has a job of its own, which takes the same steps as a whole group's. Package rules decides which
+// rules stay behind (owed.go), and the rule state splits and joins the lanes. This file has what a lane does meanwhile.
+
+// longestRest bounds the time between two tries of an owed window. Up to that it is the group's interval, so that a rule
+// costs no more while it owes than when it is well.
+const longestRest = 30 * time.Second
+
+// A stall is the last try of a window that a lane owes.
+type stall struct {
+	window  int64
+	wait    *Wait
+	retryAt time.Duration
+}
+
+// policy returns what becomes of a lane's next window if a rule cannot finish it.
+func (s *step) policy(state *rulestate.Group) rules.Policy {
+	// A node may see lanes before it learns that the upgrade has been finalized.
+	if s.cfg.writesV8() && len(state.Members.Names) == 0 {
+		return rules.LeaveGaps
+	}
+	// Nobody could skip the windows of a group that the catalog has forgotten.
+	if s.tenant.Settings.SkipOwedWindows || len(s.listed) == 0 {
+		return rules.Skip
+	}
+	// A skip that was made under a wrong date would otherwise last until that date.
+	if until := s.listed.newest().SkippedUntil; state.Next <= until && until <= s.Now()+farAhead.Milliseconds() {
+		return rules.Skip
+	}
+	return rules.Owe
+}
+
+// stallOn records why no rule of a lane could finish its window, and returns what the lane waits for.
+func (s *step) stallOn(ctx context.Context, state *rulestate.Group, outcome rules.Outcome) error {
+	s.stalled, s.work.window = true, nil
+	if len(outcome.Ops) > 0 {
+		if err := s.commit(ctx, outcome.Ops...); err != nil {
+			return err
+		}
+	}
+	switch cause := outcome.Stalled; {
+	case errors.Is(cause, rules.ErrOwed):
+		retryAt := s.cfg.Clock.Mono() + min(s.work.group.Interval, longestRest)
+		s.work.stall = stall{window: state.Next, wait: waitf(WaitOwed, "%v", cause), retryAt: retryAt}
+		return s.work.stall.wait
+	case errors.Is(cause, rules.ErrOtherLane):
+		return waitf(WaitDependency, "%v", cause)
+	default:
+		return cause
+	}
+}
+
+// restAfterStall fails until an owed window is due another try. The lane's steps go on, for the sake of its early passes.
+func (s *step) restAfterStall(state *rulestate.Group) error {
+	last := s.work.stall
+	if last.window != state.Next || s.cfg.Clock.Mono() >= last.retryAt || s.policy(state) != rules.Owe {
+		return nil
+	}
+	s.stalled = true
+	return last.wait
+}
+
+// oweHandover takes a handover that cannot be finished out of the main lane, so that the rest of the group goes on.
+func (s *step) oweHandover(ctx context.Context, state *rulestate.Group, owed *rules.OwedHandover) error {
+	s.streak = streak{}
+	if state.IsMain() {
+		return s.commit(ctx, owed.LeaveBehind(s.work.group, state))
+	}
+	return s.stallOn(ctx, state, rules.Outcome{Stalled: owed})
+}
+
+// forgetOutdated drops the work that an edit, or a change of the lane's members, has overtaken. The state may be nil.
+func (s *step) forgetOutdated(state *rulestate.Group) {
+	if changed := s.listed.changed(); s.work.changed != changed {
+		s.work.changed, s.work.costly, s.work.stall = changed, nil, stall{}
+	}
+	if state != nil && s.work.members != state.Members.Sum() {
+		s.work.members, s.work.withdrawn, s.work.stall, s.streak = state.Members.Sum(), 0, stall{}, streak{}
+	}
+}
+
+// followLanes follows each step of a job. It gives a job to each side lane of the group that has none.
+func (s *Scheduler) followLanes(j *job) {
+	if j.dropped || len(j.revisions) == 0 {
+		return
+	}
+	for _, lane := range j.owner.Rules().Lanes(j.id) {
+		if !lane.IsMain() && j.owner.jobs[lane.ID] == nil {
+			s.assign(j.owner, j.id, lane.ID, j.queue.tenant, j.revisions).work = j.work.handDown()
+		}
+	}
+}
+
+// handDown returns the work with which a new lane begins, so that it does not try again at once what has been set aside.
+func (w *work) handDown() work {
+	costly := costlyQueries{}
+	for text, q := range w.costly {
+		costly[text] = new(*q)
+	}
+	return work{changed: w.changed, costly: costly}
+}
+
+// skipRemedy says how to end the wait of a group that owes a window.
+func skipRemedy(source *catalog.RuleGroup) string {
+	quote := serieslimit.Quote
+	return "Mend the cause, and the windows are made up. Or give them up, which leaves a hole that alerts will see: " +
+		"tidemark rules skip --tenant " + quote(source.Tenant) + " " + quote(source.Namespace) + " " + quote(source.Name)
+}
