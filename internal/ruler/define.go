@@ -115,6 +115,9 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 	latest += s.tenant.Settings.Lateness().Milliseconds()
 	parsed := map[*catalog.RuleGroup]*rules.Group{}
 	return rules.EndMoved(ctx, s, s.policy(state), gone, state.Last, func(metric string) (_ rules.Handover, moved bool) {
+		if g != nil && len(g.RecordersOf(metric)) > 0 && s.source.Superseded() && s.source.EndedAt <= end {
+			return rules.Handover{}, false // This revision has no window in which to take over, so the next decides.
+		}
 		var groups []rules.Handover
 		for _, id := range s.tenantGroups.graph().Recorders(metric) {
 			if id != s.id {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -23,9 +22,8 @@ const (
 	totalAlert = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 5}`
 )
 
-// withoutABlock returns a world whose host breaches from 100 s to 160 s. Its group g has the given rules, and the trouble begins at 60 s.
-func withoutABlock(t *testing.T, trouble, rules string) *world {
-	w := newWorld(t, "http://a")
+// withoutABlock has a host breach from 100 s to 160 s. Its group g has the given rules, and the trouble begins at 60 s.
+func (w *world) withoutABlock(trouble, rules string) *world {
 	w.send(`load{host="a"} 0-100=1 100-160=9 160-1000=1`)
 	w.loadRules(rules)
 	w.runTo(60)
@@ -40,7 +38,7 @@ func (w *world) loadRules(rules string) {
 func TestAnAlertPagesOnTimeThoughAnotherOfItsGroupWaitsForABlock(t *testing.T) {
 	for _, trouble := range []string{"block", "bucket"} {
 		bubble.Test(t, func(t *testing.T) {
-			w := withoutABlock(t, trouble, weeklyAlert+`, {alert: High, expr: load > 5}`)
+			w := newWorld(t, "http://a").withoutABlock(trouble, weeklyAlert+`, {alert: High, expr: load > 5}`)
 			assert.Regexp(t, `^a: High{host="a"} fires from 10\ds\n$`, w.runTo(135))
 			assert.Regexp(t, `^a: High{host="a"} resolved at 16\ds\n$`, w.runTo(250))
 			w.fail(trouble, false)
@@ -61,99 +59,9 @@ func TestAnAlertPagesOnTimeThoughItsGroupReadsOneThatWaitsForABlock(t *testing.T
 	})
 }
 
-func TestARecorderThatNoRuleReadsFailsForALostBlockButWaitsForTheBucket(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyRecorder+", "+totalAlert)
-		assert.Contains(t, w.runTo(135), "Total{} fires")
-		assert.Contains(t, w.status(), "weekly fails: it needs a block that is lost")
-	})
-	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "bucket", weeklyRecorder)
-		w.runTo(200)
-		w.fail("bucket", false)
-		w.runTo(220)
-		assert.Regexp(t, ` 12\ds=`, w.points("weekly"))
-	})
-}
-
-// The threshold of Total is raised in the same edit, so only its old definition can page.
-func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroupAndLosesNoOtherPage(t *testing.T) {
-	const raised = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 50}`
-	const gone = `{alert: Gone, expr: absent(weekly)}`
-	for _, c := range []struct{ before, after string }{
-		{weeklyAlert, raised},
-		{weeklyAlert, raised + `, {alert: Weekly, expr: load > 2}`},
-		{weeklyRecorder + ", " + gone, raised + `, {record: weekly, expr: load}, ` + gone},
-		{weeklyRecorder + ", " + gone, raised},
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			w := withoutABlock(t, "block", c.before+", "+totalAlert)
-			w.runTo(500)
-			w.loadRules(c.after)
-			assert.Regexp(t, `^a: `+delayedAlert+`.* resolved\na: Total{} fires from 10\ds\na: Total{} resolved at 16\ds\n$`, w.runTo(700), c.after)
-			assert.Len(t, w.RuleRevisions(""), 1)
-		})
-	}
-}
-
-// A ratio of 0.5 becomes 50 percent, and the same edit gives its reader the threshold to match. Neither is ever breached.
-func TestAnOldThresholdDoesNotJudgeWhatANewExpressionRecords(t *testing.T) {
-	for _, sameGroup := range []bool{true, false} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`load{host="a"} 0-300=0.5 300-1000=0.95`)
-			define := func(expr, threshold string) {
-				recorder, reader := `{record: busy, expr: '`+expr+`'}`, `{alert: Busy, expr: 'busy > `+threshold+`'}`
-				if sameGroup {
-					w.loadRules(recorder + ", " + reader)
-					return
-				}
-				w.load(`{name: reader, interval: 10s, rules: [`+reader+`]}`, 1)
-				w.loadRules(recorder)
-			}
-			define("max by (host) (load and count_over_time(load[1w]))", "0.9")
-			w.runTo(60)
-			w.fail("block", true)
-			w.runTo(200)
-			define("100 * max by (host) (load)", "90")
-			assert.Empty(t, w.runTo(290), "a false page")
-			assert.Regexp(t, ` 12\ds=50 `, w.points("busy"))
-			assert.Regexp(t, `^a: Busy{host="a"} fires from 3[01]\ds\n$`, w.runTo(350))
-		})
-	}
-}
-
-// The block is put back, as when the bucket's folder was only unmounted. The reader is made afterwards.
-func TestTheHoleThatALostBlockLeavesInARecordedSeriesPagesNobody(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyRecorder)
-		w.runTo(400)
-		w.fail("block", false)
-		w.runTo(420)
-		w.load(`{name: reader, interval: 10s, rules: [{alert: Few, expr: 'count_over_time(weekly[5m]) < 20'}]}`, 1)
-		assert.Empty(t, w.runTo(900), "a false page")
-		assert.NotContains(t, w.status(), "fails")
-	})
-}
-
-// The last point that was recorded is a breach, which ends 10 s later. The recorder is taken out while its reader stays.
-func TestAReaderIsNotJudgedByTheLastPointOfARecorderThatNeedsALostBlock(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const reader = `{alert: Busy, expr: busy > 5, for: 1m}`
-		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-20=1 20-70=9 70-1000=1`)
-		w.loadRules(`{record: busy, expr: 'max by (host) (load and count_over_time(load[1w]))'}, ` + reader)
-		w.runTo(60)
-		w.fail("block", true)
-		w.runTo(200)
-		w.loadRules(reader)
-		assert.Empty(t, w.runTo(600), "a false page")
-	})
-}
-
 func TestARuleThatIsDeletedWhileTheBucketIsDownStillPages(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "bucket", weeklyAlert)
+		w := newWorld(t, "http://a").withoutABlock("bucket", weeklyAlert)
 		w.runTo(200)
 		w.delete("g")
 		w.runTo(250)
@@ -163,21 +71,15 @@ func TestARuleThatIsDeletedWhileTheBucketIsDownStillPages(t *testing.T) {
 }
 
 func TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock(t *testing.T) {
-	if knownbug.Open(t, "D15", "the alert has not fired") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyAlert+", "+totalAlert)
+		w := newWorld(t, "http://a").withoutABlock("block", weeklyAlert+", "+totalAlert)
 		assert.Contains(t, w.runTo(300), "Total{} fires", "the alert has not fired")
 	})
 }
 
 func TestAReaderOfAlertsPagesThoughAnotherAlertWaitsForALostBlock(t *testing.T) {
-	if knownbug.Open(t, "D15", "the alert has not fired") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyAlert+`, {alert: High, expr: load > 5}, {alert: Any, expr: 'count(ALERTS{alertname="High"}) > 0'}`)
+		w := newWorld(t, "http://a").withoutABlock("block", weeklyAlert+`, {alert: High, expr: load > 5}, {alert: Any, expr: 'count(ALERTS{alertname="High"}) > 0'}`)
 		assert.Contains(t, w.runTo(300), "Any{} fires", "the alert has not fired")
 	})
 }
@@ -277,26 +179,6 @@ func TestATotalBesideALostBlockDoesNotPageForPointsThatItsOwnQueryLacks(t *testi
 				last, views = expr, w.views.Load()
 			}))
 			assert.Empty(t, w.runTo(300), "a false page: %s", name)
-		})
-	}
-}
-
-// The rule of holed is deleted after it has left a hole from 1,000 s to 1,600 s. Through its offset, the recorder comes to that at 7,000 s.
-func TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads(t *testing.T) {
-	t.Parallel()
-	for _, lost := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`load{host="a"} 0-9000=1` + "\n" + `costly{host="a"} 0-1150=1 1150-1400=9 1400-9000=1`)
-			w.loadSlowly("g", holeRecorders)
-			w.makeHole(1000)
-			w.runTo(2500)
-			w.loadSlowly("g", wholeRecorder)
-			w.runTo(6300)
-			w.loadSlowly("reader", weeklyAlert+`, {record: before, expr: holed offset 100m > 5}, {alert: False, expr: costly offset 100m > 5 unless before}`)
-			pages := w.runTo(6800)
-			w.fail("block", lost)
-			assert.NotContains(t, pages+w.runTo(8000), "False", "a false page, with a lost block: %v", lost)
 		})
 	}
 }

@@ -293,7 +293,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
-	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
+	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
 	}
@@ -447,7 +447,7 @@ func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
 }
 
 func (s *step) noteWait(err error) {
-	n := s.leaderStatusOf(s.id)
+	n := s.leaderStatusOf(s.lane)
 	n.Stalled = s.stalled
 	if s.stalled {
 		n.Early = s.work.early.progress.Statuses()
@@ -456,5 +456,5 @@ func (s *step) noteWait(err error) {
 		n.Wait = waitf(WaitQuery, "%v", err)
 	}
 	s.metrics.waits.WithLabelValues(n.Wait.Reason).Inc()
-	s.leaderStatuses.Store(s.id, &n)
+	s.leaderStatuses.Store(s.lane, &n)
 }

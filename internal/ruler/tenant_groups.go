@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -91,16 +92,21 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 
 // knownFlow has what any of the revisions reads and writes.
 func (e *groupEntry) knownFlow(p Processors) rules.Flow {
-	e.flowKnown.Do(func() {
-		for _, source := range slices.Backward(e.revisions) {
-			if source.Superseded() {
-				e.flow = e.flow.With(flowOf(p, source), source.EndedAt)
-			} else {
-				e.flow = flowOf(p, source)
-			}
-		}
-	})
+	e.flowKnown.Do(func() { e.flow = e.flowAt(never, p) })
 	return e.flow
+}
+
+// flowAt has what the revisions read and write that had been made by a time.
+func (e *groupEntry) flowAt(at int64, p Processors) (flow rules.Flow) {
+	ended := e.revisions
+	inForce := func(source *catalog.RuleGroup) bool { return !source.Superseded() || source.EndedAt > at }
+	if i := slices.IndexFunc(e.revisions, inForce); i >= 0 {
+		flow, ended = flowOf(p, e.revisions[i]), e.revisions[:i]
+	}
+	for _, source := range slices.Backward(ended) {
+		flow = flow.With(flowOf(p, source), source.EndedAt)
+	}
+	return flow
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.
@@ -168,12 +174,32 @@ func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 	return latest
 }
 
-// unrecorded returns the metrics that a group's dependencies record now, but had not begun to by one of its windows.
-func (b *tenantGroups) unrecorded(id uint64, window int64) []string {
-	return b.graph().Unrecorded(id, window, func(dependency uint64) (int64, map[rulestate.RuleKey]int64) {
-		e := b.entries[dependency]
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return e.first, e.added
+// unrecorded returns the metrics that the group's dependencies were to record, but had not begun to by one of its windows.
+// It leaves out the edits that a punctual window would not have known, so that a late one has the same result.
+func (s *step) unrecorded(window int64) []string {
+	at := max(window, s.source.UpdatedAt) + s.tenant.Settings.Lateness().Milliseconds()
+	return s.tenantGroups.graph().Unrecorded(s.id, window, func(id uint64) rules.Past {
+		return s.tenantGroups.entries[id].past(at, s.cfg.Processors)
 	})
+}
+
+// past describes the group without the changes that were made to it after a time.
+func (e *groupEntry) past(at int64, p Processors) rules.Past {
+	e.mu.Lock()
+	past := rules.Past{First: e.first, Added: e.added}
+	e.mu.Unlock()
+	if max(e.source.UpdatedAt, e.source.EndedAt) <= at {
+		past.Flow = e.knownFlow(p)
+		return past
+	}
+	if e.source.CreatedAt > at {
+		return rules.Past{}
+	}
+	past.Flow = e.flowAt(at, p)
+	// A rule with so late a first window has been taken out and added again.
+	past.Added = maps.Clone(past.Added)
+	maps.DeleteFunc(past.Added, func(_ rulestate.RuleKey, first int64) bool {
+		return first > at+past.Flow.Interval.Milliseconds()
+	})
+	return past
 }

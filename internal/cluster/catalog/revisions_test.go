@@ -128,3 +128,18 @@ func TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom(
 	require.Greater(t, s.roomUsed, s.room())
 	require.NoError(t, s.proposeKeepingAll(group("b", 0, "x")))
 }
+
+func TestASkipReachesDeletedGroupsAndOutlastsEdits(t *testing.T) {
+	s := roomyState(t, release.V9, 1<<30)
+	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "deleted", 1), put("n", "h", "old", 1), put("o", "g", "other", 1),
+		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "n", Name: "g", At: 7}},
+		Change{SkipWindows: &SkipWindows{Tenant: "a", Namespace: "n", Until: 9}})
+	require.Equal(t, s.Version, s.RulesVersion)
+	s.proposeKeeping(t, put("n", "h", "new", 1))
+	c, skips := &Catalog{state: s}, map[string]int64{}
+	for _, g := range c.RuleRevisions("a") {
+		skips[string(g.YAML)] = g.SkippedUntil
+		require.Contains(t, c.RuleRevisionsAt(g.Owner), g)
+	}
+	require.Equal(t, map[string]int64{"deleted": 9, "old": 9, "new": 9, "other": 0}, skips)
+}

@@ -93,34 +93,42 @@ func Feeds(recorders []Flow) func(Flow) bool {
 	}
 }
 
-// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its windows, or
-// all had ceased to but those. began gives a group's first window or 0, and those of the rules that were added to it later.
-func (g *Graph) Unrecorded(reader uint64, window int64, began func(group uint64) (int64, map[rulestate.RuleKey]int64)) (metrics []string) {
-	var idle map[string]int
+// A Past is what was known of a group at some time, and when it began to record that.
+type Past struct {
+	Flow Flow
+	// First is the group's first window or 0, and Added has those of the rules that were added to it later.
+	First int64
+	Added map[rulestate.RuleKey]int64
+}
+
+// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its
+// windows, or all had ceased to but those. pastOf describes a group as of that window.
+func (g *Graph) Unrecorded(reader uint64, window int64, pastOf func(group uint64) Past) (metrics []string) {
+	var active [][]string
 	for _, d := range g.Dependencies(reader) {
-		first, added := began(d.ID)
-		running := first != 0 && first <= window
-		f := g.flows[d.ID]
+		past := pastOf(d.ID)
+		f, running := past.Flow, past.First != 0 && past.First <= window
+		settled := running && len(past.Added)+len(f.until) == 0
 		// The series of a slow group are absent most of the time, and its readers must not stand still for so long.
-		if !d.Named || (running && len(added)+len(f.until) == 0) || f.Interval > lookback || g.inSameCycle(reader, d.ID) {
+		if exempt := !d.Named || f.Interval > lookback; settled || exempt || g.inSameCycle(reader, d.ID) {
+			active = append(active, f.records)
 			continue
 		}
 		for i, name := range f.records {
-			until, ends := f.until[f.keys[i]]
-			ceased := ends && window > until-f.Interval.Milliseconds()
-			if !ceased && running && added[f.keys[i]] <= window {
-				continue
-			}
-			if idle == nil {
-				idle = map[string]int{}
-			}
-			idle[name]++
-			if !ceased {
+			switch until, ends := f.until[f.keys[i]]; {
+			case ends && window > until-f.Interval.Milliseconds(): // The rule has ceased.
+			case running && past.Added[f.keys[i]] <= window:
+				active = append(active, []string{name})
+			default:
 				metrics = append(metrics, name)
 			}
 		}
 	}
-	return slices.DeleteFunc(metrics, func(name string) bool { return idle[name] < len(g.records[name]) })
+	if len(metrics) == 0 {
+		return nil
+	}
+	recorded := append(slices.Concat(active...), pastOf(reader).Flow.records...)
+	return slices.DeleteFunc(metrics, func(name string) bool { return slices.Contains(recorded, name) })
 }
 
 // SetUnrecorded tells the window of the metrics that Graph.Unrecorded has found.
