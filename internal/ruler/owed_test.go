@@ -15,10 +15,13 @@ import (
 // owingWorld is at 60 s, when a trouble begins that makes the recorder of each owe its windows. From 100 s on, host b
 // would be a new series of each, and the metric calm breaches until 160 s. The readers fire only if each lacks a series.
 func owingWorld(w *world, trouble string) *world {
-	w.send(`costly{host="a"} 0-2000=1` + "\n" + `costly{host="b"} 100-2000=1` + "\n" + `calm 0-100=1 100-160=9 160-2000=1`)
-	w.loadRules(`{record: each, expr: 'costly and last_over_time(costly[1w])'}, {alert: Own, expr: costly unless each},` +
+	for _, metric := range []string{"costly", "up"} {
+		w.send(metric + `{host="a"} 0-2000=1` + "\n" + metric + `{host="b"} 100-2000=1`)
+	}
+	w.send(`calm 0-100=1 100-160=9 160-2000=1`)
+	w.loadRules(`{record: each, expr: 'costly and last_over_time(costly[1w])'}, {alert: Own, expr: up unless each},` +
 		` {record: free, expr: calm}, {alert: Free, expr: sum(free) > 5}`)
-	w.load(`{name: reader, interval: 10s, rules: [{alert: Short, expr: costly unless each, for: 20s},`+
+	w.load(`{name: reader, interval: 10s, rules: [{alert: Short, expr: up unless each, for: 20s},`+
 		` {alert: FreeToo, expr: sum(free) > 5}]}`, 1)
 	w.runTo(60)
 	w.fail(trouble, true)
@@ -164,7 +167,7 @@ func TestFinalizingAnUpgradeInAGapPagesNobody(t *testing.T) {
 	for _, trouble := range causesOfOwing {
 		bubble.Test(t, func(t *testing.T) {
 			w := owingWorld(newV8World(t), trouble)
-			w.load(`{name: late, interval: 10s, rules: [{alert: Late, expr: costly offset 3m unless each offset 3m, for: 20s}]}`, 1)
+			w.load(`{name: late, interval: 10s, rules: [{alert: Late, expr: up offset 3m unless each offset 3m, for: 20s}]}`, 1)
 			pages := w.runTo(200)
 			require.Len(t, w.nodes[0].replicas[0].state.Lanes(1), 1, "a node of the last release cannot decode a lane")
 			w.unfinalized.Store(false)

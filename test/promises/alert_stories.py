@@ -267,6 +267,41 @@ def failing_rule(run):
 
 
 @story
+def owing_recorder(run: "Run") -> None:
+    """Recording rules lack room while nodes fail. A breach of their total begins and ends before they get it."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, shop, breach = Load(c, run.seed), Tenant(c, "shop", max_series=10, **QUICK), now() + 20
+    hosts, copies = 5, 300
+
+    def measure(s: int) -> list[list[object]]:
+        value = 9.0 if breach < s < breach + 10 else 1.0
+        return [[key("sig_x", host=f"h{h}"), s * 1000, value] for h in range(hosts)]
+
+    def told(name: str) -> bool:
+        return any(p["labels"]["alertname"] == name for p in recorded(run, "page"))
+
+    load.sender(shop, "relay", "remote", measure, mistakes=0)
+    time.sleep(5)
+    rules = [{"record": "copy", "expr": "sig_x", "labels": {"n": str(n)}} for n in range(copies)]
+    rules += [
+        {"alert": "Short", "expr": f"count(copy) < {copies} * count(sig_x)"},
+        {"alert": "Total", "expr": "avg(copy) > 5"},
+        {"alert": "Sound", "expr": "max(sig_x) > 5"},
+    ]
+    sure(lambda: shop.call(node, "POST", RULES + "n", {"name": "g", "interval": "2s", "rules": rules}))
+    for kind in ("kill", "kill-all", "pause"):
+        run.strike(c, kind)
+    run.claim("R12", until(lambda: told("Sound") or time.sleep(1), 240), "the rest of an owing rule's group goes on")
+    shown = ask(shop, node, "rules")["data"]["groups"][0]["rules"]
+    run.claim("R12", any("wait for room" in r.get("lastError", "") for r in shown), "an owing rule shows its error")
+    c.must("PUT", "/admin/tenants/shop", {"max_series": 0})
+    run.claim("R12 G11", until(lambda: told("Total") or time.sleep(1), 240), "a breach in an owed window pages")
+    run.claim("R12", not told("Short"), "no reader judges an owed window")
+    load.stop()
+
+
+@story
 def pager_trouble(run):
     """One pager's receiver refuses an alert, another's template fails, and a third has no room. Nodes fail meanwhile."""
     c = run.cluster()

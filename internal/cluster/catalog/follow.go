@@ -101,6 +101,9 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	if err := c.checkSettingsOfV8(change); err != nil {
+		return err
+	}
 	by := tenant.CallerOf(ctx)
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {

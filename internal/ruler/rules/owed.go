@@ -51,7 +51,7 @@ func (p Policy) owes(err error, recording bool) bool {
 // giveUp makes a lost block the rule's own fault in a window that is skipped. Being set aside is that already.
 func (p Policy) giveUp(err error) error {
 	if p == Skip && errors.Is(err, ErrLost) {
-		return faultf("%w", err)
+		return fault{err}
 	}
 	return err
 }
@@ -62,7 +62,7 @@ func (w *Window) judge(r *Rule, err error) error {
 		return w.leaveGap(r, err)
 	}
 	if _, replaced := w.succession.Replaced[r.Key]; replaced && !r.Recording && errors.Is(err, ErrLost) {
-		return faultf("%v", err) // Whoever has taken the alert out or changed it no longer wants its pages.
+		return fault{err} // Whoever has taken the alert out or changed it no longer wants its pages.
 	}
 	return w.policy.giveUp(err)
 }

@@ -240,6 +240,7 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 			return err
 		}
 	}
+	skipped := w.policy == Skip && Owe.owes(err, r.Recording)
 	err = w.judge(r, err)
 	if w.policy.owes(err, r.Recording) {
 		w.arrears.owe(r, err)
@@ -250,7 +251,7 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	}
 	if err != nil {
 		out = output{at: out.at}
-		change = w.fail(r, before, err, &out)
+		change = r.fail(before, err, skipped, &out)
 	}
 	w.out.merge(r, out)
 	change.Results = w.noteResult(r, before, err != nil)
@@ -262,12 +263,12 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 
 // fail returns the change of a rule that has no result. Its alerts stay as they were. So do its series, as in
 // Prometheus, unless the window is being skipped.
-func (w *Window) fail(r *Rule, before rulestate.Rule, err error, out *output) rulestate.Change {
+func (r *Rule) fail(before rulestate.Rule, err error, skipped bool, out *output) rulestate.Change {
 	change := rulestate.Change{Rule: r.Key, Error: clip(err)}
 	for _, a := range before.Alerts {
 		out.alert(a)
 	}
-	if w.policy == Skip && Owe.owes(err, r.Recording) {
+	if skipped {
 		change.Vanished = missing(before.Outputs, nil)
 		for _, ls := range change.Vanished {
 			out.stale(ls)
