@@ -250,7 +250,8 @@ type move struct {
 	name string
 	// others is what the group of that name records from the start, and reader is the alert.
 	others, reader string
-	// story begins at 220 s. Room returns at its end, if not before.
+	// by is when the page must have come. Room returns at the end of the story, if not before.
+	by    int
 	story func(p *play)
 }
 
@@ -258,8 +259,16 @@ func (p *play) putGroup(name, interval, rules string) {
 	p.load(fmt.Sprintf(`{name: %s, interval: %s, rules: [%s]}`, name, interval, rules), 0)
 }
 
+// lackRoom runs until 220 s, without room from 40 s on.
+func (p *play) lackRoom() {
+	p.until(40)
+	p.fault("headroom", true)
+	p.until(220)
+}
+
 // handOver has the group others take over from g, and then changes its interval.
 func (p *play) handOver(editAt int, interval string) {
+	p.lackRoom()
 	p.putGroup("others", "20s", recorderOfY)
 	p.delete("g")
 	p.until(editAt)
@@ -269,7 +278,8 @@ func (p *play) handOver(editAt int, interval string) {
 const busyLookingBack = `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`
 
 var moves = []move{
-	{"a slow recorder is added too late, and removed", recorderOfOther, busyAlert, func(p *play) {
+	{"a slow recorder is added too late, and removed", recorderOfOther, busyAlert, 890, func(p *play) {
+		p.lackRoom()
 		p.putGroup("old", "5m", wholeRecorder)
 		p.delete("g")
 		p.until(290)
@@ -281,15 +291,15 @@ var moves = []move{
 		p.delete("old")
 		p.until(600)
 	}},
-	{"the successor's interval is edited many times", recorderOfNone, busyLookingBack, func(p *play) {
+	{"the successor's interval is edited many times", recorderOfNone, busyLookingBack, 890, func(p *play) {
 		p.handOver(420, "2s")
 		for i := 1; i < 9; i++ {
 			p.until(420 + 20*i)
 			p.putGroup("others", fmt.Sprint(2+i, "s"), recorderOfY)
 		}
 	}},
-	{"the successor is made slow", recorderOfNone, busyLookingBack, func(p *play) { p.handOver(500, "5m") }},
-	{"the successor runs with a wrong date", recorderOfNone, busyLookingBack, func(p *play) {
+	{"the successor is made slow", recorderOfNone, busyLookingBack, 1200, func(p *play) { p.handOver(500, "5m") }},
+	{"the successor runs with a wrong date", recorderOfNone, busyLookingBack, 890, func(p *play) {
 		p.handOver(420, "10s")
 		p.until(480)
 		p.elect(1, 9, false)
@@ -298,7 +308,7 @@ var moves = []move{
 		p.ahead.Store(0)
 		p.until(600)
 	}},
-	{"the successor leaves", recorderOfNone, busyLookingBack, func(p *play) {
+	{"the successor leaves", recorderOfNone, busyLookingBack, 890, func(p *play) {
 		p.handOver(420, "10s")
 		p.until(480)
 		p.elect(1, 9, false)
@@ -306,7 +316,9 @@ var moves = []move{
 		p.putGroup("others", "10s", wholeRecorder)
 		p.until(820)
 	}},
-	{"a slow successor's next window has no series", recorderOfOther, busyLookingBack, func(p *play) {
+	{"a slow successor's next window has no series", recorderOfOther, busyLookingBack, 890, func(p *play) {
+		p.putGroup("slow", "5m", `{record: each, expr: other > 5}`)
+		p.lackRoom()
 		p.putGroup("slow", "5m", recorderOfY)
 		p.delete("g")
 		p.until(240)
@@ -323,14 +335,10 @@ func TestABreachJustAfterARecorderHasMovedWithoutRoomPages(t *testing.T) {
 				p.putGroup("g", "20s", recorderOfY)
 				p.putGroup("others", "20s", m.others)
 				p.load(`{name: reader, interval: 20s, rules: [`+m.reader+`]}`, 1)
-				p.putGroup("slow", "5m", `{record: each, expr: other > 5}`)
-				p.until(40)
-				p.fault("headroom", true)
-				p.until(220)
 				m.story(p)
 				p.fault("headroom", false)
 				p.elect(1, 1, false)
-				p.until(1200)
+				p.until(m.by)
 			})
 			assert.Contains(t, pages, "Busy{} fires", "a missed page")
 		})

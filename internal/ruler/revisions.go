@@ -224,7 +224,10 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 		s.handOverLostGaps(ctx)
 		for p, r := range *s.replicas.Load() {
 			shown := map[string]map[uint64]bool{}
-			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
+			version := s.cfg.Catalog.RulesVersion()
+			listed := s.cfg.Catalog.RuleRevisionsAt(p)
+			forgetRemovals(r.Rules(), listed, version)
+			for _, source := range listed {
 				if !source.Superseded() || !r.Status().Leading {
 					break
 				}
@@ -250,6 +253,21 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// forgetRemovals has a replica forget the old removals that cannot be mistaken for that of a group which has yet to run.
+// Such a group has been deleted, and has no state. The partition's revisions are listed as of a version, or later.
+func forgetRemovals(in *rulestate.State, listed []*catalog.RuleGroup, version uint64) {
+	needed := version + 1
+	for _, source := range listed {
+		if !source.Superseded() {
+			break
+		}
+		if in.Group(source.Created) == nil {
+			needed = min(needed, source.EndedBy)
+		}
+	}
+	in.ForgetRemovals(needed)
 }
 
 // passedByReaders returns, for each group, the latest of some superseded revisions that no reader needs any more. Until a reader has

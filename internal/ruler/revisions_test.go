@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -267,45 +266,35 @@ func TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesAnother(t *testing
 	}
 }
 
-// As before, but the partition no longer knows which groups it has removed.
-func TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval(t *testing.T) {
-	if knownbug.Open(t, "W25", "a missed page") {
-		return
-	}
-	for name, c := range map[string]struct {
-		removals uint64
-		snapshot func(*rulestate.State) []byte
-	}{
-		"among too many": {4097, (*rulestate.State).SnapshotWithRemovals},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
-				w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
-				w.elect(0, 9, false)
-				w.load(highGroup, 0)
-				w.runTo(300)
-				w.delete("g")
-				w.reviveCatalog(w.copyOfCatalog())
-				state := rulestate.New()
-				for i := range c.removals {
-					state.Apply(rulestate.Entry(rulestate.Define{Group: 100 + i, Tenant: "other", Revision: 1, Next: 1}))
-				}
-				state.DeleteTenant("other", w.RulesVersion())
-				for i, n := range w.nodes {
-					restored, err := rulestate.Restore(c.snapshot(state))
-					require.NoError(t, err)
-					n.stop()
-					w.mu.Lock()
-					n.replicas[0] = &fakeReplica{w: w, node: i, state: restored}
-					w.mu.Unlock()
-					w.start(i)
-				}
-				w.elect(0, 0, false)
-				assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
-			})
-		})
-	}
+// As before, but the partition first removes more groups than it usually lists.
+func TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesThousands(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+		w.elect(0, 9, false)
+		w.load(highGroup, 0)
+		w.runTo(300)
+		w.delete("g")
+		w.reviveCatalog(w.copyOfCatalog())
+		state, deletedAt := rulestate.New(), w.RulesVersion()
+		for i := range uint64(4097) {
+			state.Apply(rulestate.Entry(rulestate.Define{Group: 100 + i, Tenant: "other", Revision: 1, Next: 1}))
+		}
+		state.DeleteTenant("other", deletedAt)
+		for i, n := range w.nodes {
+			restored, err := rulestate.Restore(state.SnapshotWithRemovals())
+			require.NoError(t, err)
+			n.stop()
+			w.mu.Lock()
+			n.replicas[0] = &fakeReplica{w: w, node: i, state: restored}
+			w.mu.Unlock()
+			w.start(i)
+		}
+		w.runTo(310)
+		w.elect(0, 0, false)
+		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
+		assert.True(t, w.nodes[1].replicas[0].state.MayHaveRemoved(99, deletedAt), "the list is never shortened again")
+	})
 }
 
 // The first revision ends before it has had a window.

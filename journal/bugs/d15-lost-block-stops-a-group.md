@@ -2,11 +2,10 @@
 
 Area: Storage, backups and imports
 
-**Part of this bug is open.** No page is lost by it, but some are late.
+## How it was closed
 
-## Known issue
-
-While an alert, or a recording rule that another rule reads, needs a block that is lost, its group's windows wait, and so do its readers'. Their alerts that [cannot be evaluated early](../../docs/rules.md#while-a-tenant-is-held), such as totals of recorded series and readers of `ALERTS`, page only afterwards. Give the block up, or take that rule out.
+From cluster version 9 the rule that needs the block stays behind in [a lane](../owed-windows.md) with its readers, and the others go on. Both marked tests pass unchanged.
+The sections below are from before that.
 
 ## How it showed
 

@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.** Both cases that first showed it are fixed, and rarer ones are left.
+## How it was closed
 
-## Known issue
-
-If a recording rule leaves its group in a gap, and the group of an older rule that takes over is then made slow, has its interval changed eight times or loses that rule, or is edited at all before cluster version 8, an alert with an `offset` can misjudge the five minutes after the gap. Where the series' input stopped in those minutes, it can page for an absence or miss a breach. Move a rule once `tidemark rules list` shows no error for it.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestABreachJustAfterARecorderHasMovedWithoutRoomPages` and `TestAReaderWithAnOffsetSeesNoAbsenceAfterASlowRecorderHasLeft` play the marked histories.
+The sections below are from before that.
 
 ## How it showed
 

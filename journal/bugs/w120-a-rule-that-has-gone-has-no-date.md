@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
+## How it was closed
 
-## Known issue
-
-If a recording rule leaves its group in a gap, and a rule of the same series is added to an older, slow group some minutes later and removed again while an alert that reads it is behind, that alert can miss a breach in the five minutes after the gap. Move a rule once `tidemark rules list` shows no error for it.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestABreachJustAfterARecorderHasMovedWithoutRoomPages` plays the marked history.
+The sections below are from before that.
 
 ## How it shows
 

@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.** It came with the waits for a successor that began with [W81's fix](w81-a-failing-recorder-moves.md). At 755861b2 the page comes.
+## How it was closed
 
-## Known issue
-
-If a recording rule moves to a slow group in a gap, and its series' input stops before that group's next window, the alerts that read it are held until that window, and a breach that ends meanwhile never pages. Move a rule once `tidemark rules list` shows no error for it.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestABreachJustAfterARecorderHasMovedWithoutRoomPages` plays the marked history.
+The sections below are from before that.
 
 ## How it shows
 

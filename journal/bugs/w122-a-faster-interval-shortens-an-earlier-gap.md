@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open in part.** It happens at 755861b2 too. From cluster version 8 it is fixed for a rule that mends its gap and stays in its group.
+## How it was closed
 
-## Known issue
-
-If a recording rule's group is given a shorter interval during a gap, or after one if the rule then leaves the group or the cluster version is below 8, an alert that looks back can page falsely for one interval of the gap. Shorten the interval only once the gap has ended and every reader's `offset` has passed it.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestAReaderWithAnOffsetSeesNoAbsenceThoughARecorderWithoutRoomIsMadeFaster` plays both marked histories.
+The sections below are from before that.
 
 ## How it shows
 

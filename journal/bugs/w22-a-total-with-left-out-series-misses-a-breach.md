@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**Part of this bug is open.**
+## How it was closed
 
-## Known issue
-
-While a tenant is a tenth over `max_series`, an alert that aggregates or joins recorded series is suspended, and a breach that ends meanwhile never pages. It goes on only if it reads the newest points of an earlier rule of its own group, of which at most 100 series are left out, and only while that rule does not fail. One that reads `ALERTS` is suspended while a node is short of memory. Keep tenants under their limit, and watch `tidemark rules list` for errors.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestABreachOfATotalPagesThoughOneOfItsSeriesHadNoRoom` plays both marked histories.
+The sections below are from before that.
 
 ## How it shows
 

@@ -2,11 +2,14 @@
 
 Area: Rules and the pager
 
-**Part of this bug is open.**
+## How it was closed
 
-## Known issue
+Every node now writes at least cluster version 8, whose catalog keeps each revision. That ends the cases of an upgrade from 0.1.0, so the leader's memory of revisions and the refusal of edits in a hold are deleted.
 
-Until an upgrade from 0.1.0 is finalized, an edit or a deletion of a rule group can also apply to the windows that it has yet to evaluate. That is one lateness of them if the group is on time, and all of them if a node of 0.1.0 takes the change in a hold, or the group waits for something else than late data. A breach in those may never page, and a lower threshold pages for the past. Wait for `tidemark rules list` to show the group on time before you change it. At any version, a group that was deleted before it ever ran misses its pages if `recover` revives the catalog, and its partition first removes over 4,096 others, or before cluster version 8 removes one and restarts.
+We meant to settle the last case, of 4,096 removals, by the argument under "What is left". That argument assumes that the list is shortened whenever it is full. But no operation reads the list, so a replica may choose when.
+It now forgets a removal only once its node's catalog has that version, and every group that was deleted by then has a state. A group that never ran is therefore never in doubt. The list is longer than 4,096 only until the partition's leader has defined that group, or the catalog has caught up.
+`TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesThousands` is the marked test, and also asserts that the list is shortened afterwards.
+The sections below are from before that.
 
 ## How it shows
 

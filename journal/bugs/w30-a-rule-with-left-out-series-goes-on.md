@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.** It makes no page false, and loses none.
+## How it was closed
 
-## Known issue
-
-While a tenant is a tenth over `max_series`, a rule such as `x > 5` on recorded series still fires and resolves for the series that are stored, and so does one whose window has the values that were left out. Those pages are true, but [promise R12](../../docs/promises.md) says that it stops.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. Promise R12 now says so. A reader of the series that have room still pages on time, as W9 demands, which `TestAnAlertOnAStoredSeriesIsOnTimeWhileItsRecorderOwes` asserts.
+The sections below are from before that.
 
 ## How it shows
 

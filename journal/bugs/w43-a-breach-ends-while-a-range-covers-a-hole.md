@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
+## How it was closed
 
-## Known issue
-
-While its range covers a gap in a recorded series, an alert whose result could depend on the gap, such as an average, neither fires nor resolves, and a breach that ends meanwhile never pages. A range of 30 days waits for 30 days. Watch `tidemark rules list` for errors, and have the alert read the rule's input or a shorter range meanwhile.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestALongRangeOverTheTimeOfAFaultFiresAndResolvesOnTime` asserts the page.
+The sections below are from before that.
 
 ## How it shows
 

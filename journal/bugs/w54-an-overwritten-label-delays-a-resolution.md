@@ -4,9 +4,10 @@ Area: Rules and the pager
 
 This bug is open.
 
-## Known issue
+## How it was closed
 
-If an alerting rule overwrites a label that its series have, a threshold such as `max_over_time(x[2h]) < 5` resolves none of its alerts while its range covers a gap in a recorded series. Give the rule's labels names that its series lack.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. `TestALongRangeOverTheTimeOfAFaultFiresAndResolvesOnTime` asserts the resolution.
+The sections below are from before that.
 
 ## How it showed
 

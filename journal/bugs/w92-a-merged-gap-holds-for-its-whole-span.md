@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
+## How it was closed
 
-## Known issue
-
-If over about 600 recording rules of a tenant have left their groups with a gap, the oldest gaps are merged. The readers of each of those metrics are then held for the holes of the others too, and up to five minutes more, and a breach that ends meanwhile never pages. Watch `tidemark rules list` for errors, and record under a new name to free an alert.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. So there is nothing to merge.
+The sections below are from before that.
 
 ## How it shows
 

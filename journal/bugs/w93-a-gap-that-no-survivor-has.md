@@ -2,11 +2,10 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
+## How it was closed
 
-## Known issue
-
-If `recover` revives a catalog that lacks a recording rule's gap, and the rule's partition has been reset or has forgotten it among over 2,048, an alert whose range covers the hole can page for it. After a recovery, silence the alerts with long ranges over series that had a gap.
+From cluster version 9 a recording rule [owes its window](../owed-windows.md), and leaves no gap. So a recovery has nothing to forget, which `TestNoReaderPagesForAFaultOfWhichNoSurvivorOfARecoveryKnows` asserts.
+The sections below are from before that.
 
 ## How it shows
 

@@ -4,7 +4,7 @@ from cluster import now, until
 from judge import millis
 from load import RULES, Load, Tenant, key, stamp
 from steps import ask, ms, recorded, sure
-from stories import QUICK, story
+from stories import QUICK, Run, story
 
 
 @story
@@ -267,7 +267,7 @@ def failing_rule(run):
 
 
 @story
-def owing_recorder(run: "Run") -> None:
+def owing_recorder(run: Run) -> None:
     """Recording rules lack room while nodes fail. A breach of their total begins and ends before they get it."""
     c = run.cluster()
     node = c.form(3)[0]

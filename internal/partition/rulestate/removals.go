@@ -10,6 +10,7 @@ import (
 // A revived catalog may have a deleted group that the partition does not know. Either it has finished and removed that, or it has never
 // run it and owes its windows. To tell which, the state lists its latest removals. No operation reads that list, so replicas may differ in it.
 
+// maxRemovals is exceeded only while a deleted group awaits its first definition, or a node's catalog is behind.
 const maxRemovals = 4096
 
 type removal struct{ group, catalog uint64 }
@@ -26,7 +27,13 @@ func (s *State) remove(group, catalog uint64) {
 		s.dropLane(lane)
 	}
 	s.removals = append(s.removals, removal{group, catalog})
-	if len(s.removals) > maxRemovals {
+}
+
+// ForgetRemovals shortens the list towards maxRemovals, but keeps those on the word of a catalog version from needed on.
+func (s *State) ForgetRemovals(needed uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.removals) > maxRemovals && s.removals[0].catalog < needed {
 		s.unlistedAt = max(s.unlistedAt, s.removals[0].catalog)
 		s.removals = s.removals[1:]
 	}

@@ -111,6 +111,9 @@ func TestNoRemovedGroupPassesForOneThatNeverRan(t *testing.T) {
 		s.Apply(Entry(Define{Group: id, Tenant: "other", Catalog: id, Revision: id, Next: 100}))
 	}
 	s.DeleteTenant("other", 9000)
+	s.ForgetRemovals(8)
+	require.False(t, s.MayHaveRemoved(6, 7), "while the list is needed")
+	s.ForgetRemovals(9001)
 	s = restore(s.SnapshotWithRemovals())
 	require.Len(t, s.removals, maxRemovals)
 	require.True(t, s.MayHaveRemoved(5, 7), "after it has left the list")
