@@ -49,8 +49,8 @@ func checkFaultsOnlyDelay(t *testing.T, history func(*play)) string {
 		bubble.Test(t, func(t *testing.T) {
 			p := &play{world: newWorld(t, "http://a"), faulty: faulty}
 			history(p)
-			lines := slices.Sorted(strings.Lines(p.heard))
-			pages = strings.Join(slices.DeleteFunc(lines, func(l string) bool { return strings.Contains(l, "Tidemark") }), "")
+			ofTidemark := func(l string) bool { return !strings.HasPrefix(l, "a: ") || strings.HasPrefix(l, "a: Tidemark") }
+			pages = strings.Join(slices.DeleteFunc(slices.Sorted(strings.Lines(p.heard)), ofTidemark), "")
 			p.lock.Lock()
 			clear(p.sent)
 			p.lock.Unlock()

@@ -124,6 +124,23 @@ func TestAnAlertOnAStoredSeriesIsOnTimeWhileItsRecorderOwes(t *testing.T) {
 	})
 }
 
+// Neither alert can be evaluated early, and the pattern matches no ALERTS.
+func TestAnAlertWaitsForRoomForItsOwnSeriesOnlyIfARuleReadsThem(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load 0-100=1 100-160=9 160-600=1`)
+		w.load(`{name: g, interval: 10s, limit: 9, rules: [{alert: Unread, expr: load > 5}, {alert: Read, expr: load > 5},
+			{alert: Pattern, expr: 'count({__name__=~"lo.*"}) > 5'},
+			{alert: Reader, expr: 'count(ALERTS{alertname="Read"})'}]}`, 0)
+		w.runTo(60)
+		w.fail("headroom", true)
+		assert.Equal(t, "a: Unread{} fires from 100s\n", w.runTo(130))
+		w.runTo(200)
+		w.fail("headroom", false)
+		assert.Regexp(t, `^(a: Read(er)?{} (fires from 100s|resolved at 160s)\n){4}$`, w.runTo(400))
+	})
+}
+
 // In each interval the rule tries its window, and records ahead.
 func TestARecorderThatOwesIsQueriedAtMostTwiceInAnInterval(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -55,6 +55,7 @@ func TestAValueInALabelLeavesRoomForSendersAndOtherAlerts(t *testing.T) {
 
 // owingRecorders is a cluster whose group g has 900 recording rules. Each starts a series in every window, so they soon
 // owe one. The group reader has an alert that fires if they record less, and another that reads none of them.
+// Its limit keeps both from being evaluated early.
 type owingRecorders struct {
 	*localcluster.Cluster
 	shell
@@ -71,19 +72,20 @@ func startOwingRecorders(t *testing.T, nodes int) owingRecorders {
 		fmt.Fprintf(&file, `{record: m%039d, expr: 'count_values("at", vector(time()))'}, `, i)
 	}
 	fmt.Fprintf(&file, `]}
-- {name: reader, interval: 2s, rules: [
+- {name: reader, interval: 2s, limit: 10, rules: [
     {alert: Short, expr: '(count({__name__=~"m0.*"}) or vector(0)) < %d', for: 4s},
-    {record: one, expr: vector(1)}, {alert: Free, expr: sum(one), for: 8s}]}`, recorders)
+    {alert: Free, expr: vector(1), for: 8s}]}`, recorders)
 	require.NoError(t, os.WriteFile(filepath.Join(o.dir, "n.yaml"), []byte(file.String()), 0o600))
 	eventually(t, func(t *assert.CollectT) { o.run(t, "rules apply n.yaml", 0) })
 	o.awaitDebt(t)
+	o.run(t, "rules list", 0, "new series of this rule wait for room")
 	return o
 }
 
 func (o owingRecorders) awaitDebt(t *testing.T) {
 	var listed string
 	eventually(t, func(t *assert.CollectT) {
-		listed = o.run(t, "rules list", 0, "new series of this rule wait for room")
+		listed = o.run(t, "rules list", 0)
 		require.Regexp(t, `Short .* group n/g has yet to write`, listed)
 		require.Regexp(t, `Free +firing [^/]*\n`, listed)
 	})

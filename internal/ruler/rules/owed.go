@@ -106,7 +106,8 @@ func (a *arrears) owe(r *Rule, cause error) {
 // oweLeftOut has each rule owe the window that has found no room for a recorded series, or for ALERTS that are read.
 func (w *Window) oweLeftOut() {
 	for _, r := range w.group.Rules {
-		if n := w.out.leftOut[r]; n > 0 && (r.Recording || w.out.missed[r]) {
+		needed := r.Recording || (w.out.missed[r] && w.out.graph.isRead(r))
+		if n := w.out.leftOut[r]; n > 0 && needed {
 			delete(w.out.leftOut, r)
 			w.arrears.owe(r, fmt.Errorf("max_series: the tenant is far over its limit, or a node is short of memory, "+
 				"so %d new series of this rule wait for room", n))
