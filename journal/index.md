@@ -68,6 +68,7 @@
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [A pager for each of 30,000 teams](pager.md)
+- [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
@@ -79,6 +80,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
