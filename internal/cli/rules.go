@@ -41,14 +41,16 @@ and leaves other namespaces alone.`
 		return c.applyRules(paths, replace, skipOwed)
 	})
 	apply.Flags().BoolVar(&replace, "replace", false, "go ahead even if every running group of a namespace is deleted")
-	apply.Flags().BoolVar(&skipOwed, "skip-owed", false, "then give up the windows that the rules of these namespaces owe")
+	apply.Flags().BoolVar(&skipOwed, "skip-owed", false,
+		"then give up the windows that the rules of these namespaces owe")
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
 		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
 		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
 		apply,
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
-		action("skip NAMESPACE [GROUP]", "Give up the windows that rules owe, so that their readers go on", 1, 2, c.skipRules),
+		action("skip NAMESPACE [GROUP]", "Give up the windows that rules owe, so that their readers go on",
+			1, 2, c.skipRules),
 	)
 	return cmd
 }

@@ -42,7 +42,8 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 		// A group that is made or deleted much later is no reason to pass over a window of a hold.
 		e := s.tenantGroups.entries[f.ID]
 		first, next := e.progress()
-		if e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds() && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
+		existed := e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds()
+		if existed && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
 			return true, nil
 		}
 	}
@@ -82,7 +83,8 @@ func (s *step) notKnownReady(state *rulestate.Group, window int64) (sources []*c
 	return sources
 }
 
-// lags returns what the side lanes of the dependencies, and the group's own other lanes, have yet to write for a window.
+// lags returns what the side lanes of the dependencies, and the group's own other lanes, have yet to write for a
+// window.
 func (s *step) lags(state *rulestate.Group, window int64) (lags []rules.Lag) {
 	graph := s.tenantGroups.graph()
 	for _, f := range graph.Dependencies(s.id) {
@@ -105,7 +107,8 @@ func (s *step) lags(state *rulestate.Group, window int64) (lags []rules.Lag) {
 	return lags
 }
 
-// lagOf returns what the side lanes of a dependency have yet to write for a window, if one of the lane's rules reads that.
+// lagOf returns what the side lanes of a dependency have yet to write for a window, if one of the lane's rules reads
+// that.
 func (s *step) lagOf(e *groupEntry, state *rulestate.Group, window int64) (_ rules.Lag, ok bool) {
 	var behind []rulestate.Members
 	for _, lane := range e.knownSideLanes() {
@@ -122,10 +125,13 @@ func (s *step) lagOf(e *groupEntry, state *rulestate.Group, window int64) (_ rul
 
 // reads reports whether one of a lane's rules may read some outputs.
 func (s *step) reads(state *rulestate.Group, o rules.Outputs) bool {
-	return slices.ContainsFunc(s.work.group.Rules, func(r *rules.Rule) bool { return r.In(state.Members) && o.ReadBy(r) })
+	return slices.ContainsFunc(s.work.group.Rules, func(r *rules.Rule) bool {
+		return r.In(state.Members) && o.ReadBy(r)
+	})
 }
 
-// lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a window.
+// lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a
+// window.
 func (s *step) lastReady(state *rulestate.Group) int64 {
 	last := state.Next
 	for range maxBatchWindows - 1 {

@@ -155,7 +155,8 @@ func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {
 		return 0
 	}
 	if state := s.state(); state != nil && logged() < through {
-		op := rulestate.RecordAhead{Group: s.lane, Expect: state.Next, Ahead: rulestate.Ahead{Revision: s.source.Revision, Through: through}}
+		op := rulestate.RecordAhead{Group: s.lane, Expect: state.Next}
+		op.Ahead = rulestate.Ahead{Revision: s.source.Revision, Through: through}
 		if logged() == 0 {
 			op.Ahead.Source = s.source.YAML
 		}

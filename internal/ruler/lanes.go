@@ -14,8 +14,8 @@ import (
 // Each lane of a group has a job of its own, which takes the same steps as a whole group's. Package rules decides which
 // rules stay behind (owed.go), and the rule state splits and joins the lanes. This file has what a lane does meanwhile.
 
-// longestRest bounds the time between two tries of an owed window. Up to that it is the group's interval, so that a rule
-// costs no more while it owes than when it is well.
+// longestRest bounds the time between two tries of an owed window. Up to that it is the group's interval, so that a
+// rule costs no more while it owes than when it is well.
 const longestRest = 30 * time.Second
 
 // A stall is the last try of a window that a lane owes.
@@ -62,7 +62,8 @@ func (s *step) stallOn(ctx context.Context, state *rulestate.Group, outcome rule
 	}
 }
 
-// restAfterStall fails until an owed window is due another try. The lane's steps go on, for the sake of its early passes.
+// restAfterStall fails until an owed window is due another try. The lane's steps go on, for the sake of its early
+// passes.
 func (s *step) restAfterStall(state *rulestate.Group) error {
 	last := s.work.stall
 	if last.window != state.Next || s.cfg.Clock.Mono() >= last.retryAt || s.policy(state) != rules.Owe {
@@ -103,7 +104,8 @@ func (s *Scheduler) followLanes(j *job) {
 	}
 }
 
-// handDown returns the work with which a new lane begins, so that it does not try again at once what has been set aside.
+// handDown returns the work with which a new lane begins, so that it does not try again at once what has been set
+// aside.
 func (w *work) handDown() work {
 	costly := costlyQueries{}
 	for text, q := range w.costly {

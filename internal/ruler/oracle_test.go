@@ -41,15 +41,17 @@ func (p *play) note(format string, args ...any) {
 	}
 }
 
-// checkFaultsOnlyDelay plays a history with and without its faults, which must have ended by its end. Both runs must give
-// the same pages, with the same starts and ends, and the same recorded points. Of ALERTS, only those that a rule
+// checkFaultsOnlyDelay plays a history with and without its faults, which must have ended by its end. Both runs must
+// give the same pages, with the same starts and ends, and the same recorded points. Of ALERTS, only those that a rule
 // reads wait for room, and that is so for the alert Weekly. It returns the pages.
 func checkFaultsOnlyDelay(t *testing.T, history func(*play)) string {
 	run := func(faulty bool) (pages, points string) {
 		bubble.Test(t, func(t *testing.T) {
 			p := &play{world: newWorld(t, "http://a"), faulty: faulty}
 			history(p)
-			ofTidemark := func(l string) bool { return !strings.HasPrefix(l, "a: ") || strings.HasPrefix(l, "a: Tidemark") }
+			ofTidemark := func(l string) bool {
+				return !strings.HasPrefix(l, "a: ") || strings.HasPrefix(l, "a: Tidemark")
+			}
 			pages = strings.Join(slices.DeleteFunc(slices.Sorted(strings.Lines(p.heard)), ofTidemark), "")
 			p.lock.Lock()
 			clear(p.sent)
@@ -70,8 +72,8 @@ func checkFaultsOnlyDelay(t *testing.T, history func(*play)) string {
 	return pages
 }
 
-// Queries of costly can be set aside, a range of a week needs a block, and any new series can lack room. The metric calm
-// has one series from the start, so no fault touches the rules that read only that.
+// Queries of costly can be set aside, a range of a week needs a block, and any new series can lack room. The metric
+// calm has one series from the start, so no fault touches the rules that read only that.
 var (
 	eachRecorders = []string{
 		`{record: each, expr: 'max by (host) (costly)'}`,
@@ -82,8 +84,10 @@ var (
 	mixedRules = [2]string{
 		`{record: previous, expr: 'sum(tally) + 0 * count(costly)'}, {record: free, expr: calm}, `,
 		`{record: weekly, expr: 'last_over_time(load[1w])'}, {record: tally, expr: time() % 1000 + 0 * calm},
-		{alert: Own, expr: sum(each) > 12}, {alert: Host, expr: each > 5, for: 20s}, {record: free_total, expr: sum(free)},
-		{alert: Weekly, expr: 'last_over_time(load[1w]) > 5'}, {alert: Both, expr: 'count(ALERTS{alertname="Weekly"}) > 1'}`,
+		{alert: Own, expr: sum(each) > 12}, {alert: Host, expr: each > 5, for: 20s},
+		{record: free_total, expr: sum(free)},
+		{alert: Weekly, expr: 'last_over_time(load[1w]) > 5'},
+		{alert: Both, expr: 'count(ALERTS{alertname="Weekly"}) > 1'}`,
 	}
 	// Each edit chooses one of the optionalRules, so that a rule comes to read another lane, or ceases to.
 	optionalRules = []string{
@@ -91,6 +95,8 @@ var (
 		`, {record: extra, expr: sum(each) + sum(weekly)}`,
 	}
 	recorderFaults = []string{"headroom", "headroom", "bug-in-engine", "kernels", "block", "bucket"}
+	// outages hold every rule.
+	outages = []string{"agents", "writes", "log", "acks"}
 )
 
 // A randomHistory edits and moves rules amid faults.
@@ -99,6 +105,8 @@ type randomHistory struct {
 	*rand.Rand
 	// home is the group that records each: mixed if it is 0, and otherwise one that has nothing else.
 	home, homes int
+	// faults are those to choose from.
+	faults []string
 }
 
 func (h *randomHistory) choose(options []string) string { return options[h.IntN(len(options))] }
@@ -138,7 +146,8 @@ func (h *randomHistory) putHome() {
 
 func (h *randomHistory) putReader() {
 	h.load(fmt.Sprintf(`{name: reader, interval: 20s, rules: [
-		{alert: Total, expr: total > %d}, {alert: Mean, expr: 'avg_over_time(each[3m]) > 6'}, {alert: Each, expr: each > 5},
+		{alert: Total, expr: total > %d}, {alert: Mean, expr: 'avg_over_time(each[3m]) > 6'},
+		{alert: Each, expr: each > 5},
 		{alert: Missing, expr: 'costly offset 2m unless on (host) each offset 2m', for: 70s},
 		{alert: Few, expr: 'count(each) < 2'}, {record: free_again, expr: sum(free_total)}]}`, 10+5*h.IntN(3)), 1)
 }
@@ -177,7 +186,9 @@ func (h *randomHistory) run() {
 	h.putReader()
 	for at := 100; at < 550; at += 10 + h.IntN(40) {
 		h.until(at)
-		h.checkFreeRulesAreOnTime()
+		if slices.Equal(h.faults, recorderFaults) {
+			h.checkFreeRulesAreOnTime()
+		}
 		switch action, p, node := h.IntN(12), h.IntN(partitions), h.IntN(nodes); {
 		case action == 0:
 			h.putHome()
@@ -192,10 +203,10 @@ func (h *randomHistory) run() {
 		case action == 5 && h.faulty:
 			h.restart(node)
 		case action > 5:
-			h.fault(h.choose(recorderFaults), h.IntN(3) > 0)
+			h.fault(h.choose(h.faults), h.IntN(3) > 0)
 		}
 	}
-	for _, what := range recorderFaults {
+	for _, what := range h.faults {
 		h.fault(what, false)
 	}
 	h.until(1900)
@@ -205,8 +216,12 @@ func TestFaultsOfRecordersOnlyDelayPages(t *testing.T) {
 	for seed := range *oracleSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			faults := recorderFaults
+			if seed%3 == 2 {
+				faults = slices.Concat(faults, outages)
+			}
 			pages := checkFaultsOnlyDelay(t, func(p *play) {
-				(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(seed, 1))}).run()
+				(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(seed, 1)), faults: faults}).run()
 			})
 			assert.NotEmpty(t, pages)
 		})

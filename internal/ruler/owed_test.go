@@ -13,7 +13,8 @@ import (
 )
 
 // owingWorld is at 60 s, when a trouble begins that makes the recorder of each owe its windows. From 100 s on, host b
-// would be a new series of each, and the metric calm breaches until 160 s. The readers fire only if each lacks a series.
+// would be a new series of each, and the metric calm breaches until 160 s. The readers fire only if each lacks a
+// series.
 func owingWorld(w *world, trouble string) *world {
 	for _, metric := range []string{"costly", "up"} {
 		w.send(metric + `{host="a"} 0-2000=1` + "\n" + metric + `{host="b"} 100-2000=1`)
@@ -34,7 +35,8 @@ func TestOnlyTheReadersOfARecorderWaitForTheWindowThatItOwes(t *testing.T) {
 	for _, trouble := range causesOfOwing {
 		bubble.Test(t, func(t *testing.T) {
 			w := owingWorld(newWorld(t, "http://a"), trouble)
-			assert.Regexp(t, `^a: FreeToo{} fires from 10\ds\na: Free{} fires from 10\ds\n(a: Tidemark.*\n)?$`, w.runTo(130), trouble)
+			assert.Regexp(t, `^a: FreeToo{} fires from 10\ds\na: Free{} fires from 10\ds\n(a: Tidemark.*\n)?$`,
+				w.runTo(130), trouble)
 			w.restart(1)
 			w.elect(0, 1, false)
 			pages := w.runTo(500)
@@ -85,7 +87,8 @@ func TestASkipUnderAWrongDateEndsWhenTheDateIsSetRight(t *testing.T) {
 	})
 }
 
-// Neither a cheaper expression nor a deletion says that the readers may judge a hole, or the new values by their old thresholds.
+// Neither a cheaper expression nor a deletion says that the readers may judge a hole, or the new values by their old
+// thresholds.
 func TestAnEditGivesUpNoWindow(t *testing.T) {
 	for name, edit := range map[string]func(*world){
 		"a cheaper expression": func(w *world) { w.loadRules(`{record: each, expr: costly}`) },
@@ -129,7 +132,8 @@ func TestAnAlertWaitsForRoomForItsOwnSeriesOnlyIfARuleReadsThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load 0-100=1 100-160=9 160-600=1`)
-		w.load(`{name: g, interval: 10s, limit: 9, rules: [{alert: Unread, expr: load > 5}, {alert: Read, expr: load > 5},
+		w.load(`{name: g, interval: 10s, limit: 9, rules: [
+			{alert: Unread, expr: load > 5}, {alert: Read, expr: load > 5},
 			{alert: Pattern, expr: 'count({__name__=~"lo.*"}) > 5'},
 			{alert: Reader, expr: 'count(ALERTS{alertname="Read"})'}]}`, 0)
 		w.runTo(60)
@@ -157,7 +161,8 @@ func TestARecorderThatOwesIsQueriedAtMostTwiceInAnInterval(t *testing.T) {
 	})
 }
 
-// The trouble begins after the old group's last window, and before it has learnt which series its successor goes on with.
+// The trouble begins after the old group's last window, and before it has learnt which series its successor goes on
+// with.
 func TestAHandoverThatIsOwedHoldsOnlyTheReadersOfItsMetric(t *testing.T) {
 	for _, trouble := range []string{"bug-in-engine", "block"} {
 		checkFaultsOnlyDelay(t, func(p *play) {
@@ -184,7 +189,8 @@ func TestFinalizingAnUpgradeInAGapPagesNobody(t *testing.T) {
 	for _, trouble := range causesOfOwing {
 		bubble.Test(t, func(t *testing.T) {
 			w := owingWorld(newV8World(t), trouble)
-			w.load(`{name: late, interval: 10s, rules: [{alert: Late, expr: up offset 3m unless each offset 3m, for: 20s}]}`, 1)
+			w.load(`{name: late, interval: 10s, rules: [
+				{alert: Late, expr: up offset 3m unless each offset 3m, for: 20s}]}`, 1)
 			pages := w.runTo(200)
 			require.Len(t, w.nodes[0].replicas[0].state.Lanes(1), 1, "a node of the last release cannot decode a lane")
 			w.unfinalized.Store(false)
@@ -244,7 +250,8 @@ func TestALongRangeOverTheTimeOfAFaultFiresAndResolvesOnTime(t *testing.T) {
 	})
 }
 
-// The recorder is deleted after its fault. Then the catalog goes back to before it was made, and its partition is reset.
+// The recorder is deleted after its fault. Then the catalog goes back to before it was made, and its partition is
+// reset.
 func TestNoReaderPagesForAFaultOfWhichNoSurvivorOfARecoveryKnows(t *testing.T) {
 	pages := checkFaultsOnlyDelay(t, func(p *play) {
 		p.send(`load{host="a"} 0-2600=1` + "\n" + `costly{host="a"} 0-2600=1`)
@@ -397,7 +404,8 @@ func TestAReaderWithAnOffsetSeesNoAbsenceThoughARecorderWithoutRoomIsMadeFaster(
 	for _, roomFirst := range []bool{false, true} {
 		pages := checkFaultsOnlyDelay(t, func(p *play) {
 			p.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-280=1 280-900=0`)
-			p.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
+			p.load(`{name: reader, interval: 20s, rules: [
+				{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
 			p.putGroup("recorder", "20s", `{record: each, expr: load}`)
 			p.until(40)
 			p.fault("headroom", true)

@@ -102,7 +102,8 @@ func (p progress) after(other progress) bool {
 	mine, _ := p.split()
 	theirs, _ := other.split()
 	order := cmp.Or(
-		cmp.Compare(mine.Revision, theirs.Revision), cmp.Compare(mine.Next, theirs.Next), cmp.Compare(p.Next, other.Next),
+		cmp.Compare(mine.Revision, theirs.Revision), cmp.Compare(mine.Next, theirs.Next),
+		cmp.Compare(p.Next, other.Next),
 	)
 	return order > 0 || (order == 0 && p.Leading)
 }

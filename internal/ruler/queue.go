@@ -54,7 +54,8 @@ type tenantQueue struct {
 	outlook watermark.Outlook
 	// askedAt is the owner partition's clock when it was last asked for.
 	askedAt int64
-	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those passes need a fresh outlook.
+	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those
+	// passes need a fresh outlook.
 	catchingUp                    *job
 	advancedAt                    time.Duration
 	asking, unreachable, runnable bool

@@ -49,8 +49,8 @@ func (r revisions) from(state *rulestate.Group) revisions {
 }
 
 // reached returns the time before which a lane is known to have written everything, given its revision and its next
-// window. An older revision, whose windows may be further apart, says nothing of the time after it ended, and nothing at
-// all if the catalog has not kept it.
+// window. An older revision, whose windows may be further apart, says nothing of the time after it ended, and nothing
+// at all if the catalog has not kept it.
 func (r revisions) reached(revision uint64, next int64) int64 {
 	if revision >= r.changed() {
 		return next
@@ -170,7 +170,8 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 			return err
 		}
 		return s.commit(ctx, rulestate.Define{
-			Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
+			Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end,
+			Expect: state.Next, Next: never,
 			Members: state.Members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 		})
 	}
@@ -255,8 +256,8 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 	}
 }
 
-// forgetRemovals has a replica forget the old removals that cannot be mistaken for that of a group which has yet to run.
-// Such a group has been deleted, and has no state. The partition's revisions are listed as of a version, or later.
+// forgetRemovals has a replica forget the old removals that cannot be mistaken for that of a group which has yet to
+// run. Such a group has been deleted, and has no state. The partition's revisions are listed as of a version, or later.
 func forgetRemovals(in *rulestate.State, listed []*catalog.RuleGroup, version uint64) {
 	needed := version + 1
 	for _, source := range listed {

@@ -22,7 +22,8 @@ import (
 
 // A rule that takes all the memory or time that a query may have would take it again in
 // every window, and its group would fall ever further behind. Such a rule is set aside: for a while
-// it is not evaluated. An alerting rule fails meanwhile, and keeps its alerts as they were. A recording rule owes its window.
+// it is not evaluated. An alerting rule fails meanwhile, and keeps its alerts as they were. A recording rule owes its
+// window.
 
 const (
 	setAsideAlert = "TidemarkRuleSetAside"

@@ -144,7 +144,8 @@ func (e *groupEntry) noteProgress(p progress) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	// Side lanes move while the main lane stands still. An older answer about them is still true, and only delays a reader.
+	// Side lanes move while the main lane stands still. An older answer about them is still true, and only delays a
+	// reader.
 	if next > e.next || (next == e.next && len(sideLanes)+len(e.sideLanes) > 0) {
 		e.sideLanes, e.gaps, e.added = sideLanes, p.Gaps, p.Added
 	}
@@ -174,8 +175,8 @@ func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 	return latest
 }
 
-// unrecorded returns the metrics that the group's dependencies were to record, but had not begun to by one of its windows.
-// It leaves out the edits that a punctual window would not have known, so that a late one has the same result.
+// unrecorded returns the metrics that the group's dependencies were to record, but had not begun to by one of its
+// windows. It leaves out the edits that a punctual window would not have known, so that a late one has the same result.
 func (s *step) unrecorded(window int64) []string {
 	at := max(window, s.source.UpdatedAt) + s.tenant.Settings.Lateness().Milliseconds()
 	return s.tenantGroups.graph().Unrecorded(s.id, window, func(id uint64) rules.Past {

@@ -459,18 +459,6 @@ func TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded
 	})
 }
 
-// worldWithAnEditedSuccessor is at 480 s. An older group has taken over from g at 220 s, and has since been made faster.
-// The metric's only series ended with the gap, and the reader has yet to look back at a breach.
-func worldWithAnEditedSuccessor(t *testing.T) *world {
-	w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
-	w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
-	w.delete("g")
-	w.runTo(420)
-	w.load(`{name: others, interval: 10s, rules: [`+recorderOfY+`]}`, 0)
-	w.runTo(480)
-	return w
-}
-
 // The recorder's windows come a little after the reader's, which looks back at the time between the last short one and the next.
 func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster(t *testing.T) {
 	for _, edited := range []bool{false, true} {
@@ -490,28 +478,6 @@ func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFas
 			}
 			w.load(`{name: recorder, interval: 10s, rules: [{record: each, expr: load}]}`, 0)
 			assert.NotContains(t, w.runTo(890), "False", "a false page")
-		})
-	}
-}
-
-// checkAFasterRecorderPagesNobody plays a story from just before a recorder's next window in a gap. Its edit first keeps the interval, and then halves it.
-func checkAFasterRecorderPagesNobody(t *testing.T, story func(w *world, edit func()) (pages string)) {
-	for _, interval := range []string{"20s", "10s"} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t)
-			w.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-280=1 280-900=0`)
-			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
-			w.load(`{name: recorder, interval: 20s, rules: [{record: each, expr: load}]}`, 0)
-			w.runTo(40)
-			w.fail("headroom", true)
-			w.runTo(242)
-			pages := story(w, func() { w.load(`{name: recorder, interval: `+interval+`, rules: [{record: each, expr: load}]}`, 0) })
-			pages += w.runTo(890)
-			if interval == "20s" {
-				require.NotContains(t, pages, "False", "it pages at the same interval too")
-			} else {
-				assert.NotContains(t, pages, "False", "a false page")
-			}
 		})
 	}
 }

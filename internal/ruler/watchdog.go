@@ -197,7 +197,9 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 func (w *watchdog) watched(ctx context.Context, tenant string, now int64) []GroupStatus {
 	listed := w.cfg.Catalog.RuleRevisions(tenant)
 	groups := byGroup(listed)
-	newest := slices.DeleteFunc(slices.Clone(listed), func(g *catalog.RuleGroup) bool { return g != groups[g.Created].newest() })
+	newest := slices.DeleteFunc(slices.Clone(listed), func(g *catalog.RuleGroup) bool {
+		return g != groups[g.Created].newest()
+	})
 	return slices.DeleteFunc(w.status(ctx, newest, now), func(g GroupStatus) bool {
 		return g.Source.Superseded() && len(g.Lanes) == 0
 	})

@@ -104,7 +104,8 @@ func TestOwedWindowsAreMadeUpOnceThereIsRoom(t *testing.T) {
 	}
 	eventually(t, func(t *assert.CollectT) {
 		listed := call("GET", o.node.URL+"/api/v1/rules?rule_group[]=reader", "")
-		require.Greater(t, decode[struct{ Data struct{ Groups []group } }](t, listed).Data.Groups[0].Tidemark.Through, raised)
+		groups := decode[struct{ Data struct{ Groups []group } }](t, listed).Data.Groups
+		require.Greater(t, groups[0].Tidemark.Through, raised)
 	})
 	fired := url.QueryEscape(`ALERTS{alertstate="firing"}[1h]`)
 	history := call("GET", o.node.URL+"/api/v1/query?query="+fired, "").body

@@ -250,14 +250,16 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 	accepted(w, a.bind(r, append(groups, a.unfinished(tenant, r.PathValue("namespace"), r.PathValue("group"))...)))
 }
 
-// skip gives up the windows that the rules of a group, or of a whole namespace, owe by now. The group may have been deleted.
+// skip gives up the windows that the rules of a group, or of a whole namespace, owe by now. The group may have been
+// deleted.
 func (a api) skip(w http.ResponseWriter, r *http.Request, tenant string) {
 	query := r.URL.Query()
 	skip := catalog.SkipWindows{
 		Tenant: tenant, Namespace: query.Get("namespace"), Name: query.Get("group"), Until: a.reporter.Now(),
 	}
 	if skip.Namespace == "" {
-		rest.Fail(w, http.StatusBadRequest, "say whose owed windows to give up, with ?namespace=NAME and optionally &group=NAME")
+		rest.Fail(w, http.StatusBadRequest,
+			"say whose owed windows to give up, with ?namespace=NAME and optionally &group=NAME")
 		return
 	}
 	if err := a.catalog.Sync(r.Context()); err != nil {

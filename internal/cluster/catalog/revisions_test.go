@@ -131,7 +131,8 @@ func TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom(
 
 func TestASkipReachesDeletedGroupsAndOutlastsEdits(t *testing.T) {
 	s := roomyState(t, release.V9, 1<<30)
-	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "deleted", 1), put("n", "h", "old", 1), put("o", "g", "other", 1),
+	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "deleted", 1), put("n", "h", "old", 1),
+		put("o", "g", "other", 1),
 		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "n", Name: "g", At: 7}},
 		Change{SkipWindows: &SkipWindows{Tenant: "a", Namespace: "n", Until: 9}})
 	require.Equal(t, s.Version, s.RulesVersion)
@@ -146,6 +147,6 @@ func TestASkipReachesDeletedGroupsAndOutlastsEdits(t *testing.T) {
 
 func TestNothingIsSkippedUntilTheUpgradeIsFinalized(t *testing.T) {
 	c := &Catalog{state: roomyState(t, release.V8, 1<<30)}
-	require.ErrorContains(t, c.SkipRuleWindows(t.Context(), SkipWindows{Tenant: "a", Namespace: "n"}), "upgrade finalize")
+	require.ErrorContains(t, c.SkipRuleWindows(t.Context(), SkipWindows{Tenant: "a"}), "upgrade finalize")
 	require.ErrorContains(t, c.Apply(t.Context(), configure("a", `{"skip_owed_windows": true}`)), "upgrade finalize")
 }

@@ -11,7 +11,7 @@ func (c *Catalog) checkSettingsOfV8(change Change) error {
 	}
 	for _, name := range settingsOfV9 {
 		if change.Configure.Overrides[name] != nil {
-			return invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize` first", name)
+			return invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize`", name)
 		}
 	}
 	return nil

@@ -107,7 +107,8 @@ func Whole(lanes []*Group) *Group {
 	return &g
 }
 
-// rulesOf returns the rules of some lanes, in order. A lane may keep a retired rule for its gap, which another has live.
+// rulesOf returns the rules of some lanes, in order. A lane may keep a retired rule for its gap, which another has
+// live.
 func rulesOf(lanes ...*Group) (rules []Rule) {
 	for _, lane := range lanes {
 		rules = append(rules, lane.Rules...)

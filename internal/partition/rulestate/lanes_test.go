@@ -8,7 +8,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// splitGroup returns a state whose group 5 has left rule 2, of the name 20, behind at window 110. That rule's alert fires.
+// splitGroup returns a state whose group 5 has left rule 2, of the name 20, behind at window 110. That rule's alert
+// fires.
 func splitGroup(t *testing.T) (_ *State, side *Group) {
 	alert := Alert{Labels: model.FromStrings("alertname", "High"), ActiveAt: 100, FiredAt: 100}
 	s := stateAfter(t,

@@ -94,7 +94,8 @@ func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
 func (o *outbox) open(g *Group, rule RuleKey, a Alert) uint64 {
 	o.lastID++
 	o.news++
-	o.put(g.Tenant, &Page{ID: o.lastID, Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
+	o.put(g.Tenant, &Page{ID: o.lastID, Rule: RuleID{g.GroupID(), rule},
+		Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
 	return o.lastID
 }
 

@@ -29,7 +29,8 @@ func (s *State) remove(group, catalog uint64) {
 	s.removals = append(s.removals, removal{group, catalog})
 }
 
-// ForgetRemovals shortens the list towards maxRemovals, but keeps those on the word of a catalog version from needed on.
+// ForgetRemovals shortens the list towards maxRemovals, but keeps those on the word of a catalog version from needed
+// on.
 func (s *State) ForgetRemovals(needed uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

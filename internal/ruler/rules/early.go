@@ -81,7 +81,8 @@ type ruleProgress struct {
 	// recorded is the latest window that has been written for each output of a recording rule.
 	recorded map[string]int64
 	// leftOut has the outputs for which there was no room, and the latest window that was not written for that reason.
-	// None is written ahead until the group has passed that, since readers take a series for whole up to its last point.
+	// None is written ahead until the group has passed that, since readers take a series for whole up to its last
+	// point.
 	leftOut map[string]int64
 	status  EarlyStatus
 }
@@ -206,7 +207,9 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 	if e.OnlyAlerts || !e.Graph.isRead(r) || readFirst[r.Name] || readFirst[""] {
 		return false
 	}
-	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.GroupID()), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.GroupID(), f.ID) })
+	id := e.State.GroupID()
+	inCycle := func(f Dependency) bool { return e.Graph.inSameCycle(id, f.ID) }
+	return !slices.ContainsFunc(e.Graph.Dependencies(id), inCycle)
 }
 
 // moveOn brings a rule's progress up to the outlook, if a replay could decide more than the one before. It returns the last window of that replay.

@@ -101,8 +101,8 @@ type Past struct {
 	Added map[rulestate.RuleKey]int64
 }
 
-// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its
-// windows, or all had ceased to but those. pastOf describes a group as of that window.
+// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of
+// its windows, or all had ceased to but those. pastOf describes a group as of that window.
 func (g *Graph) Unrecorded(reader uint64, window int64, pastOf func(group uint64) Past) (metrics []string) {
 	var active [][]string
 	for _, d := range g.Dependencies(reader) {

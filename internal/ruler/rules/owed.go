@@ -13,8 +13,8 @@ import (
 // final. So a fault changes only when a page is sent.
 //
 // A rule owes a window that has an answer which Tidemark cannot work out or store for now. It is tried again until that
-// succeeds, or a person skips it. Meanwhile it stays behind in a lane, with the rules that depend on it, and the others go
-// on. A window that is skipped, or fails by the rule's own fault, is final: a plain hole, which nothing remembers.
+// succeeds, or a person skips it. Meanwhile it stays behind in a lane, with the rules that depend on it, and the others
+// go on. A window that is skipped, or fails by the rule's own fault, is final: a plain hole, which nothing remembers.
 
 var (
 	// ErrLost says that a query needs points of which no replica has a good copy.
@@ -146,8 +146,8 @@ type Outcome struct {
 	Stalled error
 }
 
-// outcome commits the window for the rules that have finished it. A main lane goes on even if that is none of them, since
-// every reader of the group waits for that lane.
+// outcome commits the window for the rules that have finished it. A main lane goes on even if that is none of them,
+// since every reader of the group waits for that lane.
 func (w *Window) outcome() Outcome {
 	state, a := w.state, &w.arrears
 	advance := rulestate.Advance{
@@ -165,7 +165,9 @@ func (w *Window) outcome() Outcome {
 			leaves[d.Rule] = true
 		}
 		advance.Members = state.Members.Without(owe.Leaving).Sum()
-		advance.Changes = slices.DeleteFunc(slices.Clone(w.changes), func(c rulestate.Change) bool { return leaves[c.Rule] })
+		advance.Changes = slices.DeleteFunc(slices.Clone(w.changes), func(c rulestate.Change) bool {
+			return leaves[c.Rule]
+		})
 		return Outcome{Ops: []rulestate.Op{owe, advance}}
 	}
 	stalled := Outcome{Stalled: cmp.Or(a.owed, a.held, ErrOtherLane)}
