@@ -67,6 +67,7 @@
 - [A newcomer follows the docs](newcomer.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
+- [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
 - [A pager for each of 30,000 teams](pager.md)
 - [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)

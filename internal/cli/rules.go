@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -216,7 +217,7 @@ func (c *invocation) skipOwed(groups url.Values) error {
 }
 
 // A waitState says what a group or a rule waits for.
-type waitState struct{ Detail string }
+type waitState struct{ Reason, Detail string }
 
 type groupState struct {
 	File, Name string
@@ -258,6 +259,12 @@ func (c *invocation) listRules() error {
 			}
 		}
 	})
+	for _, g := range data.Groups {
+		if g.Tidemark.WaitingFor.Reason == ruler.WaitOwed {
+			fmt.Fprintf(c.log, "%s/%s owes windows. To give them up, run `tidemark rules skip`.\n",
+				g.File, g.Name)
+		}
+	}
 	if err == nil && len(answer.Warnings) > 0 {
 		return attention("%s", strings.Join(answer.Warnings, "; "))
 	}

@@ -127,6 +127,35 @@ func TestAnAlertOnAStoredSeriesIsOnTimeWhileItsRecorderOwes(t *testing.T) {
 	})
 }
 
+// Host b is high throughout, and has no room for ten minutes. Its recorder then catches up slowly, beside early passes.
+func TestASeriesThatGetsRoomIsNotRecordedAheadOfItsOwedWindows(t *testing.T) {
+	checkFaultsOnlyDelay(t, func(p *play) {
+		p.send(`load{host="a"} 0-1100=1` + "\n" + `load{host="b"} 100-1100=9`)
+		p.loadRules(`{record: each, expr: 'max by (host) (load)'}`)
+		p.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: each > 5}]}`, 1)
+		p.until(60)
+		p.fault("headroom", true)
+		p.until(700)
+		p.fault("speed", true)
+		p.fault("headroom", false)
+		p.until(760)
+		p.fault("speed", false)
+		p.until(1100)
+	})
+}
+
+func TestARuleWithoutRoomStillReadsThePreviousValueOfALaterRule(t *testing.T) {
+	checkFaultsOnlyDelay(t, func(p *play) {
+		p.send(`load{host="a"} 0-200=1` + "\n" + `load{host="b"} 100-200=1`)
+		p.loadRules(`{record: previous, expr: load * scalar(tally)}, {record: tally, expr: time() % 1000}`)
+		p.until(60)
+		p.fault("headroom", true)
+		p.until(150)
+		p.fault("headroom", false)
+		p.until(200)
+	})
+}
+
 // Neither alert can be evaluated early, and the pattern matches no ALERTS.
 func TestAnAlertWaitsForRoomForItsOwnSeriesOnlyIfARuleReadsThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

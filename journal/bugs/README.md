@@ -243,15 +243,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W19: an edit during a hold applied to the windows before it, and could lose their pages](w19-an-edit-reaches-back-into-a-hold.md)
 - [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](w20-a-muted-alert-does-not-page-anew.md)
 - [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
-- [W22: a total over series of which one was left out misses a breach **(open)**](w22-a-total-with-left-out-series-misses-a-breach.md)
+- [W22: a total over series of which one was left out misses a breach](w22-a-total-with-left-out-series-misses-a-breach.md)
 - [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
 - [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
-- [W25: if the catalog keeps no revision, an edit still reaches back into a hold **(open)**](w25-an-edit-without-a-kept-revision.md)
+- [W25: if the catalog keeps no revision, an edit still reaches back into a hold](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
 - [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)
 - [W28: a long `query_offset` or negative `offset` could not be taken back](w28-a-long-offset-cannot-be-taken-back.md)
 - [W29: an `@` in the future could not be taken back](w29-a-future-time-cannot-be-taken-back.md)
-- [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops **(open)**](w30-a-rule-with-left-out-series-goes-on.md)
+- [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops](w30-a-rule-with-left-out-series-goes-on.md)
 - [W31: after a lost block, an old threshold judged what a new expression recorded](w31-an-old-threshold-judges-a-new-expression.md)
 - [W32: the hole that a lost block left in a recorded series paged](w32-the-hole-of-a-lost-block-pages.md)
 - [W33: a renamed group's short page cut short one that a long `group_interval` needed](w33-a-namesake-cuts-a-long-turn-short.md)
@@ -264,7 +264,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W40: an Alertmanager that restarted just before a late page was resolved lost it](w40-a-restart-just-before-the-resolution.md)
 - [W41: a renamed group's silenced page hid its successor's, in a tenant's own pager](w41-a-namesake-hides-an-unsilenced-spell.md)
 - [W42: an early pass judged a gap of its own group through an offset](w42-an-offset-reaches-its-own-groups-gap.md)
-- [W43: a breach never pages if it ends while the alert's range covers a hole **(open)**](w43-a-breach-ends-while-a-range-covers-a-hole.md)
+- [W43: a breach never pages if it ends while the alert's range covers a hole](w43-a-breach-ends-while-a-range-covers-a-hole.md)
 - [W44: a gap was forgotten when its rule moved, and its readers paged for the hole](w44-a-gap-is-forgotten.md)
 - [W45: a second gap replaces the first, and a reader with an offset of days pages for that](w45-a-second-gap-replaces-the-first.md)
 - [W46: recording rules passed a gap on for a month, or dropped it after an hour](w46-a-gap-goes-round-too-long-or-not-at-all.md)
@@ -275,7 +275,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W51: a gap could be written to the catalog before the upgrade was finalized](w51-a-gap-reaches-the-catalog-before-the-upgrade.md)
 - [W52: counting the points in a gap made a false page, and kept back a real one](w52-counting-a-series-points-goes-wrong.md)
 - [W53: a series that misses the end of a gap can seem whole](w53-a-series-that-misses-the-end-of-a-gap.md)
-- [W54: an alert that overwrites a label resolves late while its range covers a hole **(open)**](w54-an-overwritten-label-delays-a-resolution.md)
+- [W54: an alert that overwrites a label resolves late while its range covers a hole](w54-an-overwritten-label-delays-a-resolution.md)
 - [W57: a revived catalog forgets the gap of a rule that has just moved](w57-a-revived-catalog-forgets-a-gap.md)
 - [W61: a recording rule that failed ended its gap, and its readers paged for the series that had been left out](w61-a-failing-recorder-ends-its-gap.md)
 - [W65: an alert failed as its range left a gap whose recorder had become slower](w65-no-window-of-a-gap-to-count.md)
@@ -295,8 +295,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W89: a question for the routes used up the time of the post that followed](w89-a-question-uses-up-a-posts-time.md)
 - [W90: rules waited for a revived catalog that failed again](w90-rules-wait-for-a-revived-catalog.md)
 - [W91: a partition that is reset repeats old pages **(open)**](w91-a-reset-partition-repeats-old-pages.md)
-- [W92: a merged gap holds the readers of each of its metrics for the holes of all **(open)**](w92-a-merged-gap-holds-for-its-whole-span.md)
-- [W93: an alert pages for a hole whose gap no survivor of a recovery has **(open)**](w93-a-gap-that-no-survivor-has.md)
+- [W92: a merged gap holds the readers of each of its metrics for the holes of all](w92-a-merged-gap-holds-for-its-whole-span.md)
+- [W93: an alert pages for a hole whose gap no survivor of a recovery has](w93-a-gap-that-no-survivor-has.md)
 - [W94: a total beside a lost block paged when two deletions evened out](w94-two-deletions-even-out.md)
 - [W95: a total beside a lost block paged for a deletion that a late write undid](w95-a-late-write-hides-a-deletion.md)
 - [W96: readers paged before a slow successor had had its window](w96-a-slow-successor-is-misjudged.md)
@@ -311,14 +311,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W109: a leader whose clock was ahead forgot who had asked for namesakes](w109-a-wrong-clock-forgets-the-askers.md)
 - [W111: a recorder that was made much later, and had gone, held a reader that was behind](w111-a-later-recorder-holds-a-reader.md)
 - [W112: a pause in the input of a slow successor paged, once its group had been made faster](w112-a-pause-in-a-slow-successors-input.md)
-- [W113: a reader that looks back misjudges a successor whose revision has been finished **(open)**](w113-a-finished-revision-takes-its-interval.md)
+- [W113: a reader that looks back misjudges a successor whose revision has been finished](w113-a-finished-revision-takes-its-interval.md)
 - [W114: a slow recorder that was made too late, and had gone, held a reader that was behind](w114-a-slow-later-recorder-holds-a-reader.md)
 - [W115: the questions ahead held up other pages, and were asked every 10 s in a storm](w115-a-question-ahead-holds-up-pages.md)
 - [W116: the questions about one late page used up those of another](w116-questions-ahead-use-up-anothers.md)
 - [W117: a jump of the cluster's time made a new leader forget who had asked for namesakes](w117-a-jump-of-time-forgets-the-askers.md)
-- [W120: a slow rule that was added too late to an older group, and has gone, holds a reader **(open)**](w120-a-rule-that-has-gone-has-no-date.md)
-- [W121: a reader waits for a slow successor that takes nothing over **(open)**](w121-a-slow-successor-that-takes-nothing-over.md)
-- [W122: making a recorder faster shortens its earlier gap **(open)**](w122-a-faster-interval-shortens-an-earlier-gap.md)
+- [W120: a slow rule that was added too late to an older group, and has gone, holds a reader](w120-a-rule-that-has-gone-has-no-date.md)
+- [W121: a reader waits for a slow successor that takes nothing over](w121-a-slow-successor-that-takes-nothing-over.md)
+- [W122: making a recorder faster shortens its earlier gap](w122-a-faster-interval-shortens-an-earlier-gap.md)
 
 ## Storage, backups and imports
 
@@ -336,7 +336,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D12: a former leader's late PUT set the bucket's copy back if its clock was ahead](d12-late-put-with-a-clock-ahead.md)
 - [D13: a node whose bucket was a copy of the right one sealed where no other looks](d13-a-copy-of-the-bucket.md)
 - [D14: a restore that was killed left the limits lifted](d14-killed-restore.md)
-- [D15: a lost block stopped the alerts that share a group with a rule that reads it **(open)**](d15-lost-block-stops-a-group.md)
+- [D15: a lost block stopped the alerts that share a group with a rule that reads it](d15-lost-block-stops-a-group.md)
 - [D16: a later tenant of a name inherited a deleted one's record of loss](d16-later-tenant-inherits-a-loss.md)
 - [D17: a verbatim write could store a histogram that no query can show](d17-verbatim-zero-bucket.md)
 - [D18: blocks from before a leader went back stayed in the bucket, deleted points and all](d18-blocks-from-before-going-back.md)

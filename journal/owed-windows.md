@@ -1,0 +1,65 @@
+# What becomes of a window that a recording rule cannot finish?
+
+**Problem.** A group had one next window. So when a recording rule lacked room, was set aside or needed a lost block, the window committed without its output, and the rule noted a *gap*, which suspended its readers.
+A breach in that time never paged. And the hole belongs to the metric while the note belonged to the rule, so every move, edit and recovery had to hand the note over.
+Four cluster versions had each mended some of those handovers, and eleven bugs were still open: [W22](bugs/w22-a-total-with-left-out-series-misses-a-breach.md), W30, W43, W54, W92, W93, W113, W120, W121, W122 and [D15](bugs/d15-lost-block-stops-a-group.md).
+Several of their pages argue that no fix is possible. Each such argument begins with a hole that has been committed.
+
+**Invariant.** A recorder's window is *owed* or *final*, and no window of a reader commits before all that it can see is final. So a fault changes only when a page is sent.
+Only a person gives a window up, with `tidemark rules skip`. That leaves a plain hole, which nothing remembers.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Keep gaps | In 9 of the oracle's first 12 histories, the faults changed the pages. |
+| The whole group owes the window | About fifteen lines. But one recorder then stops every rule of its group, and of each group that reads any of those. That makes D15 the common case. |
+| Give up by itself, after a time or once a successor works | Not built here. The reader then judges a hole, which is the false page that gaps were made to prevent. |
+| A next window for each rule | Not built. A healthy window's entry takes 19 bytes whatever the number of rules, and edits, rewinds and batches all rely on one next window. |
+| **Owe, and stay behind in a lane** | The faults changed neither pages nor points in any of 150 histories. A group that never owes writes the same entries as before, less the gaps' fields. |
+
+## Lanes
+
+A lane is one more `rulestate.Group`, with a job of its own, so it passes through edits, rewinds and early passes by the code that a group uses. Four choices kept that small.
+
+- **Nothing works out in advance which rules must stay behind.** D15's page proposed a closure over the readers. But an edit can make any rule a reader later, and so can another group's lane.
+  Instead each window asks, rule by rule, whether it reads something that is behind, or would overwrite what an earlier rule has yet to read. The rules that fail that test leave in the entry that commits the window for the others.
+- **There is no operation to rejoin.** The state joins any two lanes that have the same revision and next window. So the lane that is furthest behind never waits for another, and there is no deadlock.
+  An operation that was made for other members is refused by their checksum.
+- **Members are names, not rule keys.** A rule that gets a new label has a new key. In the main lane it would write ahead of its predecessor, whose stale markers would then collide with its points.
+- **The main lane always goes on, even empty.** A reader waits for main lanes as a whole group, and for side lanes rule by rule. So a healthy tenant never splits, and nobody guesses by a timer whether a delay will last.
+
+An owed window is tried once in an interval, or every 30 s if that is sooner. With its early pass, the rule is queried at most twice as often as when it is well, which a test asserts.
+A waiting reader asks for its dependency's progress every 2 s, as before. We did not measure many tenants owing at once.
+
+All recorded series now share one ceiling, twice `max_series`. At the old 110%, a modest burst would have held their readers.
+
+## The oracle
+
+`TestFaultsOfRecordersOnlyDelayPages` plays a random history twice, with and without faults, and demands equal pages, with their starts and ends, and equal recorded points. A history has a mixed group of nine to eleven rules, a chain of three groups, edits, moves, elections and restarts.
+Its faults are no room, a costly query, a bug, a lost block and a bucket that is down, and in every third history also outages of senders, writes and the log. In the others, a rule that reads no faulty input must stay on time. `-owed.seeds` asks for more.
+
+| What it found | In | The mend |
+|---|---|---|
+| A side lane took itself for another group, and so spared its own series their stale markers | 4 of 12 histories | It asks the graph by its group's ID |
+| A late handover ended series for a revision that never had a window | 1 of 60 | The next revision decides |
+| A late reader knew that a rule would be added again, and so took its metric to be recorded | 1 of 60 | It leaves out the edits that a punctual window would not have known |
+
+The last two do not depend on lanes, and by reading, any long hold had them.
+
+To see whether it can fail, we took out four guards, one at a time. Without the wait for other lanes it failed in 9 of 12 histories, and without holding back a later writer in 8.
+It missed the other two, which now have tests of their own: storing a rule's output before a later rule overwrites its input, and not recording a series ahead once it has been left out.
+
+## What we guessed wrong
+
+- **That the gaps' code could go now.** Version 8 has no entry for a lane or a skip, so a node that owed a window during an upgrade would stop the whole group, with no way out. And a new node that ignored an old node's gap would page for it.
+  So version 8 makes gaps exactly as before. They are also still *read* at version 9, or finalizing would page for every recorder that is set aside at that moment. That is about 2,700 lines in the `v8_*.go` files.
+  A cluster that was founded at version 9 never has a gap. The writers can go with the next release, and the readers once old holes no longer matter.
+- **That "may read" was exact enough.** On real nodes, `{__name__=~"m0.*"}` made an unrelated alert wait for room for its `ALERTS`, since the check for one series ignored patterns. With gaps that had been harmless. The oracle has no such selector.
+- **That two false pages were new.** We ran 43 of the old tests of gaps at version 9. Two paged for an absence after a move to a group of five minutes. Both do so without any fault too: the old series really end before the slow group's first window.
+
+## What it costs
+
+A window that can never be evaluated holds its readers until somebody skips it, even after the rule has been corrected. `TidemarkAlertsDelayed` and `tidemark rules list` name the command.
+A total in the recorder's own group waits for room, where it used to go on with the values that were left out. So does an alert whose `ALERTS` another rule reads, unless it can be evaluated early.
+Input that is deleted or expires while a window is owed changes the result, as in any hold.
