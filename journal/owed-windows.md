@@ -50,11 +50,14 @@ The last two do not depend on lanes, and by reading, any long hold had them.
 To see whether it can fail, we took out four guards, one at a time. Without the wait for other lanes it failed in 9 of 12 histories, and without holding back a later writer in 8.
 It missed the other two, which now have tests of their own: storing a rule's output before a later rule overwrites its input, and not recording a series ahead once it has been left out.
 
+By hand, we upgraded three real nodes of 8159ec6b while 300 recorders lacked room, rolled one back, and finalized. At each of six looks, four readers that would fire for a short count were inactive, and no unrelated alert was held. The recorders then owed their windows, and made them up once they had room.
+
 ## What we guessed wrong
 
 - **That the gaps' code could go now.** Version 8 has no entry for a lane or a skip, so a node that owed a window during an upgrade would stop the whole group, with no way out. And a new node that ignored an old node's gap would page for it.
   So version 8 makes gaps exactly as before. They are also still *read* at version 9, or finalizing would page for every recorder that is set aside at that moment. That is about 2,700 lines in the `v8_*.go` files.
   A cluster that was founded at version 9 never has a gap. The writers can go with the next release, and the readers once old holes no longer matter.
+- **That the new ceiling could apply at once.** At version 8, unread series would then take the room whose lack makes a gap. So the old ceilings last until the upgrade is finalized.
 - **That "may read" was exact enough.** On real nodes, `{__name__=~"m0.*"}` made an unrelated alert wait for room for its `ALERTS`, since the check for one series ignored patterns. With gaps that had been harmless. The oracle has no such selector.
 - **That two false pages were new.** We ran 43 of the old tests of gaps at version 9. Two paged for an absence after a move to a group of five minutes. Both do so without any fault too: the old series really end before the slow group's first window.
 

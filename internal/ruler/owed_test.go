@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,10 @@ import (
 // would be a new series of each, and the metric calm breaches until 160 s. The readers fire only if each lacks a
 // series.
 func owingWorld(w *world, trouble string) *world {
+	synctest.Wait()
+	for _, n := range w.nodes {
+		n.scheduler.cfg.Writer = shortOfMemory{w}
+	}
 	for _, metric := range []string{"costly", "up"} {
 		w.send(metric + `{host="a"} 0-2000=1` + "\n" + metric + `{host="b"} 100-2000=1`)
 	}
@@ -29,7 +34,7 @@ func owingWorld(w *world, trouble string) *world {
 	return w
 }
 
-var causesOfOwing = []string{"headroom", "sandbox", "kernels", "bug-in-engine", "block"}
+var causesOfOwing = []string{"headroom", "memory", "sandbox", "kernels", "bug-in-engine", "block"}
 
 func TestOnlyTheReadersOfARecorderWaitForTheWindowThatItOwes(t *testing.T) {
 	for _, trouble := range causesOfOwing {
@@ -37,7 +42,6 @@ func TestOnlyTheReadersOfARecorderWaitForTheWindowThatItOwes(t *testing.T) {
 			w := owingWorld(newWorld(t, "http://a"), trouble)
 			assert.Regexp(t, `^a: FreeToo{} fires from 10\ds\na: Free{} fires from 10\ds\n(a: Tidemark.*\n)?$`,
 				w.runTo(130), trouble)
-			w.restart(1)
 			w.elect(0, 1, false)
 			pages := w.runTo(500)
 			assert.Contains(t, pages, "fires: owed: rule each owes this window", trouble)
@@ -59,7 +63,7 @@ func TestSkippingLeavesAPlainHoleAndGivesUpNoLaterWindow(t *testing.T) {
 			require.NotContains(t, w.runTo(205), "Short", trouble)
 			w.skip("g")
 			assert.Regexp(t, `Short{host="b"} fires from 12\ds`, w.runTo(260), trouble)
-			if trouble != "headroom" {
+			if trouble != "headroom" && trouble != "memory" {
 				assert.Regexp(t, `^[^\n]* 40s=1 50s=stale\n$`, w.points("each"), trouble)
 			}
 			assert.Contains(t, w.status(), "g: next window 210s, waits for owed", trouble)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -390,12 +389,14 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 // Write implements rules.Store.
 func (s *step) Write(ctx context.Context, batch []model.Series, priority func(model.Labels) rules.Priority) ([]model.Labels, error) {
 	s.view = nil
+	if s.cfg.writesV8() {
+		return s.writeAsV8(ctx, batch, priority)
+	}
 	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls model.Labels) int {
 		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
 	})
-	// A recorded series that a rule reads is worth waiting for, since a page may depend on it. No page waits for its own ALERTS.
-	needed := func(ls model.Labels) bool { return priority(ls) == rules.Input && !rules.IsAlertSeries(ls) }
-	if err != nil && (len(leftOut) == 0 || slices.ContainsFunc(leftOut, needed)) {
+	// Beside series that were left out, an error says only that it was memory which was short.
+	if err != nil && len(leftOut) == 0 {
 		return nil, waitf(WaitWrite, "%v", err)
 	}
 	return leftOut, nil
