@@ -175,7 +175,7 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	return &query.Answer{Value: result.Value, Coverage: coverage}, nil
 }
 
-func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
+func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, refusal error) {
 	time.Sleep(commitTime)
 	if w.fails("bug-in-group") {
 		panic("a bug")
@@ -187,13 +187,17 @@ func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series,
 		w.lock.Lock()
 		known := w.recorded[string(s.Labels)] != nil
 		w.lock.Unlock()
-		if !known && (w.fails("headroom") || (w.fails("room") && headroom(s.Labels) <= 0)) {
+		if !known && w.fails("memory") && headroom(s.Labels) > 0 {
+			refusal = errors.New("no memory")
+		}
+		full := w.fails("headroom") || w.fails("memory")
+		if !known && (full || (w.fails("room") && headroom(s.Labels) <= 0)) {
 			leftOut = append(leftOut, s.Labels)
 		} else {
 			w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)
 		}
 	}
-	return leftOut, nil
+	return leftOut, refusal
 }
 
 // alertmanagers remember each alert's latest word, as the real one does, and note what changes.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,10 +16,6 @@ import (
 // would be a new series of each, and the metric calm breaches until 160 s. The readers fire only if each lacks a
 // series.
 func owingWorld(w *world, trouble string) *world {
-	synctest.Wait()
-	for _, n := range w.nodes {
-		n.scheduler.cfg.Writer = shortOfMemory{w}
-	}
 	for _, metric := range []string{"costly", "up"} {
 		w.send(metric + `{host="a"} 0-2000=1` + "\n" + metric + `{host="b"} 100-2000=1`)
 	}
@@ -42,6 +37,7 @@ func TestOnlyTheReadersOfARecorderWaitForTheWindowThatItOwes(t *testing.T) {
 			w := owingWorld(newWorld(t, "http://a"), trouble)
 			assert.Regexp(t, `^a: FreeToo{} fires from 10\ds\na: Free{} fires from 10\ds\n(a: Tidemark.*\n)?$`,
 				w.runTo(130), trouble)
+			w.restart(1)
 			w.elect(0, 1, false)
 			pages := w.runTo(500)
 			assert.Contains(t, pages, "fires: owed: rule each owes this window", trouble)
