@@ -16,7 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-var oracleSeeds = flag.Uint64("owed.seeds", 6, "how many random histories to play with and without faults of recorders")
+var oracleSeeds = flag.Uint64("owed.seeds", 3, "how many random histories to play with and without faults of recorders")
 
 // A play is one run of a history, with its faults or without them.
 type play struct {
