@@ -17,27 +17,6 @@ type Point struct {
 	V float64
 }
 
-// A Takeover is a point of a pair of senders that follows one of the other half after less than their scrape interval.
-type Takeover struct {
-	T, Interval int64
-}
-
-// A Junction is a stored point of a pair at about which the merged series changes halves, whether it shows that point or
-// not. It has the halves' scrape interval there.
-type Junction struct {
-	T, Interval int64
-	// Wait is the time until the other half goes on, if that is an interval or more. Otherwise it is 0.
-	Wait int64
-}
-
-// A Half is some of the stored points of one half of a pair, in order and without stale markers.
-type Half struct {
-	// Rank is that of its SeriesID.
-	Rank       uint64
-	Points     []Point
-	Histograms []Histogram
-}
-
 // Series is some of the points of one series, in any order.
 type Series struct {
 	ID SeriesID

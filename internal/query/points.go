@@ -31,7 +31,6 @@ func (e *Engine) Points(ctx context.Context, tenant string, selections []Selecti
 		tasks[i] = scan.Task{Kind: scan.Points, Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT}
 	}
 	coverage, _, err := e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
-		r.takesNoRate = true
 		results, err := r.fetch(ctx, tasks)
 		if err != nil {
 			return err

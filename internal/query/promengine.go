@@ -72,8 +72,6 @@ func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, push
 		return nil, nil, err
 	}
 	r.stats.Path = Raw
-	r.takesNoRate = !q.TakesARate
-	defer func() { r.takesNoRate = false }()
 	data, warnings, err := r.fetchSelections(ctx, q.Selections, s.lookback)
 	if err != nil {
 		return nil, nil, err
@@ -134,7 +132,7 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 			r.stats.Path = Mixed
 			tasks = append(tasks, tasksOf(s.Plan, s.Grid, lookback)...)
 		} else {
-			tasks = append(tasks, scan.Task{Kind: scan.Points, Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT})
+			tasks = append(tasks, scan.Task{Kind: kindFor(s.Use), Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT})
 		}
 	}
 	results, err := r.fetch(ctx, tasks)
@@ -165,6 +163,16 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 		results = results[s.Plan.Leaves():]
 	}
 	return data, all, nil
+}
+
+func kindFor(use promengine.Use) scan.Kind {
+	switch use {
+	case promengine.Instants:
+		return scan.Instants
+	case promengine.Windows:
+		return scan.Windows
+	}
+	return scan.Points
 }
 
 // dataOf returns a plan's rows as the engine needs them. They are either all floats or all parts of histograms.

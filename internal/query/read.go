@@ -62,8 +62,6 @@ type read struct {
 	returnPermit   func() // nil without one
 
 	tenant *tenant.Tenant // nil if there is none, or the catalog can't say
-	// takesNoRate is set while the points that are fetched go into no rate, increase or delta.
-	takesNoRate bool
 	// retention and sureTime are 0 until the read reaches back far enough for them to matter. See confirmRetention.
 	retention   time.Duration
 	sureTime    int64
@@ -75,8 +73,10 @@ type read struct {
 	straddles bool
 	// slice is set while points are being fetched again, to be joined here.
 	slice *scan.Slice
-	// hasPairs says that the nodes have met pairs, and can give their halves unmerged.
+	// hasPairs says that the nodes have met pairs.
 	hasPairs bool
+	// writesV8 says that some nodes may be of the last release. It stays the same for all of a read.
+	writesV8 bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// recoveries are those that the nodes have reported, and that of a restored loss.
@@ -122,6 +122,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	if err := tenant.CheckCaller(ctx); err != nil {
 		return failure{ErrUnavailable, err}
 	}
+	r.writesV8 = r.cfg.ClusterVersion().WritesV8()
 	settings := tenant.Defaults()
 	if r.tenant != nil {
 		settings = r.tenant.Settings
@@ -404,7 +405,9 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
-	q.WithoutJunctions = r.takesNoRate
+	if r.writesV8 {
+		q.Tasks = v8Tasks(tasks)
+	}
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
 	if !r.options.Background {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel

@@ -20,41 +20,43 @@ type splitTask struct {
 
 // scanAcrossReshardings is scan, with the results that there would be if the tenant had never been resharded.
 func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
-	if r.tenant.Layout.Fixed() {
+	if r.tenant.Layout.Fixed() && !r.writesV8 {
 		return r.scan(ctx, tasks)
 	}
 	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
 	split := r.splitAtResharding(tasks)
-	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool { return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, pair.History)) })
+	r.straddles = r.straddles || slices.ContainsFunc(tasks, r.isNearResharding)
 	results, err := r.scan(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
 	defer r.timer.pause()()
-	if r.hasPairs && !hadPairs && slices.ContainsFunc(tasks, r.isPipelineWithSeam) {
+	isPipelineNearResharding := func(t scan.Task) bool { return t.Kind == scan.Pipeline && r.isNearResharding(t) }
+	if r.hasPairs && !hadPairs && slices.ContainsFunc(tasks, isPipelineNearResharding) {
 		// The nodes must leave out more steps. Calls that lost a race may still be reading the tasks.
 		r.stats.Series, r.stats.Points, r.moved = series, points, moved
 		return r.scanAcrossReshardings(ctx, slices.Clone(tasks))
 	}
-	found := r.stats.Series - series
-	if err := r.mendSeams(ctx, tasks, found, results); err != nil {
+	series, points = r.stats.Series-series, r.stats.Points-points
+	if err := r.chooseHalvesAgain(ctx, tasks, series, points, results); err != nil {
 		return nil, err
 	}
-	return results, r.evaluateSplit(ctx, split, found, r.stats.Points-points, results)
+	return results, r.evaluateSplit(ctx, split, series, points, results)
 }
 
-func (r *read) isPipelineWithSeam(t scan.Task) bool {
-	_, ok := t.Seam(r.tenant.Layout)
-	return ok && t.Kind == scan.Pipeline
+// isNearResharding reports whether a task's range has a resharding, or the history that pairs need before it.
+func (r *read) isNearResharding(t scan.Task) bool {
+	return r.tenant.Layout.Straddles(pair.Before(t.MinT, t.History()), t.MaxT)
+}
+
+// needsHalves reports whether the choice between halves must be made here, because the nodes cannot make it.
+func (r *read) needsHalves(t scan.Task) bool {
+	return r.hasPairs && t.ReadsPoints() && (r.writesV8 || r.isNearResharding(t))
 }
 
 func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
-	var margin int64
-	if r.hasPairs {
-		margin = pair.History
-	}
 	for i := range tasks {
-		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout, margin); ok {
+		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout, r.hasPairs); ok {
 			split = append(split, splitTask{Task: &tasks[i], place: i, points: points})
 		}
 	}
@@ -73,7 +75,7 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, poi
 		tasks[n] = t.points
 		share = max(share, float64(t.points.MaxT-t.points.MinT+1)/float64(t.MaxT-t.MinT+1))
 	}
-	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share+r.pointsInSeams(tasks, series), func(n int, points [][]byte) ([]byte, error) {
+	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share+r.pointsInHistory(tasks, series), func(n int, points [][]byte) ([]byte, error) {
 		return r.server.EvaluateSplit(ctx, r.request(nil), r.lease, split[n].Task, points)
 	})
 	for n := range evaluated {
@@ -82,37 +84,35 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, poi
 	return err
 }
 
-// pointsInSeams guesses how many points mendSeams will fetch for so many series. A seam is an hour or more, however short the window.
-func (r *read) pointsInSeams(tasks []scan.Task, series int64) float64 {
+// pointsInHistory guesses how many points will be fetched from before the tasks' ranges, for so many series. That can be
+// an hour's, however short the window.
+func (r *read) pointsInHistory(tasks []scan.Task, series int64) float64 {
 	const halves, usualInterval = 2, 15_000
 	var longest int64
-	for i := range tasks {
-		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs {
-			longest = max(longest, seam.Halves.MaxT-seam.Halves.MinT)
+	for _, t := range tasks {
+		if r.needsHalves(t) {
+			longest = max(longest, t.History())
 		}
 	}
 	return float64(series) * halves * float64(longest) / usualInterval
 }
 
-// mendSeams merges pairs again where the tasks have read their points near a resharding. See scan.Seam. They have found
-// so many series, or 0 if those are a slice already.
-func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, series int64, results [][][]byte) error {
-	var seams []scan.Seam
-	var halves []scan.Task
+// chooseHalvesAgain replaces the results of each task that needsHalves. The nodes have read so many series and points.
+func (r *read) chooseHalvesAgain(ctx context.Context, tasks []scan.Task, series, points int64, results [][][]byte) error {
+	var again []scan.Task
 	var places []int
-	for i := range tasks {
-		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs && tasks[i].Kind == scan.Points {
-			seams, halves, places = append(seams, seam), append(halves, seam.Halves), append(places, i)
+	for i, t := range tasks {
+		if r.needsHalves(t) {
+			again, places = append(again, t), append(places, i)
 		}
 	}
-	if len(seams) == 0 {
+	if len(again) == 0 {
 		return nil
 	}
-	merged, err := r.inSlices(ctx, halves, r.pointsInSeams(tasks, series), func(n int, halves [][]byte) ([]byte, error) {
-		return r.server.MergeSeam(ctx, r.request(nil), r.lease, seams[n], halves)
-	})
-	for n := 0; n < len(seams) && err == nil; n++ {
-		results[places[n]], err = r.server.MendSeam(ctx, r.request(nil), r.lease, seams[n], results[places[n]], merged[n])
+	expected := float64(points) + r.pointsInHistory(again, series)
+	chosen, err := r.inSlices(ctx, again, expected, func(_ int, batches [][]byte) ([]byte, error) { return batches[0], nil })
+	for n := range chosen {
+		results[places[n]] = chosen[n]
 	}
 	return err
 }
@@ -167,12 +167,22 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 
 // reduceSlice returns a result for each task, of the series in r.slice.
 func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(task int, points [][]byte) ([]byte, error)) ([][]byte, error) {
-	points, err := r.scan(ctx, tasks)
-	if err == nil {
-		err = r.mendSeams(ctx, tasks, 0, points)
+	fetched := slices.Clone(tasks)
+	for n, t := range tasks {
+		if r.needsHalves(t) {
+			fetched[n] = t.AsHalves()
+		}
 	}
+	points, err := r.scan(ctx, fetched)
 	results := make([][]byte, len(tasks))
 	for n := 0; n < len(tasks) && err == nil; n++ {
+		if fetched[n].Kind == scan.Halves {
+			chosen, err := r.server.ChooseHalves(ctx, r.request(nil), r.lease, &tasks[n], points[n])
+			if err != nil {
+				return nil, err
+			}
+			points[n] = [][]byte{chosen}
+		}
 		results[n], err = reduce(n, points[n])
 	}
 	return results, err

@@ -62,10 +62,6 @@ func (sh *Shard) ChangesSince(tenant string, since int64) Changes {
 		late = t.late
 	}
 	changes.From = late.oldestSince(since)
-	if t := sh.tenants[tenant]; t != nil && t.hasPairs {
-		// The newest points of a pair change with the clock too, as a half becomes overdue.
-		changes.From = min(changes.From, lessReach(since))
-	}
 	return changes
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -20,15 +21,14 @@ type Samples struct {
 	Histograms []model.Histogram
 	// Skipped is empty unless some floats were downsampled. It then counts, for each of T, all that were left out before it.
 	Skipped []int64
-	// Disputed says that the series is merged from halves which have different values for one time.
+	// Disputed says that the series is a pair whose halves have different values for one time.
 	Disputed bool
-	// Takeovers are in order. Only a series that is merged from halves has any.
-	Takeovers []model.Takeover
-	// Junctions are in order too. Halves has the stored points around them, the preferred half's first.
-	Junctions []model.Junction
-	Halves    []model.Half
 	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
 	Room func(bytes int) error
+
+	// pair is the buffer of ReadPair. Since the last Trim it has held pairBytes at most.
+	pair      *pair.Pair
+	pairBytes int
 }
 
 // A reader holds the buffers for one Read. A goroutine that reads series after series
@@ -55,7 +55,7 @@ type streamEnd struct {
 	period uint64
 }
 
-// Read replaces the contents of into with the points that series i has in the span.
+// Read replaces the contents of into with the points that series i has in the span. For a pair, that is one window.
 // It may wait for the bucket; see Yielder.
 func (set *Set) Read(ctx context.Context, i int, into *Samples) error {
 	return set.ReadFrom(ctx, i, math.MinInt64, into)
@@ -63,8 +63,8 @@ func (set *Set) Read(ctx context.Context, i int, into *Samples) error {
 
 // ReadFrom is Read for the part of the span that begins at minT.
 func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) error {
-	if _, from, to := set.Halves(i); to-from > 1 {
-		return set.readPair(ctx, i, minT, into)
+	if set.IsPair(i) {
+		return set.readOneWindow(ctx, i, minT, into)
 	}
 	r := set.store.readers.Get().(*reader)
 	defer set.store.putReader(r)
@@ -84,7 +84,7 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	p.Meter = &r.meter
 	minT = max(minT, f.shards[l.part].minT)
 	err := r.findTombstones(ctx, set, i)
-	into.Skipped = into.Skipped[:0]
+	into.Skipped, into.Disputed = into.Skipped[:0], false
 	r.downsampled.begin(&f.sel, minT, len(r.deleted) > 0 || l.id.IsDelta())
 	if err == nil {
 		err = r.readSeries(ctx, f, l, minT)
@@ -142,23 +142,38 @@ func (s *Store) putReader(r *reader) {
 // Trim readies s for a pool.
 func (s *Samples) Trim() {
 	s.Room = nil
-	s.ForgetJunctions()
+	if s.pairBytes > chunk.LargeRead {
+		s.pair = nil
+	}
+	s.pairBytes = 0
 	clear(s.Histograms[:cap(s.Histograms)])
 	if cap(s.T)+cap(s.Histograms) > maxPooledPoints {
 		*s = Samples{}
 	}
 }
 
-// ChangesHalves reports whether the series has takeovers or junctions.
-func (s *Samples) ChangesHalves() bool { return len(s.Takeovers)+len(s.Junctions) > 0 }
+// Fill replaces the contents of s with the points that fill leaves in its argument.
+func (s *Samples) Fill(fill func(*chunk.Points)) {
+	points := chunk.Points{T: s.T[:0], V: s.V[:0]}
+	fill(&points)
+	s.Skipped = s.Skipped[:0]
+	s.take(&points)
+}
 
-// ForgetJunctions drops the junctions, and the halves' points that come with them.
-func (s *Samples) ForgetJunctions() { s.Junctions, s.Halves = nil, nil }
+// AddTo appends the floats and the histograms to some points, in order of time.
+func (s *Samples) AddTo(p *chunk.Points) {
+	floats := chunk.Points{T: s.T, V: s.V}
+	added := 0
+	for _, h := range s.Histograms {
+		earlier := floats.Until(h.T)
+		p.Add(&floats, added, earlier)
+		p.AddHistogram(h.T, h.Data)
+		added = earlier
+	}
+	p.Add(&floats, added, floats.Len())
+}
 
 func (s *Samples) take(p *chunk.Points) {
-	s.Disputed = false
-	s.Takeovers = s.Takeovers[:0]
-	s.ForgetJunctions()
 	s.T = p.T
 	s.V = p.V
 	s.Histograms = s.Histograms[:0]

@@ -50,9 +50,19 @@ func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *
 	}
 }
 
-// Split applies the window to a series' points, which have their hints of counter resets. It calls yield with
-// each row of the result and with the two labels to add to it. Both last only until yield returns. The pair may be nil.
-func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, pair *kernel.Pair, yield func(model.Labels, []float64) error) error {
+// A Series returns its histograms between two times, both included, with their hints of counter resets.
+type Series func(minT, maxT int64) ([]promql.HPoint, error)
+
+// SeriesOf returns the Series that has some points.
+func SeriesOf(points []promql.HPoint) Series {
+	return func(minT, maxT int64) ([]promql.HPoint, error) {
+		return points[indexAfter(points, minT-1):indexAfter(points, maxT)], nil
+	}
+}
+
+// Split applies the window to a series. It calls yield with each row of the result and with the two labels to add
+// to it. Both last only until yield returns.
+func (s *Splitter) Split(ctx context.Context, series Series, yield func(model.Labels, []float64) error) (err error) {
 	s.layouts = s.layouts[:0]
 	s.parts = s.parts[:0]
 	clear(s.numbers)
@@ -61,11 +71,8 @@ func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, pair *kern
 	for step := range s.grid.Count {
 		helper.Ts = s.grid.At(step)
 		end := helper.Ts - s.window.Offset
-		matrix[0].Histograms = points[indexAfter(points, end-s.window.Range):indexAfter(points, end)]
-		var window kernel.HistogramWindow
-		if pair != nil {
-			window = pair.Histograms(s.window, end, matrix[0].Histograms)
-			matrix[0].Histograms, helper.Ts = window.Points, window.End+s.window.Offset
+		if matrix[0].Histograms, err = series(end-s.window.Range+1, end); err != nil {
+			return err
 		}
 		if stepEffort(matrix[0].Histograms) > maxStepEffort {
 			return kernel.ErrNeedsEngine
@@ -75,9 +82,7 @@ func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, pair *kern
 			return kernel.ErrNeedsEngine
 		}
 		helper.Out = out[:0]
-		var err error
 		if len(out) > 0 {
-			window.Correct(out[0].H)
 			err = s.add(step, out[0].H)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {

@@ -62,7 +62,7 @@ func (s *WindowEvaluator) stepsPerScrape() int {
 func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []int32) {
 	t, v, row, width := w.t, w.v, w.row, w.width
 	counter := s.window.Func != "delta"
-	mayBeRegular := len(s.skipped)+len(s.takeovers) == 0 && width <= maxShortMillis
+	mayBeRegular := len(s.skipped) == 0 && width <= maxShortMillis
 	for lo, hi := 0, 0; i < len(row); i += w.every {
 		end := s.grid.At(i) - s.window.Offset
 		was := hi
@@ -93,23 +93,19 @@ func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []in
 		if counter && first >= 0 && first < 2*rise {
 			toZero = first / rise
 		}
-		interval := pairInterval(s.takeovers, t[lo], t[hi-1])
-		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, interval, toZero) / w.per)
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / w.per)
 	}
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
 // times before, between and after the points. A series that seems to start or
 // stop inside is carried half a gap. A counter is not carried back below zero,
-// which it would reach after toZero times the points' span. A gap is taken to be no shorter than leastGapMillis.
-func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, leastGapMillis int64, toZero float64) float64 {
+// which it would reach after toZero times the points' span.
+func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
 	before := seconds(beforeMillis)
 	span := seconds(spanMillis)
 	after := seconds(afterMillis)
 	gap := span / float64(gaps)
-	if leastGapMillis > 0 {
-		gap = max(gap, seconds(leastGapMillis))
-	}
 	if before >= gap*1.1 {
 		before = gap / 2
 	}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -8,7 +9,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 // The Funcs that take a series' newest point, for its value or its time.
@@ -42,9 +44,7 @@ func (w Window) KeepsName() bool {
 	return w.Func == Latest || w.Func == "last_over_time" || w.Func == "first_over_time"
 }
 
-func (w Window) extrapolates() bool {
-	return w.Func == "rate" || w.Func == "increase" || w.Func == "delta"
-}
+func (w Window) extrapolates() bool { return pair.GoesByEdges(w.Func) }
 
 // Affordable reports whether a series with so many points in each of so many windows should stay within maxEffort.
 func (w Window) Affordable(points, windows int64) bool {
@@ -105,8 +105,7 @@ type WindowEvaluator struct {
 	bounds  []bounds // for each step, unless the window extrapolates
 	effort  int
 
-	takeovers []model.Takeover // empty, unless the series is a pair's
-
+	instants   chunk.Points
 	indexes    []int32
 	prefixes   [][2]float64
 	sorted     []float64
@@ -151,6 +150,29 @@ func (s *WindowEvaluator) EvaluateDownsampled(t []int64, v []float64, skipped []
 	return s.effort, err
 }
 
+// EvaluatePair is Evaluate for the halves of a pair, between which it chooses for each window.
+func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []float64) (effort int, err error) {
+	w, g := s.window, s.grid
+	if w.LooksBack() {
+		minT, maxT := w.Span(g)
+		p.Instants(minT, maxT, &s.instants)
+		return s.Evaluate(s.instants.T, s.instants.V, row)
+	}
+	defer func() { s.grid = g }()
+	steps := pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count}
+	steps.ByEdges = w.extrapolates()
+	err = p.EachRun(ctx, steps, func(from, to int, points chunk.Points) error {
+		s.grid = Grid{Start: g.At(from), Step: g.Step, Count: to - from}
+		more, err := s.Evaluate(points.T, points.V, row[from:to])
+		effort += more + points.Len()
+		if err == nil && effort > maxEffort {
+			return ctx.Err() // This gives up the core if that is due.
+		}
+		return err
+	})
+	return effort, err
+}
+
 // rawPoints counts the points from lo to before hi, with those that downsampling has left out between them.
 func (s *WindowEvaluator) rawPoints(lo, hi int) int {
 	if len(s.skipped) == 0 {
@@ -192,9 +214,7 @@ func (s *WindowEvaluator) findBounds() {
 	lo := 0
 	hi := 0
 	end := s.grid.Start - s.window.Offset
-	if s.bounds == nil {
-		s.bounds = make([]bounds, s.grid.Count)
-	}
+	s.bounds = slices.Grow(s.bounds[:0], s.grid.Count)[:s.grid.Count]
 	all := s.bounds
 	width := s.window.Range
 	step := s.grid.Step

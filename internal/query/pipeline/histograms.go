@@ -3,8 +3,6 @@ package pipeline
 import (
 	"context"
 
-	"github.com/prometheus/prometheus/promql"
-
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
@@ -15,8 +13,8 @@ func (p *Pipeline) CanSumHistograms() bool {
 	return (p.Window.Func == "rate" || p.Window.Func == "increase") && len(p.Stages) == 0 && p.Aggregation.Op == "sum"
 }
 
-// AddHistograms is AddPoints for a series of native histograms, in a pipeline that takes them. The pair may be nil.
-func (w *Worker) AddHistograms(ctx context.Context, points []promql.HPoint, pair *kernel.Pair, l model.Labels) (effort int, err error) {
+// AddHistograms is AddPoints for a series of native histograms, in a pipeline that takes them.
+func (w *Worker) AddHistograms(ctx context.Context, series buckets.Series, l model.Labels) (effort int, err error) {
 	// One step of Prometheus's function takes about as long as reading so many floats.
 	const effortPerStep = 100
 	if w.splitter == nil {
@@ -25,7 +23,7 @@ func (w *Worker) AddHistograms(ctx context.Context, points []promql.HPoint, pair
 	metric, nameless := kernel.SplitMetric(l, nil, nil)
 	// The mark keeps this metric apart from one of floats that has the same name.
 	metric = model.AppendLabel(metric, buckets.LayoutLabel, "any")
-	err = w.splitter.Split(ctx, points, pair, func(part model.Labels, row []float64) error {
+	err = w.splitter.Split(ctx, series, func(part model.Labels, row []float64) error {
 		w.metrics.Add(metric)
 		w.nameless = append(append(w.nameless[:0], nameless...), part...)
 		return w.runStages(ctx, 0, w.nameless, row)

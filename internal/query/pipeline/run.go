@@ -145,40 +145,6 @@ func (r *Run) NewWorker() (*Worker, error) {
 	return w, nil
 }
 
-// AddPoints takes a series' points, which it may change. It asks for the labels only if it needs them.
-// It returns the effort taken, in units of about one point read.
-func (w *Worker) AddPoints(ctx context.Context, t []int64, v []float64, labels func() model.Labels) (effort int, err error) {
-	return w.AddDownsampled(ctx, t, v, nil, labels)
-}
-
-// AddDownsampled is AddPoints for a series of which skipped[i] points before the ith are left out.
-func (w *Worker) AddDownsampled(ctx context.Context, t []int64, v []float64, skipped []int64, labels func() model.Labels) (effort int, err error) {
-	if len(t) == 0 {
-		return 0, nil
-	}
-	w.effort, err = w.window.EvaluateDownsampled(t, v, skipped, w.row)
-	return w.addEvaluated(ctx, err, labels)
-}
-
-// AddPair is AddPoints for a series that changes halves.
-func (w *Worker) AddPair(ctx context.Context, t []int64, v []float64, pair *kernel.Pair, labels func() model.Labels) (effort int, err error) {
-	w.effort, err = w.window.EvaluatePair(t, v, pair, w.row)
-	return w.addEvaluated(ctx, err, labels)
-}
-
-// addEvaluated goes on with the row that the window has filled, unless that has failed with err.
-func (w *Worker) addEvaluated(ctx context.Context, err error, labels func() model.Labels) (effort int, _ error) {
-	if err != nil || kernel.Empty(w.row) {
-		return w.effort, err
-	}
-	l := labels()
-	if !w.run.Window.KeepsName() {
-		l = w.dropName(l)
-	}
-	err = w.runStages(ctx, 0, l, w.row)
-	return w.effort, err
-}
-
 // AddRow takes a row that is on the pipeline's InputGrid.
 func (w *Worker) AddRow(ctx context.Context, r kernel.EncodedRow) error {
 	r.Decode(w.row)

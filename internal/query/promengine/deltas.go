@@ -10,19 +10,22 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// Prometheus's functions take a counter's points for running totals. Those of a series with delta temporality are
-// changes, so for such a series the three functions of counters add them up. The engine treats these functions
-// specially by name, so they are replaced in its table, and the expression stays as it is.
-func init() {
-	promql.FunctionCalls["increase"] = orForDeltas(acrossTakeovers("increase"), promql.FunctionCalls["sum_over_time"])
-	promql.FunctionCalls["rate"] = orForDeltas(acrossTakeovers("rate"), deltaRate)
+// addUpDeltas has the three functions of counters add up the points of a series with delta temporality. Those are
+// changes, which Prometheus would take for running totals.
+func addUpDeltas() {
+	promql.FunctionCalls["increase"] = orForDeltas(promql.FunctionCalls["increase"], sumOverTime)
+	promql.FunctionCalls["rate"] = orForDeltas(promql.FunctionCalls["rate"], deltaRate)
 	promql.FunctionCalls["irate"] = orForDeltas(promql.FunctionCalls["irate"], deltaInstantRate)
-	promql.FunctionCalls["delta"] = acrossTakeovers("delta")
 }
+
+func isDelta(s promql.Series) bool { return s.Metric.Get(model.TemporalityLabel) == model.Delta }
+
+// sumOverTime is Prometheus's own, from before its table is changed.
+var sumOverTime = promql.FunctionCalls["sum_over_time"]
 
 func orForDeltas(usual, forDeltas promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		if len(in) > 0 && in[0].Metric.Get(model.TemporalityLabel) == model.Delta && readsStoredPoints(args[0]) {
+		if len(in) > 0 && isDelta(in[0]) && readsStoredPoints(args[0]) {
 			return forDeltas(vectors, in, args, helper)
 		}
 		return usual(vectors, in, args, helper)
@@ -57,7 +60,7 @@ func deltaInstantRate(_ []promql.Vector, in promql.Matrix, args parser.Expressio
 
 // sumPer returns the sum of a series' points, divided by the seconds of a duration.
 func sumPer(d time.Duration, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-	out, notes := promql.FunctionCalls["sum_over_time"](nil, in, args, helper)
+	out, notes := sumOverTime(nil, in, args, helper)
 	for i := range out {
 		out[i].F /= d.Seconds()
 		if out[i].H != nil {

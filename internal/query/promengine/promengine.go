@@ -58,7 +58,18 @@ type Selection struct {
 
 	Matchers   []*labels.Matcher
 	MinT, MaxT int64
+	Use        Use
 }
+
+// Use says what a query does with the points of a Selection, which decides what it needs of a pair.
+type Use byte
+
+// The kinds of Use.
+const (
+	Instants Use = iota // an instant selector takes the newest at each step
+	Windows             // a function takes a window of them at each step
+	Returned            // they are the answer
+)
 
 // Data is what a Selection selects: a plan's rows, or batches of package raw. A plan's native histograms are a batch too.
 type Data struct {
@@ -91,8 +102,6 @@ func NewEngine(p parser.Parser) *Engine {
 type Query struct {
 	// Selections are in the order in which the data for them must be given.
 	Selections []Selection
-	// TakesARate says that the query has rate, increase or delta anywhere, in a plan or not.
-	TakesARate bool
 
 	request Request
 	query   promql.Query
@@ -114,7 +123,6 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.TakesARate = takesARate(q.statement().Expr)
 	plans := map[*parser.VectorSelector]Selection{}
 	planner := plan.NewPlanner(ctx)
 	planOf := planner.Plan
@@ -150,11 +158,12 @@ func (q *Query) findSelections(plans map[*parser.VectorSelector]Selection) {
 	q.query.Exec(ctx)
 
 	q.Selections = make([]Selection, len(q.source.sets))
-	parser.Inspect(q.statement().Expr, func(n parser.Node, _ []parser.Node) error {
+	parser.Inspect(q.statement().Expr, func(n parser.Node, path []parser.Node) error {
 		if selector, ok := n.(*parser.VectorSelector); ok {
 			set := selector.UnexpandedSeriesSet.(*seriesSet)
 			q.selectors[selector] = set.index
 			q.Selections[set.index] = set.selection
+			q.Selections[set.index].Use = useOf(path)
 			if planned, ok := plans[selector]; ok {
 				q.Selections[set.index] = planned
 			}
@@ -163,13 +172,29 @@ func (q *Query) findSelections(plans map[*parser.VectorSelector]Selection) {
 	})
 }
 
+// useOf returns the Use of the selector that has some ancestors.
+func useOf(path []parser.Node) Use {
+	if len(path) == 0 {
+		return Instants
+	}
+	if _, hasRange := path[len(path)-1].(*parser.MatrixSelector); !hasRange {
+		return Instants
+	}
+	for _, ancestor := range path {
+		if _, isCall := ancestor.(*parser.Call); isCall {
+			return Windows
+		}
+	}
+	return Returned
+}
+
 // Evaluate runs the query in this process, which is safe only if its Cost is small.
 func (q *Query) Evaluate(ctx context.Context, data []Data) Result {
 	return q.evaluate(ctx, data, nil)
 }
 
 func (q *Query) evaluate(ctx context.Context, data []Data, more func(Selection) (Data, error)) Result {
-	*q.source = source{known: q.Selections, data: data, more: more}
+	*q.source = source{ctx: ctx, known: q.Selections, data: data, more: more}
 	// The query is not closed, which would hand its result to the next one.
 	result := q.query.Exec(ctx)
 	return Result{Value: result.Value, Warnings: result.Warnings, Err: result.Err}

@@ -2,6 +2,7 @@ package promengine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -14,6 +15,8 @@ import (
 type source struct {
 	storage.LabelQuerier // never used by the engine
 
+	// ctx is for the functions, to which the engine gives none.
+	ctx context.Context
 	// opened, if set, is called before the first selection.
 	opened func()
 	// The engine makes the same selections in the same order on every run.
@@ -49,6 +52,11 @@ type seriesSet struct {
 	series []storage.Series
 	taken  int
 	err    error
+
+	hasPairs bool
+	// The engine evaluates one series after another, so only the windows of the current one are kept decoded.
+	current labels.Labels
+	windows *raw.Windows
 }
 
 func (set *seriesSet) load() ([]storage.Series, error) {
@@ -69,6 +77,7 @@ func (set *seriesSet) load() ([]storage.Series, error) {
 func (set *seriesSet) Next() bool {
 	if set.taken == 0 {
 		set.series, set.err = set.load()
+		set.hasPairs = slices.ContainsFunc(set.series, raw.IsPair)
 	}
 	set.taken++
 	return set.taken <= len(set.series)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // BytesPerPart is about the memory that Share.Each and Divide take for each part of a series.
@@ -47,8 +46,9 @@ func Divide(ctx context.Context, batches [][]byte, count int) ([]Share, error) {
 	return shares, nil
 }
 
-// Each shows every series to visit, which may change the points but not keep them.
-func (s Share) Each(ctx context.Context, visit func(l model.Labels, samples *shard.Samples) error) error {
+// Each shows every series to visit, which may change the points but not keep them. grow is told of the memory that
+// the halves of pairs take.
+func (s Share) Each(ctx context.Context, grow func(bytes int64) error, visit func(model.Labels, Series) error) error {
 	// last has each series' last part, and previous the one before each part. Both count from 1.
 	last := make(map[xxh3.Uint128]int32, len(s))
 	previous := make([]int32, len(s))
@@ -59,16 +59,17 @@ func (s Share) Each(ctx context.Context, visit func(l model.Labels, samples *sha
 			return context.Cause(ctx)
 		}
 	}
-	var d decoder
+	d := decoder{grow: grow}
 	var parts []part
 	for _, n := range last {
 		for parts = parts[:0]; n != 0; n = previous[n-1] {
 			parts = append(parts, s[n-1].part)
 		}
-		if err := d.decode(parts...); err != nil {
+		series, err := d.decode(parts)
+		if err != nil {
 			return err
 		}
-		if err := cmp.Or(visit(parts[0].labels, &d.samples), ctx.Err()); err != nil {
+		if err := cmp.Or(visit(parts[0].labels, series), ctx.Err()); err != nil {
 			return err
 		}
 	}

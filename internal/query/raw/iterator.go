@@ -38,9 +38,9 @@ func emptied(reuse chunkenc.Iterator) *iterator {
 	return it
 }
 
-func (it *iterator) decode(parts []part) {
+func (it *iterator) read(parts []part) {
 	for _, p := range parts {
-		r := codec.NewReader(p.points())
+		r := codec.NewReader(p.body)
 		var t int64
 		for range r.Count(9) {
 			t += int64(r.Uvarint())
@@ -55,9 +55,23 @@ func (it *iterator) decode(parts []part) {
 	if len(parts) > 1 || len(it.histograms) > 0 {
 		slices.SortFunc(it.points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
 	}
+}
+
+func (it *iterator) decode(parts []part) {
+	it.read(parts)
 	if len(it.histograms) > 0 {
 		it.findResets()
 	}
+}
+
+// decodeTimes gives a 0 at each time that any half of a pair has. The engine calls a range function only for a window
+// that has a point, and the function then takes its real points from Windows.
+func (it *iterator) decodeTimes(halves []part) {
+	it.read(halves)
+	for i, p := range it.points {
+		it.points[i] = point{t: p.t}
+	}
+	it.points = slices.Compact(it.points)
 }
 
 // Histograms decodes a series' native histograms as a range selector sees them: without

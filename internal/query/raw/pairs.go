@@ -1,172 +1,108 @@
 package raw
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"sort"
 
-	"github.com/zeebo/xxh3"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 // AppendHalf is Append for one half of the pair with some labels. Its rank goes into a model.HalfLabel.
 func AppendHalf(batch []byte, l model.Labels, rank uint64, s *shard.Samples) []byte {
-	return Append(batch, model.AppendLabel(l, []byte(model.HalfLabel), binary.BigEndian.AppendUint64(nil, rank)), s)
+	l = model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), binary.BigEndian.AppendUint64(nil, rank))
+	return Append(batch, l, s)
 }
 
-// rankOf undoes AppendHalf.
-func rankOf(half model.Labels) uint64 {
-	var rank [8]byte
-	copy(rank[:], half.Get(model.HalfLabel))
-	return binary.BigEndian.Uint64(rank[:])
+// Windows gives the windows of a pair in the form that Prometheus's functions take. It decodes a half when a window
+// first has some of it.
+type Windows struct {
+	pair    *pair.Pair
+	decoded map[*chunk.Points]promql.Series
+	joined  promql.Series
 }
 
-// MergeHalves makes a batch of the points that merge takes of each pair, out of batches of their halves. It has
-// every pair, even one without such points. grow is told of the memory that this takes.
-func MergeHalves(ctx context.Context, halves [][]byte, now int64, grow func(bytes int64) error, merge func(*shard.PairMerger, *shard.Samples)) (merged []byte, _ error) {
-	pairs := map[xxh3.Uint128][]part{}
-	err := eachPart(ctx, halves, func(p part) error {
-		key := xxh3.Hash128(p.labels.WithoutHalf())
-		pairs[key] = append(pairs[key], p)
-		return grow(BytesPerPart)
+// NewWindows returns the Windows of a pair, which last until that is reset.
+func NewWindows(p *pair.Pair) *Windows {
+	return &Windows{pair: p, decoded: map[*chunk.Points]promql.Series{}}
+}
+
+// FindWindows returns the Windows of the series with some labels, among those that Join has returned. They are nil
+// unless it came as the halves of a pair.
+func FindWindows(joined []storage.Series, l labels.Labels) (*Windows, error) {
+	i, found := slices.BinarySearchFunc(joined, l, func(s storage.Series, l labels.Labels) int {
+		return labels.Compare(s.Labels(), l)
 	})
+	if !found {
+		return nil, fmt.Errorf("the series %v was not selected", l)
+	}
+	parts := joined[i].(*stored).parts
+	if !hasHalves(parts) {
+		return nil, nil
+	}
+	series, err := new(decoder).decode(parts)
+	return NewWindows(series.Pair), err
+}
+
+// IsPair reports whether a series came as the halves of a pair. Its iterator then has only their times.
+func IsPair(s storage.Series) bool {
+	joined, ok := s.(*stored)
+	return ok && hasHalves(joined.parts)
+}
+
+// Between is pair.Pair.Window. The result has no labels, and lasts until the next call.
+func (w *Windows) Between(ctx context.Context, minT, maxT int64, byEdges bool) (promql.Series, error) {
+	stretches, err := w.pair.Window(ctx, minT, maxT, byEdges)
 	if err != nil {
-		return nil, err
+		return promql.Series{}, err
 	}
-	var merger shard.PairMerger
-	var d decoder
-	paid := 0
-	for _, parts := range pairs {
-		slices.SortFunc(parts, func(a, b part) int { return bytes.Compare(a.labels, b.labels) })
-		if bytes.Equal(parts[len(parts)-1].labels.Get(model.HalfLabel), make([]byte, 8)) {
-			continue // It has only the rank of a series without a replica label.
+	w.joined.Floats, w.joined.Histograms = w.joined.Floats[:0], w.joined.Histograms[:0]
+	for _, s := range stretches {
+		points, err := w.decode(s)
+		if err != nil || len(stretches) == 1 {
+			return points, err
 		}
-		l := parts[0].labels.WithoutHalf()
-		merger.Begin(l, now)
-		for held := 0; len(parts) > 0; paid = max(paid, held) {
-			n := 1
-			for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
-				n++
-			}
-			if err := d.decode(parts[:n]...); err != nil {
-				return nil, err
-			}
-			held += merger.Add(rankOf(parts[0].labels), &d.samples)
-			parts = parts[n:]
-			if err := cmp.Or(grow(int64(max(0, held-paid))), ctx.Err()); err != nil {
-				return nil, err
-			}
-		}
-		var samples shard.Samples
-		merge(&merger, &samples)
-		before := len(merged)
-		merged = Append(merged, l, &samples)
-		if err := grow(int64(len(merged) - before)); err != nil {
-			return nil, err
+		cut := len(w.joined.Histograms)
+		w.joined.Floats = append(w.joined.Floats, points.Floats...)
+		w.joined.Histograms = append(w.joined.Histograms, points.Histograms...)
+		if len(points.Histograms) > 0 && points.Histograms[0].H.CounterResetHint == histogram.NotCounterReset {
+			// The hint is about the point before it in its own half, which is not the one that it follows here.
+			h := *points.Histograms[0].H
+			h.CounterResetHint = histogram.UnknownCounterReset
+			w.joined.Histograms[cut].H = &h
 		}
 	}
-	return merged, nil
+	return w.joined, nil
 }
 
-// Replace returns batches in which the series of some replacements have, between two times, only the points of those.
-// It overwrites both its arguments.
-func Replace(ctx context.Context, batches, replacements [][]byte, minT, maxT int64, grow func(bytes int64) error) ([][]byte, error) {
-	replaced := map[xxh3.Uint128]bool{}
-	err := eachPart(ctx, replacements, func(p part) error {
-		replaced[xxh3.Hash128(p.labels)] = true
-		return grow(BytesPerPart)
-	})
-	if err != nil {
-		return nil, err
-	}
-	all := slices.Concat(batches, replacements)
-	var d decoder
-	var encoded []byte
-	for i, batch := range all {
-		// A series never grows by losing points, so this stays behind what is being read.
-		kept := batch[:0]
-		err := eachPart(ctx, all[i:i+1], func(p part) error {
-			if err := d.decode(p); err != nil {
-				return err
-			}
-			if i < len(batches) && replaced[xxh3.Hash128(p.labels)] {
-				d.drop(minT, maxT)
-			}
-			if len(d.samples.T)+len(d.samples.Histograms)+len(d.samples.Junctions) > 0 {
-				encoded = Append(encoded[:0], p.labels, &d.samples)
-				kept = append(kept, encoded...)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		all[i] = kept
-	}
-	return all, nil
-}
-
-func eachPart(ctx context.Context, batches [][]byte, visit func(part) error) error {
-	for _, batch := range batches {
-		for r := codec.NewReader(batch); r.Len() > 0; {
-			p := readPart(r)
-			if err := cmp.Or(r.Err(), ctx.Err()); err != nil {
-				return err
-			}
-			if err := visit(p); err != nil {
-				return err
+func (w *Windows) decode(s pair.Stretch) (promql.Series, error) {
+	half, ok := w.decoded[s.Points]
+	if !ok {
+		var encoded shard.Samples
+		for i, t := range s.Points.T {
+			if len(s.Points.H) > 0 && s.Points.H[i] != nil {
+				encoded.Histograms = append(encoded.Histograms, model.Histogram{T: t, Data: s.Points.H[i]})
+			} else {
+				half.Floats = append(half.Floats, promql.FPoint{T: t, F: s.Points.V[i]})
 			}
 		}
-	}
-	return nil
-}
-
-// A decoder reads one series at a time into samples, and reuses its memory.
-type decoder struct {
-	floats  chunk.Points
-	samples shard.Samples
-}
-
-// decode joins the parts of a series. Its histograms point into them.
-func (d *decoder) decode(parts ...part) error {
-	d.floats.Reset()
-	d.samples.Histograms = d.samples.Histograms[:0]
-	for _, p := range parts {
-		r := codec.NewReader(p.points())
-		var t int64
-		for range r.Count(9) {
-			t += int64(r.Uvarint())
-			d.floats.AddFloat(t, r.Float())
+		var err error
+		if half.Histograms, err = Histograms(&encoded); err != nil {
+			return promql.Series{}, err
 		}
-		for range r.Count(2) {
-			d.samples.Histograms = append(d.samples.Histograms, model.Histogram{T: r.Varint(), Data: r.Bytes()})
-		}
-		if err := r.Finish(); err != nil {
-			return err
-		}
+		w.decoded[s.Points] = half
 	}
-	if err := readChanges(&d.samples, parts); err != nil {
-		return err
-	}
-	d.floats.Normalize()
-	d.samples.T, d.samples.V = d.floats.T, d.floats.V
-	slices.SortFunc(d.samples.Histograms, func(a, b model.Histogram) int { return cmp.Compare(a.T, b.T) })
-	return nil
-}
-
-// drop removes the points between two times, both included.
-func (d *decoder) drop(minT, maxT int64) {
-	s := &d.samples
-	from, _ := slices.BinarySearch(s.T, minT)
-	to, _ := slices.BinarySearch(s.T, maxT+1)
-	s.T, s.V = slices.Delete(s.T, from, to), slices.Delete(s.V, from, to)
-	s.Takeovers = slices.DeleteFunc(s.Takeovers, func(o model.Takeover) bool { return minT <= o.T && o.T <= maxT })
-	s.Junctions = slices.DeleteFunc(s.Junctions, func(j model.Junction) bool { return minT <= j.T && j.T <= maxT })
-	s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return minT <= h.T && h.T <= maxT })
+	lo := sort.Search(len(half.Floats), func(i int) bool { return half.Floats[i].T >= s.Points.T[s.Lo] })
+	hi := sort.Search(len(half.Floats), func(i int) bool { return half.Floats[i].T > s.Points.T[s.Hi-1] })
+	return promql.Series{Floats: half.Floats[lo:hi], Histograms: half.Histograms[s.Lo-lo : s.Hi-hi]}, nil
 }

@@ -26,11 +26,21 @@ const BytesPerPoint = 10
 
 // Append adds a series to a batch. Two batches appended to each other are a batch.
 func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
+	return appendPart(batch, l, nil, s)
+}
+
+// appendPart is Append with some bytes before the points.
+func appendPart(batch []byte, l model.Labels, preface []byte, s *shard.Samples) []byte {
 	batch = codec.AppendBytes(batch, l)
 	sizeAt := len(batch)
 	batch = append(batch, 0, 0, 0, 0)
 
-	batch = appendChanges(batch, s)
+	batch = appendPoints(append(batch, preface...), s)
+	binary.LittleEndian.PutUint32(batch[sizeAt:], uint32(len(batch)-sizeAt-4))
+	return batch
+}
+
+func appendPoints(batch []byte, s *shard.Samples) []byte {
 	batch = codec.AppendCount(slices.Grow(batch, (BytesPerPoint+1)*len(s.T)), len(s.T))
 	var last int64
 	for i, t := range s.T {
@@ -41,7 +51,6 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 	for _, h := range s.Histograms {
 		batch = codec.AppendBytes(binary.AppendVarint(batch, h.T), h.Data)
 	}
-	binary.LittleEndian.PutUint32(batch[sizeAt:], uint32(len(batch)-sizeAt-4))
 	return batch
 }
 
@@ -49,17 +58,24 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 type stored struct {
 	labels labels.Labels
 	parts  []part
-	// pairs is that of all the series that were joined with this one. It is nil if none of them changes halves.
-	pairs *pairsByLabels
 }
 
 type part struct {
 	labels model.Labels
-	// body has its takeovers and junctions, if there are any, and then its points.
+	// half is the label by which AppendHalf has told one half from another. It sorts as their ranks do.
+	half model.Labels
 	body []byte
 }
 
-func readPart(r *codec.Reader) part { return part{labels: r.Bytes(), body: r.Take(int(r.Uint32()))} }
+func readPart(r *codec.Reader) part {
+	all := model.Labels(r.Bytes())
+	p := part{labels: all, body: r.Take(int(r.Uint32()))}
+	if bytes.Contains(all, []byte(model.HalfLabel)) {
+		p.labels = all.WithoutHalf()
+		p.half = all[len(p.labels):]
+	}
+	return p
+}
 
 // Join returns the series of some batches, which it keeps, sorted by their labels.
 func Join(batches [][]byte) ([]storage.Series, error) {
@@ -75,18 +91,12 @@ func Join(batches [][]byte) ([]storage.Series, error) {
 	}
 	slices.SortFunc(parts, func(a, b part) int { return a.labels.Compare(b.labels) })
 	joined := make([]storage.Series, 0, len(parts))
-	var pairs *pairsByLabels
-	if slices.ContainsFunc(parts, part.changesHalves) {
-		pairs = &pairsByLabels{series: map[uint64][]*stored{}}
-	}
 	for len(parts) > 0 {
 		n := 1
 		for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
 			n++
 		}
-		s := &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n], pairs: pairs}
-		pairs.add(s)
-		joined = append(joined, s)
+		joined = append(joined, &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n]})
 		parts = parts[n:]
 	}
 	return joined, nil
@@ -96,7 +106,11 @@ func (s *stored) Labels() labels.Labels { return s.labels }
 
 func (s *stored) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	it := emptied(reuse)
-	it.decode(s.parts)
+	if hasHalves(s.parts) {
+		it.decodeTimes(s.parts)
+	} else {
+		it.decode(s.parts)
+	}
 	return it
 }
 
@@ -154,7 +168,7 @@ func Measure(batches [][]byte, rows []kernel.Row) Size {
 		size.Bytes += len(batch)
 		for r := codec.NewReader(batch); r.Len() > 0 && r.Err() == nil; {
 			p := readPart(r)
-			points := codec.NewReader(p.points())
+			points := codec.NewReader(p.body)
 			size.LongestPart = max(size.LongestPart, len(p.body))
 			floats := points.Count(9)
 			add(p.labels, floats)

@@ -45,15 +45,14 @@ func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
 
 func FuzzJoin(f *testing.F) {
 	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []model.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
-	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Takeovers: []model.Takeover{{T: 2, Interval: 5}}}))
-	f.Add(raw.Append(nil, name, &shard.Samples{
-		Histograms: []model.Histogram{counted(3, 1, 0)}, Junctions: []model.Junction{{T: 3, Interval: 5}},
-		Halves: []model.Half{{Rank: 1, Points: []model.Point{{T: 1, V: 2}}}, {Rank: 2, Histograms: []model.Histogram{counted(3, 1, 0)}}},
-	}))
+	half := raw.AppendHalf(nil, name, 1, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}})
+	f.Add(raw.AppendHalf(half, name, 2, &shard.Samples{Histograms: []model.Histogram{counted(3, 1, 0)}}))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {
-			_, _ = raw.JoinedPair(joined, s.Labels())
+			if windows, err := raw.FindWindows(joined, s.Labels()); windows != nil && err == nil {
+				_, _ = windows.Between(t.Context(), 0, 100, true)
+			}
 			for it := s.Iterator(nil); it.Next() != chunkenc.ValNone; {
 				it.AtT()
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -132,6 +133,19 @@ func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
 	err := c.set.Read(ctx, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	return &c.samples, err
+}
+
+// series is points, but leaves the choice between the halves of a pair to its caller. The task begins at minT.
+func (c *cursor) series(ctx context.Context, minT int64) (raw.Series, error) {
+	if !c.set.IsPair(c.index) {
+		samples, err := c.points(ctx)
+		return raw.Series{Samples: samples}, err
+	}
+	p, err := c.set.ReadPair(ctx, c.index, &c.samples)
+	if err == nil {
+		c.read += (p.Count(minT) + 1) / 2 // A pair counts once towards max_query_points.
+	}
+	return raw.Series{Pair: p, Samples: &c.samples}, err
 }
 
 // A seriesBuffer is the memory for one series at a time, which grows to that of the largest.

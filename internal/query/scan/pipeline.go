@@ -4,12 +4,15 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
-	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
@@ -34,7 +37,7 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	err = x.visitSeries(ctx, set, func() (visitor, error) {
 		w, err := run.NewWorker()
 		_, estimator := x.need(t)
-		return &pipelineVisitor{Worker: w, estimator: estimator, histograms: t.Pipeline.Histograms, x: x}, err
+		return &pipelineVisitor{Worker: w, estimator: estimator, task: t, x: x}, err
 	})
 	if err != nil {
 		return nil, err
@@ -45,82 +48,91 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 // pipelineVisitor takes each series through a pipeline.
 type pipelineVisitor struct {
 	*pipeline.Worker
-	x          *execution
-	histograms bool                  // whether the pipeline takes them
-	estimator  *downsample.Estimator // nil unless downsampled points need one
+	x         *execution
+	task      *Task
+	estimator *downsample.Estimator // nil unless downsampled points need one
 	// paid is the memory that it has for decoding one series of histograms.
 	paid int
 }
 
 func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
-	samples, err := c.points(ctx)
+	s, err := c.series(ctx, w.task.MinT)
 	if err != nil {
 		return 0, err
 	}
-	w.x.withholdJunctions(samples)
-	if c.set.ID(c.index).IsDelta() {
-		if len(samples.Histograms) > 0 {
-			return 0, kernel.ErrNeedsEngine
-		}
-		return w.AddDeltas(ctx, samples.T, samples.V, c.labels)
+	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.labels)
+}
+
+func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {
+	points := pipeline.Points{Pair: s.Pair, T: s.T, V: s.V, Skipped: s.Skipped}
+	switch bytes := decodedHistogramBytes(s); {
+	case isDelta && bytes > 0:
+		return 0, kernel.ErrNeedsEngine
+	case isDelta:
+		return w.AddDeltas(ctx, points, l)
+	case bytes > 0:
+		return w.addHistograms(ctx, s, bytes, l())
 	}
-	if len(samples.Histograms) > 0 {
-		return w.visitHistograms(ctx, samples, c.labels())
-	}
-	if samples.ChangesHalves() {
-		return w.visitPair(ctx, samples, c.labels)
-	}
-	if len(samples.Skipped) > 0 {
+	if len(s.Skipped) > 0 {
 		w.x.downsampled.Store(true)
 		if w.estimator != nil {
-			t, v, skipped := w.estimator.Fill(samples.T, samples.V, samples.Skipped)
-			return w.AddDownsampled(ctx, t, v, skipped, c.labels)
+			points.T, points.V, points.Skipped = w.estimator.Fill(s.T, s.V, s.Skipped)
 		}
 	}
-	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
+	return w.AddPoints(ctx, points, l)
 }
 
-func (x *execution) withholdJunctions(samples *shard.Samples) {
-	if len(samples.Junctions) > 0 && x.WithoutJunctions {
-		samples.ForgetJunctions()
-	}
-}
-
-// visitPair takes a series of floats that changes halves.
-func (w *pipelineVisitor) visitPair(ctx context.Context, samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
-	pair, err := raw.Pair(samples)
-	if err != nil {
-		return 0, err
-	}
-	return w.AddPair(ctx, samples.T, samples.V, pair, labels)
-}
-
-func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Samples, l model.Labels) (effort int, err error) {
-	// A decoded histogram takes so many bytes, and so many more for each of its encoding. Decoding cannot pause, so a large series is left to the engine.
-	const bytesPerPoint, growth, maxBytes = 256, 9, 64 << 20
-	bytes := 0
-	for _, h := range samples.Histograms {
-		bytes += bytesPerPoint + growth*len(h.Data)
-	}
-	for _, half := range samples.Halves {
-		for _, h := range half.Histograms {
+// decodedHistogramBytes is about the memory that a series' native histograms take once they are decoded.
+func decodedHistogramBytes(s raw.Series) (bytes int) {
+	// A histogram takes so many bytes, and so many more for each of its encoding.
+	const bytesPerPoint, growth = 256, 9
+	if s.Pair == nil {
+		for _, h := range s.Histograms {
 			bytes += bytesPerPoint + growth*len(h.Data)
 		}
+		return bytes
 	}
-	if !w.histograms || bytes > maxBytes || slices.ContainsFunc(samples.V, kernel.Present) {
+	for _, half := range s.Pair.Halves {
+		bytes += bytesPerPoint*len(half.H) + growth*half.HistogramBytes(0)
+	}
+	return bytes
+}
+
+// hasFloats reports whether a series has floats other than stale markers.
+func hasFloats(s raw.Series) bool {
+	if s.Pair == nil {
+		return slices.ContainsFunc(s.V, kernel.Present)
+	}
+	for _, half := range s.Pair.Halves {
+		for i, v := range half.V {
+			if (len(half.H) == 0 || half.H[i] == nil) && kernel.Present(v) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (w *pipelineVisitor) addHistograms(ctx context.Context, s raw.Series, bytes int, l model.Labels) (int, error) {
+	// Decoding cannot pause, so a large series is left to the engine.
+	const maxBytes = 64 << 20
+	if !w.task.Pipeline.Histograms || bytes > maxBytes || hasFloats(s) {
 		return 0, kernel.ErrNeedsEngine
 	}
 	if err := w.x.Grow(int64(max(0, bytes-w.paid))); err != nil {
 		return 0, err
 	}
 	w.paid = max(w.paid, bytes)
-	points, err := raw.Histograms(samples)
+	if s.Pair != nil {
+		windows, byEdges := raw.NewWindows(s.Pair), pair.GoesByEdges(w.task.Pipeline.Window.Func)
+		return w.AddHistograms(ctx, func(minT, maxT int64) ([]promql.HPoint, error) {
+			window, err := windows.Between(ctx, minT, maxT, byEdges)
+			return window.Histograms, err
+		}, l)
+	}
+	points, err := raw.Histograms(s.Samples)
 	if err != nil {
 		return 0, err
 	}
-	pair, err := raw.Pair(samples)
-	if err != nil {
-		return 0, err
-	}
-	return w.AddHistograms(ctx, points, pair, l)
+	return w.AddHistograms(ctx, buckets.SeriesOf(points), l)
 }

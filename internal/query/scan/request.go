@@ -63,14 +63,14 @@ type Request struct {
 	LaggingByTask bool
 	// Irreplaceable is what the node is told of Outlook.Irreplaceable.
 	Irreplaceable bool
-	// Slice restricts the tasks of kind Points, Series and Halves.
+	// Slice restricts the tasks that list series or their points.
 	Slice Slice
 	// ReplicaLabel is shard.Selection's, for the tasks that read points.
 	ReplicaLabel string
 	// Asker, unless it is 0, tells a rule from others with the same selectors.
 	Asker uint64
-	// WithoutJunctions says that nothing takes a rate of the points, which saves carrying the halves of pairs with them.
-	WithoutJunctions bool
+	// WantsJunctions says that the coordinator is of the last release, and takes a rate. See raw.AppendWithJunctions.
+	WantsJunctions bool
 
 	// layout is the tenant's as the serving node knows it. It has no spans if the node does not.
 	layout tenant.Layout
@@ -89,13 +89,15 @@ type Kind byte
 
 // The kinds of task.
 const (
-	Points      Kind = iota // a batch of package raw
+	Points      Kind = iota // a batch of package raw, in which a pair has the points of one window
 	Series                  // a list of label sets
 	LabelNames              // a list of names
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
 	Pipeline                // a pipeline.Result
 	Halves                  // a batch of package raw, with the halves of pairs as they are stored
+	Instants                // Points, but a pair has the points that an instant selector sees
+	Windows                 // Points, but a pair comes as its halves, with their history
 	kinds
 )
 
@@ -133,7 +135,7 @@ func (q *Request) Encode() ([]byte, error) {
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
 		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
-		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: q.WithoutJunctions,
+		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: !q.WantsJunctions,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -159,7 +161,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
-		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, WithoutJunctions: m.WithoutJunctions,
+		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, WantsJunctions: !m.WithoutJunctions,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

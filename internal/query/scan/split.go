@@ -24,16 +24,24 @@ import (
 type SplitSteps struct{ From, To int }
 
 // SplitAtResharding sets the task's Split. If there are such steps, it returns the task that fetches their points.
-// It also takes in the steps whose windows come within a margin of such a moment.
-func (t *Task) SplitAtResharding(l tenant.Layout, margin int64) (points Task, ok bool) {
+// If it selects pairs, it also takes in the steps whose history has such a moment.
+func (t *Task) SplitAtResharding(l tenant.Layout, hasPairs bool) (points Task, ok bool) {
+	var history int64
+	if hasPairs {
+		history = t.History()
+	}
 	t.Split = SplitSteps{}
-	if t.Kind != Pipeline || !l.Straddles(pair.Widen(t.MinT, t.MaxT, margin)) {
+	if t.Kind != Pipeline || !l.Straddles(pair.Before(t.MinT, history), t.MaxT) {
 		return Task{}, false
 	}
 	g := t.Pipeline.Grid
-	points = Task{Kind: Points, Matchers: t.Matchers}
+	points = Task{Kind: Windows, Matchers: t.Matchers}
+	if t.Pipeline.Window.LooksBack() {
+		points.Kind = Instants
+	}
 	for i := range g.Count {
-		if minT, maxT := t.Pipeline.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(pair.Widen(minT, maxT, margin)) {
+		minT, maxT := t.Pipeline.Span(kernel.Grid{Start: g.At(i), Count: 1})
+		if l.Straddles(pair.Before(minT, history), maxT) {
 			if !ok {
 				ok = true
 				t.Split.From = i
@@ -128,22 +136,11 @@ func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte)
 	}
 	var series atomic.Int64
 	err = Parallel(ctx, len(shares), turns, func(ctx context.Context, i int) error {
-		visitor := &pipelineVisitor{Worker: workers[i], histograms: t.Pipeline.Histograms, x: x}
-		return shares[i].Each(ctx, func(l model.Labels, samples *shard.Samples) (err error) {
+		visitor := &pipelineVisitor{Worker: workers[i], task: t, x: x}
+		return shares[i].Each(ctx, x.Grow, func(l model.Labels, s raw.Series) error {
 			series.Add(1)
-			labels := func() model.Labels { return l }
-			switch delta := string(l.Get(model.TemporalityLabel)) == model.Delta; {
-			case delta && len(samples.Histograms) > 0:
-				err = kernel.ErrNeedsEngine
-			case delta:
-				_, err = visitor.AddDeltas(ctx, samples.T, samples.V, labels)
-			case len(samples.Histograms) > 0:
-				_, err = visitor.visitHistograms(ctx, samples, l)
-			case samples.ChangesHalves():
-				_, err = visitor.visitPair(ctx, samples, labels)
-			default:
-				_, err = visitor.AddPoints(ctx, samples.T, samples.V, labels)
-			}
+			isDelta := string(l.Get(model.TemporalityLabel)) == model.Delta
+			_, err := visitor.add(ctx, s, isDelta, func() model.Labels { return l })
 			return err
 		})
 	})

@@ -23,14 +23,14 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 			return nil, err
 		}
 		switch t := &task; t.Kind {
-		case Points:
+		case Points, Instants, Windows:
 			results[i], err = x.readPoints(ctx, *t)
 		case Pipeline:
 			results[i], err = x.runPipeline(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
 		case Halves:
-			results[i], err = x.collect(ctx, t, appendHalves)
+			results[i], err = x.collect(ctx, t, halvesLister(t))
 		case Cardinality:
 			results[i], err = x.cardinality(ctx)
 		default:
@@ -82,22 +82,28 @@ func (x *execution) collect(ctx context.Context, t *Task, f func(context.Context
 
 var errHistograms = errors.New("met a native histogram")
 
+// leadIn is how far before its range a native histogram is read.
+const leadIn = 5 * 60 * 1000
+
 // readPoints starts again a little earlier if it meets a native histogram, since
 // it takes the one before to tell whether a histogram is a counter's reset.
 func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
-	const leadIn = 5 * 60 * 1000
 	floatsOnly := true
 	selected, moved := x.series, x.moved
+	asked := t
 	appendPoints := func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
-		samples, err := c.points(ctx)
-		if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
+		s, err := c.series(ctx, t.MinT)
+		switch {
+		case err != nil:
 			return dst, err
-		}
-		if floatsOnly && len(samples.Histograms) > 0 {
+		case s.Pair != nil:
+			return x.appendPair(ctx, dst, &asked, c.labels(), s)
+		case len(s.T)+len(s.Histograms) == 0:
+			return dst, nil
+		case floatsOnly && len(s.Histograms) > 0:
 			return dst, errHistograms
 		}
-		x.withholdJunctions(samples)
-		return raw.Append(dst, c.labels(), samples), nil
+		return raw.Append(dst, c.labels(), s.Samples), nil
 	}
 	result, err := x.collect(ctx, &t, appendPoints)
 	if err != errHistograms {

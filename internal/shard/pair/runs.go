@@ -1,131 +1,114 @@
 package pair
 
-import "slices"
+import (
+	"context"
+	"slices"
 
-// A short run is some points of a half between two of its outages, while a less preferred half misses nothing from
-// before the run until after it, and all that takes no longer than Far. Such a run is left out. A half that often
-// misses a scrape would otherwise add a point each time.
+	"github.com/prometheus/prometheus/model/value"
 
-// withoutShortRuns leaves them out of halves. It finds them among the stored points.
-func (m *Merger) withoutShortRuns(halves []Series) []Series {
-	stored := m.successes()
-	kept, cloned := halves, false
-	shortest := int64(unknown) // among the less preferred halves
-	for n := len(stored) - 2; n >= 0; n-- {
-		shortest = min(shortest, shortestGap(stored[n+1].Points))
-		if left, ok := m.dropRuns(halves[n].Points, stored, n, shortest); ok {
-			if !cloned {
-				kept, cloned = slices.Clone(halves), true
-			}
-			kept[n].Points = left
-		}
-	}
-	return kept
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// Steps are the windows of a range function at each step of a query. The first is (End-Range, End].
+type Steps struct {
+	End, Range, Step int64
+	Count            int
+	// ByEdges says that the function GoesByEdges.
+	ByEdges bool
 }
 
-// dropRuns returns points without the short runs of half n, if it has any. No other half has a shorter interval than shortest.
-func (m *Merger) dropRuns(points []Point, stored []Series, n int, shortest int64) (left []Point, dropped bool) {
-	own := stored[n].Points
-	for i := 0; i < len(own); i++ {
-		if i > 0 && own[i].T-own[i-1].T <= shortest*3/2 {
+// EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as it
+// takes a plain series. A healthy pair is one run. visit gets the steps from one up to another, and must not change
+// their points.
+func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, points chunk.Points) error) error {
+	w := &p.windows
+	first := 0
+	for step := range s.Count {
+		maxT := s.End + int64(step)*s.Step
+		minT := maxT - s.Range + 1
+		chosen, err := p.Window(ctx, minT, maxT, s.ByEdges)
+		if err != nil {
+			return err
+		}
+		if step == 0 {
+			w.run = append(w.run[:0], chosen...)
+		}
+		if step == 0 || w.extendRun(chosen, minT, maxT-s.Step) {
 			continue
 		}
-		last := -1
-		for _, other := range m.spells.before(own[i].T) {
-			if other > n {
-				last = max(last, shortRun(own, i, stored[other]))
-			}
+		if err := visit(first, step, w.concatenate(w.run)); err != nil {
+			return err
 		}
-		if last >= 0 {
-			left = append(left, points[:countUntil(points, own[i].T-1)]...)
-			points = points[countUntil(points, own[last].T):]
-			dropped = true
-		}
+		first, w.run = step, append(w.run[:0], chosen...)
 	}
-	if dropped {
-		left = append(left, points...)
-	}
-	return left, dropped
+	return visit(first, s.Count, w.concatenate(w.run))
 }
 
-// successes returns the stored halves, without the points of up that only say that a scrape was missed.
-func (m *Merger) successes() []Series {
-	if !m.Up {
-		return m.stored
+// extendRun adds a window's points to the run, if both have the same points from the window's start until the run's end.
+func (w *windows) extendRun(chosen []Stretch, minT, runEnd int64) bool {
+	shared := len(w.run)
+	for shared > 0 && w.run[shared-1].Points.T[w.run[shared-1].Hi-1] >= minT {
+		shared--
 	}
-	halves := slices.Clone(m.stored)
-	for n, half := range halves {
-		if slices.ContainsFunc(half.Points, isFailure) {
-			halves[n].Points = slices.DeleteFunc(slices.Clone(half.Points), isFailure)
+	overlap := w.run[shared:]
+	if len(chosen) < len(overlap) {
+		return false
+	}
+	for i, old := range overlap {
+		now, times := chosen[i], old.Points.T
+		if now.Points != old.Points {
+			return false
+		}
+		beginsAlike := now.Lo == old.Lo || (now.Lo > old.Lo && times[now.Lo-1] < minT)
+		endsAlike := now.Hi == old.Hi || (now.Hi > old.Hi && times[old.Hi] > runEnd)
+		if !beginsAlike || !endsAlike {
+			return false
 		}
 	}
-	return halves
+	added := chosen[len(overlap):]
+	if len(added) > 0 && added[0].Points.T[added[0].Lo] <= runEnd {
+		return false
+	}
+	if last := len(overlap) - 1; last >= 0 {
+		overlap[last].Hi = chosen[last].Hi
+	}
+	w.run = append(w.run, added...)
+	return true
 }
 
-// shortRun returns the last point of the short run that begins at points[first] beside another half, or -1 if there is none.
-func shortRun(points []Point, first int, other Series) (last int) {
-	from := countUntil(other.Points, points[first].T) - 2
-	// Halves that have the same times add no point.
-	if from < 0 || other.Points[from+1].T == points[first].T {
-		return -1
+// concatenate returns the points of some stretches, and copies them only if there are several.
+func (w *windows) concatenate(stretches []Stretch) chunk.Points {
+	if len(stretches) == 1 && len(stretches[0].Points.H) == 0 {
+		s := stretches[0]
+		return chunk.Points{T: s.Points.T[s.Lo:s.Hi], V: s.Points.V[s.Lo:s.Hi]}
 	}
-	begin := other.Points[from].T
-	interval := other.Points[from+1].T - begin
-	isOutageAfter := func(i int) bool { return i < 0 || i+1 == len(points) || points[i+1].T-points[i].T > interval*3/2 }
-	if !isOutageAfter(first - 1) {
-		return -1
+	w.joined.Reset()
+	for _, s := range stretches {
+		w.joined.Add(s.Points, s.Lo, s.Hi)
 	}
-	for last = first; !isOutageAfter(last); last++ {
-		if points[last].T-begin > Far || !isAbout(points[last+1].T-points[last].T, interval) {
-			return -1
-		}
-	}
-	to := countUntil(other.Points, points[last].T) + 1
-	if to >= len(other.Points) || other.Points[to].T-begin+interval > Far || hasMarker(other, begin, other.Points[to].T) {
-		return -1
-	}
-	for i := from + 1; i < to; i++ {
-		if !isAbout(other.Points[i+1].T-other.Points[i].T, interval) {
-			return -1
-		}
-	}
-	return last
+	return w.joined
 }
 
-func isAbout(a, b int64) bool { return max(a, b) <= min(a, b)*5/4 }
-
-func shortestGap(points []Point) int64 {
-	shortest := int64(unknown)
-	for i := 1; i < len(points); i++ {
-		shortest = min(shortest, points[i].T-points[i-1].T)
+// Raw replaces the contents of into with what a raw read gets between two times, both included. That is one window, and
+// the stale markers that an instant selector sees.
+func (p *Pair) Raw(ctx context.Context, minT, maxT int64, into *chunk.Points) error {
+	into.Reset()
+	chosen, err := p.Window(ctx, minT, maxT, false)
+	if err != nil {
+		return err
 	}
-	return shortest
-}
-
-// mayHaveShortRuns reports whether some points, which were read until maxT, could be in a short run if more were read.
-// They are not if their half has had no outage, and has either run for long or is as far as the others have come.
-func (m *Merger) mayHaveShortRuns(maxT int64) bool {
-	stored := m.successes()
-	shortest := int64(unknown) // among the less preferred halves
-	nextToLast := int64(-endless)
-	for n := len(stored) - 2; n >= 0; n-- {
-		if other := stored[n+1].Points; len(other) > 1 {
-			shortest, nextToLast = min(shortest, shortestGap(other)), max(nextToLast, other[len(other)-2].T)
-		}
-		own := stored[n].Points
-		if len(own) == 0 {
-			continue
-		}
-		longest := int64(0)
-		for i := 1; i < len(own); i++ {
-			longest = max(longest, own[i].T-own[i-1].T)
-		}
-		last := own[len(own)-1].T
-		// After a short run, the other half sends twice within four of the run's intervals.
-		isNewest := len(own) > 1 && nextToLast <= last && last+4*longest <= maxT
-		if longest > shortest*3/2 || (last-own[0].T <= Far && !isNewest) {
-			return true
+	for _, s := range chosen {
+		into.Add(s.Points, s.Lo, s.Hi)
+	}
+	if !slices.ContainsFunc(p.halves, func(h half) bool { return h.measured.Len() < h.stored.Len() }) {
+		return nil
+	}
+	seen := &p.windows.joined
+	p.Instants(minT, maxT, seen)
+	for i := range seen.T {
+		if value.IsStaleNaN(valueAt(seen, i)) {
+			copyPoint(into, seen, i)
 		}
 	}
-	return false
+	return into.NormalizeUnlessStopped(ctx)
 }

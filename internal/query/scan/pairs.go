@@ -1,0 +1,116 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/pair"
+)
+
+// appendPair adds to a batch what a task wants of a pair.
+func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model.Labels, s raw.Series) ([]byte, error) {
+	if t.Kind == Windows {
+		for rank, half := range s.Pair.Halves {
+			s.Fill(func(points *chunk.Points) { points.Add(half, 0, half.Len()) })
+			dst = raw.AppendHalf(dst, l, uint64(rank), s.Samples)
+		}
+		return dst, nil
+	}
+	var err error
+	s.Fill(func(points *chunk.Points) {
+		if t.Kind == Instants {
+			s.Pair.Instants(t.MinT, t.MaxT, points)
+		} else {
+			err = s.Pair.Raw(ctx, t.MinT, t.MaxT, points)
+		}
+	})
+	switch {
+	case err != nil || len(s.T)+len(s.Histograms) == 0:
+		return dst, err
+	case x.WantsJunctions:
+		return raw.AppendWithJunctions(ctx, dst, l, s, t.MinT, t.MaxT)
+	}
+	return raw.Append(dst, l, s.Samples), nil
+}
+
+// History is how far before its range a task needs the halves of pairs.
+func (t *Task) History() int64 {
+	takesInstants := t.Kind == Instants || (t.Kind == Pipeline && t.Pipeline.Window.LooksBack())
+	excludesUp := slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricName && m.Type == labels.MatchEqual && m.Value != pair.UpMetric
+	})
+	if takesInstants && excludesUp {
+		return pair.History
+	}
+	return pair.LongHistory
+}
+
+// ReadsPoints reports whether the task's result is a batch of package raw for which a node chooses between halves.
+func (t *Task) ReadsPoints() bool { return t.Kind == Points || t.Kind == Instants || t.Kind == Windows }
+
+// AsHalves returns the task whose results ChooseHalves needs for one that ReadsPoints.
+func (t *Task) AsHalves() Task {
+	return Task{Kind: Halves, Matchers: t.Matchers, MinT: pair.Before(t.MinT, t.History()), MaxT: t.MaxT}
+}
+
+// halvesLister takes every series, since one without a replica label may be part of a pair in another partition.
+func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error) {
+	return func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+		halves, from, to := c.set.Halves(c.index)
+		for half := from; half < to; half++ {
+			if err := halves.ReadFrom(ctx, half, t.MinT, &c.samples); err != nil {
+				return dst, err
+			}
+			c.read += len(c.samples.T) + len(c.samples.Histograms)
+			dst = raw.AppendHalf(dst, c.labels(), halves.ID(half).Rank(), &c.samples)
+		}
+		return dst, nil
+	}
+}
+
+// ChooseHalves makes the result of a task that ReadsPoints out of the results of its AsHalves. No node can do that near
+// a resharding, since each partition has only one side of it, and would take it for the end of both halves.
+func (s *Server) ChooseHalves(
+	ctx context.Context, q Request, lease *budget.Lease, t *Task, halves [][]byte,
+) (batch []byte, _ error) {
+	ctx, x := s.begin(ctx, &q, nil, lease)
+	defer x.end()
+	err := x.turn(ctx, func(ctx context.Context) error {
+		shares, err := raw.Divide(ctx, halves, 1)
+		if err != nil {
+			return err
+		}
+		if err := x.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
+			return err
+		}
+		return shares[0].Each(ctx, x.Grow, func(l model.Labels, s raw.Series) (err error) {
+			before := len(batch)
+			if s.Pair != nil {
+				batch, err = x.appendPair(ctx, batch, t, l, s)
+			} else {
+				batch = appendWithoutHistory(batch, l, s.Samples, t.MinT)
+			}
+			return cmp.Or(err, x.Grow(int64(len(batch)-before)))
+		})
+	})
+	return batch, err
+}
+
+// appendWithoutHistory adds a single sender's series to a batch, as readPoints would for a range that begins at minT.
+func appendWithoutHistory(batch []byte, l model.Labels, s *shard.Samples, minT int64) []byte {
+	first, _ := slices.BinarySearch(s.T, minT)
+	isEarly := func(h model.Histogram) bool { return h.T < pair.Before(minT, leadIn) }
+	kept := shard.Samples{T: s.T[first:], V: s.V[first:], Histograms: slices.DeleteFunc(s.Histograms, isEarly)}
+	if len(kept.T)+len(kept.Histograms) == 0 {
+		return batch
+	}
+	return raw.Append(batch, l, &kept)
+}

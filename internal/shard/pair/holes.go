@@ -1,0 +1,103 @@
+package pair
+
+import (
+	"context"
+	"slices"
+)
+
+// prepare does once what all windows share. It finds the measured points of each half, and then its holes, so that
+// a window need look only at those and at its two edges.
+func (p *Pair) prepare(ctx context.Context) error {
+	w := &p.windows
+	w.all.Reset()
+	p.findMeasured()
+	w.shortest = unknown
+	var longest int64
+	for i := range p.halves {
+		h := &p.halves[i]
+		h.lo, h.hi, h.holes = 0, 0, h.holes[:0]
+		shortest, times := w.shortest, h.measured.T
+		for i := 1; i < len(times); i++ {
+			shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
+		}
+		w.shortest = shortest
+	}
+	if longest > w.shortest*3/2 {
+		if err := p.findHoles(ctx); err != nil {
+			return err
+		}
+	}
+	p.prepared = true
+	return nil
+}
+
+// findMeasured leaves out the stale markers, and the failures that another half excuses.
+func (p *Pair) findMeasured() {
+	mayNotBeLive := func(v float64) bool { return v != v || (p.isUp && v == 0) }
+	allLive := true
+	for i := range p.halves {
+		h := &p.halves[i]
+		h.measured = &h.stored
+		allLive = allLive && len(h.stored.H) == 0 && !slices.ContainsFunc(h.stored.V, mayNotBeLive)
+	}
+	if allLive {
+		return
+	}
+	for i := range p.halves {
+		h := &p.halves[i]
+		h.filtered.Reset()
+		h.measured = &h.filtered
+	}
+	p.eachMeasured(func(h *half, at place) { copyPoint(&h.filtered, &h.stored, int(at.at)) })
+}
+
+// eachMeasured visits the points that windows may have, in order of time.
+func (p *Pair) eachMeasured(visit func(*half, place)) {
+	p.sweep(func(at place, newest []place) {
+		if outcome := p.outcome(at); outcome != ended {
+			if _, excused := p.excuse(at, outcome, newest); !excused {
+				visit(&p.halves[at.half], at)
+			}
+		}
+	})
+}
+
+// allInWindow returns each time that any half has measured in the current window.
+func (p *Pair) allInWindow() Stretch {
+	w := &p.windows
+	if w.all.Len() == 0 {
+		p.eachMeasured(func(h *half, at place) {
+			if !endsAt(&w.all, at.t) {
+				copyPoint(&w.all, &h.stored, int(at.at))
+			}
+		})
+	}
+	return Stretch{&w.all, countBefore(w.all.T, w.minT), countUntil(w.all.T, w.maxT)}
+}
+
+// findHoles judges each gap by all the points around it. A window sees fewer, and so no shorter an interval. So it
+// finds no hole that is not listed.
+func (p *Pair) findHoles(ctx context.Context) error {
+	w := &p.windows
+	p.moveTo(-unknown, unknown)
+	for _, h := range w.present {
+		times := h.measured.T
+		for at := range len(times) - 1 {
+			gap := times[at+1] - times[at]
+			if gap <= w.shortest*3/2 {
+				continue
+			}
+			isHole := slices.ContainsFunc(w.present, func(o *half) bool {
+				next, ok := o.after(times[at])
+				return ok && next.time() < times[at+1] && gap > min(ref{h, at}.spacing(), next.spacing())*3/2
+			})
+			if isHole {
+				h.holes = append(h.holes, at)
+			}
+			if err := w.spend(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

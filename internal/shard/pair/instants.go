@@ -1,0 +1,170 @@
+package pair
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+const (
+	// usualGaps is how many of a half's latest gaps show its interval. Their median is misled neither by a missed
+	// scrape, nor by the short gap of a restart.
+	usualGaps = 5
+	// deliveryTime is how long a point that is due may take to arrive, before its half counts as ended.
+	deliveryTime = 15_000
+	// mostCompared is how many halves a point is compared with. If the replica label is the name of a pod, each restart
+	// adds a half, and comparing each with each would be quadratic.
+	mostCompared = 16
+)
+
+// An outcome is what a half says of one scrape.
+type outcome int
+
+// The outcomes, from the worst.
+const (
+	ended  outcome = iota // a stale marker
+	failed                // a 0 of UpMetric
+	live
+)
+
+func (p *Pair) outcome(at place) outcome {
+	switch v := valueAt(&p.halves[at.half].stored, int(at.at)); {
+	case value.IsStaleNaN(v):
+		return ended
+	case p.isUp && v == 0:
+		return failed
+	}
+	return live
+}
+
+// sweep visits the stored points in order of time. With each it gives the newest point until then of the halves that
+// were the last to send, among which its own may be.
+func (p *Pair) sweep(visit func(at place, newest []place)) {
+	order := p.inOrder()
+	newest := p.spare[:0]
+	noted := 0
+	for _, at := range order {
+		for ; noted < len(order) && order[noted].t <= at.t; noted++ {
+			newest = putFirst(newest, order[noted])
+		}
+		visit(at, newest)
+	}
+}
+
+// putFirst puts a place at the front of a list, and takes out the earlier place of the same half.
+func putFirst(newest []place, at place) []place {
+	moved := at
+	for i := range newest {
+		if newest[i], moved = moved, newest[i]; moved.half == at.half {
+			return newest
+		}
+	}
+	if len(newest) == mostCompared {
+		return newest
+	}
+	return append(newest, moved)
+}
+
+// Instants replaces the contents of into with what an instant selector sees between two times, both included. That is
+// every point, unless another half had a better outcome at its time, or a preferred half had just made the same scrape.
+func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
+	into.Reset()
+	// An excused stale marker ends the series at endAt, if the half that excused it is not heard from again.
+	const never = math.MaxInt64
+	endAt := int64(never)
+	p.sweep(func(at place, newest []place) {
+		if endAt < at.t {
+			into.AddFloat(endAt, staleMarker())
+		}
+		endAt = never
+		outcome := p.outcome(at)
+		if outcome == live && p.repeatsPreferred(at, newest) {
+			return
+		}
+		if overdueAt, excused := p.excuse(at, outcome, newest); !excused && !endsAt(into, at.t) {
+			copyPoint(into, &p.halves[at.half].stored, int(at.at))
+		} else if excused && outcome == ended {
+			endAt = overdueAt
+		}
+	})
+	if endAt != never {
+		into.AddFloat(endAt, staleMarker())
+	}
+	into.Clip(minT, maxT)
+}
+
+// excuse reports whether another half had a better outcome at a point's time, and when its next scrape is overdue.
+func (p *Pair) excuse(at place, own outcome, newest []place) (overdueAt int64, excused bool) {
+	history := int64(History)
+	switch own {
+	case live:
+		return 0, false
+	case failed:
+		history = LongHistory
+	}
+	since := Before(at.t, history)
+	overdueAt = at.t
+	for _, other := range newest {
+		if other.t < since || p.outcome(other) <= own {
+			continue
+		}
+		interval := p.usualGap(other, since)
+		if interval == unknown {
+			interval = min(p.usualGap(at, since), history)
+		}
+		if at.t-other.t <= interval*5/4 {
+			overdueAt, excused = max(overdueAt, other.t+interval*3/2+deliveryTime), true
+		}
+	}
+	return overdueAt, excused
+}
+
+// usualGap is a half's interval, as its points from some time until a place show it.
+func (p *Pair) usualGap(until place, since int64) int64 {
+	times := p.halves[until.half].stored.T
+	gaps := make([]int64, 0, usualGaps)
+	for i := until.at; i > 0 && times[i-1] >= since && len(gaps) < usualGaps; i-- {
+		gaps = append(gaps, times[i]-times[i-1])
+	}
+	if len(gaps) == 0 {
+		return unknown
+	}
+	slices.Sort(gaps)
+	return gaps[(len(gaps)-1)/2]
+}
+
+// lastGap is the time between a point and the one before it, if that is no earlier than since.
+func (p *Pair) lastGap(at place, since int64) int64 {
+	if times := p.halves[at.half].stored.T; at.at > 0 && times[at.at-1] >= since {
+		return at.t - times[at.at-1]
+	}
+	return unknown
+}
+
+// repeatsPreferred reports whether a live point is the same scrape as the newest of a preferred half. Showing both would
+// make the series hop between the halves, and a counter fall if their clocks differ.
+func (p *Pair) repeatsPreferred(at place, newest []place) bool {
+	since := Before(at.t, History)
+	for _, other := range newest {
+		if other.half >= at.half || p.outcome(other) != live {
+			continue
+		}
+		interval := p.lastGap(at, since)
+		if others := p.lastGap(other, since); interval > others*3/2 {
+			interval = lessJitter(others)
+		}
+		age := at.t - other.t
+		// If the preferred half has died, its point must stay within the lookback until this half's next.
+		lastsUntilNext := age+interval < History
+		if age < interval && lastsUntilNext && !p.hasTargetsStamps(since, at.t) {
+			return true
+		}
+	}
+	return false
+}
+
+// lessJitter is the least time between two scrapes of some interval.
+func lessJitter(interval int64) int64 { return interval - interval/100 }
