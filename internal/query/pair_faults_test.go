@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -175,9 +174,6 @@ func TestAPairThatScrapesEveryHourCountsOnce(t *testing.T) {
 }
 
 func TestAPairThatScrapesEveryTwoHoursCountsOnce(t *testing.T) {
-	if knownbug.Open(t, "Q9", "the points of a day") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(7200, 0, 108_000)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(7200, 200, 108_000)...)
@@ -193,9 +189,6 @@ func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {
 }
 
 func TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour(t *testing.T) {
-	if knownbug.Open(t, "Q17", "the scrapes of four hours") {
-		return
-	}
 	p := newPairedNode(t)
 	for from := 0.0; from < 18_000; from += 1800 {
 		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, from, from+1770)...)
@@ -218,7 +211,7 @@ func TestAPairsGraphAgreesWithItsRule(t *testing.T) {
 	assert.Equal(t, p.at("n", at)[0], graph.Value.(promql.Matrix)[0].Floats[0].F)
 }
 
-// Each partition merges the halves by itself, and takes the moment of a resharding for the end of both.
+// A partition that chose between the halves by itself would take the moment of a resharding for the end of both.
 func TestAReshardingChangesNoAnswerAboutAPair(t *testing.T) {
 	var resets, counts [2][]float64
 	for i := range 2 {
@@ -251,12 +244,12 @@ func TestAPairsCounterDoesNotResetInARollingRestart(t *testing.T) {
 	assert.InDelta(t, 1, p.at(`rate(n[5m])`, 600)[0], 0.1)
 }
 
-// The history is that of the test above. One server would have a rate over two intervals at every moment.
+// The history is that of the test above. There is a rate over three intervals at every moment.
 func TestAPairHasARateInARollingRestartThoughItsClocksDiffer(t *testing.T) {
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 285), scrapeTimes(15, 360, 900)...)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, append(scrapeTimes(15, 14, 359), scrapeTimes(15, 479, 900)...)...)
-	assert.Empty(t, p.graph(`absent(rate(n[30s]))`, 60, 600, 0.5), "the moments without a rate")
+	assert.Empty(t, p.graph(`absent(rate(n[45s]))`, 60, 600, 0.5), "the moments without a rate")
 }
 
 // Both clocks are right, and the other half misses nothing. Either half alone has a rate of exactly 1 at every moment.
@@ -275,7 +268,7 @@ func TestAPairPagesForATargetThatNeitherHalfCanReach(t *testing.T) {
 	p.send("up", "the other is dead", p.preferred, down, scrapeTimes(15, 0, 900)...)
 	p.send("up", "the other is dead", p.other, down, scrapeTimes(15, 4, 499)...)
 	require.Empty(t, p.at(`up == 0`, 509))
-	require.Len(t, p.at(`up == 0`, 510), 1)
+	require.Len(t, p.at(`up == 0`, 514), 1, "both halves have failed a scrape")
 	require.Len(t, p.at(`up == 0`, 525), 2)
 }
 

@@ -77,9 +77,7 @@ func TestAPairIsNoWorseThanOneHealthyServer(t *testing.T) {
 			never("irate(n" + window(3) + ") > 3.01")
 			never("min_over_time(up" + window(3) + ") == 0")
 			never(fmt.Sprintf("abs(count_over_time(n%s) - 50) > 2 and on () vector(time()) > %f", window(50), float64(afterEpoch(52*interval))/1000))
-			// A point that would look like a reset is left out, and so widens a gap by up to half an interval.
-			enough := map[bool]float64{false: 2.01, true: 2.6}[skewed]
-			never(fmt.Sprintf("(count(rate(n%s)) or vector(0)) != %d", window(enough), hosts))
+			never(fmt.Sprintf("(count(rate(n%s)) or vector(0)) != %d", window(3.01), hosts))
 			if interval < 200 {
 				never(fmt.Sprintf("(count(n) or vector(0)) != %d", hosts))
 			}

@@ -3,6 +3,8 @@ package query_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,9 +60,7 @@ func TestAPairCountsOnceWhileEachHalfDiesInTurn(t *testing.T) {
 			w.requireValue(`count_over_time(n{host="3"}[1m])`, at, 6, 1)
 		}
 		w.requireValue(`sum(resets(n[1h]))`, 1500, 0, 0)
-		// One server would have 151 points. The preferred half's outage adds one, without which there would be a window
-		// of two intervals that has no rate.
-		w.requireValue(`count_over_time(n{host="3"}[1h])`, 1505, 152, 0)
+		w.requireValue(`count_over_time(n{host="3"}[1h])`, 1505, 151, 0)
 		w.requireValue(`min_over_time(count(rate(n[20s]))[1400s:1s])`, 1500, hosts, 0)
 		require.Equal(w, query.Fused, w.ask(`sum(rate(n[1m]))`).Stats.Path)
 
@@ -172,22 +172,38 @@ func TestTheRateOfDeltasAddsThemUp(t *testing.T) {
 	})
 }
 
-// BenchmarkPairs reads an hour of 2,000 counters, from a single sender and from a pair.
+// BenchmarkPairs reads an hour of 1,000 counters, from a single sender and from pairs of several kinds.
 func BenchmarkPairs(b *testing.B) {
 	c := querytest.New(b, querytest.Config{Nodes: 1, Partitions: 8})
-	for id, halves := range map[string][]string{"single": {""}, "pair": {"a", "b"}} {
-		c.AddTenant(id, func(*tenant.Settings) {})
-		for i, half := range halves {
-			for host := range 2000 {
-				c.Write(id, scraped("n", fmt.Sprint(host), half, int64(4*i), 3600))
-			}
-		}
-	}
 	end := time.UnixMilli(epoch + 3_600_000)
-	for _, id := range []string{"single", "pair"} {
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, id := range []string{"single", "pair", "restarted", "flaky", "stamped"} {
+		c.AddTenant(id, func(*tenant.Settings) {})
+		for host := range 1000 {
+			halves := []model.Series{scraped("n", fmt.Sprint(host), "a", 0, 3600), scraped("n", fmt.Sprint(host), "b", 4, 3600)}
+			for i := range halves {
+				switch points := &halves[i].Points; id {
+				case "restarted":
+					*points = slices.Delete(*points, 320+20*i, 330+20*i)
+				case "flaky":
+					*points = slices.DeleteFunc(*points, func(model.Point) bool { return r.IntN(30) == 0 })
+				case "stamped":
+					*points = halves[0].Points
+					for j := range *points {
+						(*points)[j].T += r.Int64N(4000)
+					}
+				}
+			}
+			if id == "single" {
+				halves = []model.Series{scraped("n", fmt.Sprint(host), "", 0, 3600)}
+			}
+			c.Write(id, halves...)
+		}
 		for name, q := range map[string]question{
-			"graph": {"sum(rate(n[5m]))", end.Add(-time.Hour), end, 15 * time.Second},
-			"rule":  {"sum(rate(n[5m]))", end, end, 0},
+			"graph":  {"sum(rate(n[5m]))", end.Add(-time.Hour), end, 15 * time.Second},
+			"gauge":  {"sum(n)", end.Add(-time.Hour), end, 15 * time.Second},
+			"engine": {`count(label_join(n, "a", "", "host"))`, end, end, 0},
+			"rule":   {"sum(rate(n[5m]))", end, end, 0},
 		} {
 			b.Run(name+"/"+id, func(b *testing.B) {
 				for b.Loop() {

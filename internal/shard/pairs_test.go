@@ -49,7 +49,7 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 	}
 	require.Less(t, count("plain"), day/minute/2, "the points have not been downsampled, so this test shows nothing")
 	require.Equal(t, day/minute, count("deltas"))
-	require.Equal(t, day/minute+1, count("paired"), "the change of half adds a point")
+	require.Equal(t, day/minute, count("paired"))
 	names, err := s.LabelNames(t.Context(), everything("t"))
 	require.NoError(t, err)
 	require.Equal(t, []string{"__name__", model.TemporalityLabel}, names)
@@ -81,7 +81,7 @@ func TestAnHourlyPairCountsOnceThoughItIsForgottenBetweenScrapes(t *testing.T) {
 		require.NoError(t, err)
 		var samples Samples
 		require.NoError(t, set.Read(t.Context(), 0, &samples))
-		require.Equal(t, []int64{at + minute}, samples.T)
+		require.Equal(t, []int64{at}, samples.T)
 		set.Close()
 	}
 }

@@ -44,7 +44,9 @@ func (w Window) KeepsName() bool {
 	return w.Func == Latest || w.Func == "last_over_time" || w.Func == "first_over_time"
 }
 
-func (w Window) extrapolates() bool { return pair.GoesByEdges(w.Func) }
+func (w Window) extrapolates() bool {
+	return w.Func == "rate" || w.Func == "increase" || w.Func == "delta"
+}
 
 // Affordable reports whether a series with so many points in each of so many windows should stay within maxEffort.
 func (w Window) Affordable(points, windows int64) bool {
@@ -160,7 +162,7 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 	}
 	defer func() { s.grid = g }()
 	steps := pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count}
-	steps.ByEdges = w.extrapolates()
+	steps.Function = pair.FunctionNamed(w.Func)
 	err = p.EachRun(ctx, steps, func(from, to int, points chunk.Points) error {
 		s.grid = Grid{Start: g.At(from), Step: g.Step, Count: to - from}
 		more, err := s.Evaluate(points.T, points.V, row[from:to])

@@ -18,13 +18,13 @@ func init() {
 	addUpDeltas()
 	for name, f := range parser.Functions {
 		if arg := slices.Index(f.ArgTypes, parser.ValueTypeMatrix); arg >= 0 {
-			promql.FunctionCalls[name] = choosingHalves(promql.FunctionCalls[name], arg, pair.GoesByEdges(name))
+			promql.FunctionCalls[name] = choosingHalves(promql.FunctionCalls[name], arg, pair.FunctionNamed(name))
 		}
 	}
 }
 
 // choosingHalves gives a range function, for a pair, the points that package pair chooses for its window.
-func choosingHalves(usual promql.FunctionCall, arg int, byEdges bool) promql.FunctionCall {
+func choosingHalves(usual promql.FunctionCall, arg int, named pair.Function) promql.FunctionCall {
 	return func(
 		vectors []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper,
 	) (promql.Vector, annotations.Annotations) {
@@ -39,7 +39,11 @@ func choosingHalves(usual promql.FunctionCall, arg int, byEdges bool) promql.Fun
 			end = *selector.Timestamp - selector.OriginalOffset.Milliseconds()
 		}
 		start := end - matrix.Range.Milliseconds() + 1
-		chosen, err := set.windows.Between(set.source.ctx, start, end, byEdges && !isDelta(in[0]))
+		function := named
+		if isDelta(in[0]) {
+			function = pair.Function{} // The points are added up.
+		}
+		chosen, err := set.windows.Between(set.source.ctx, start, end, function)
 		if err != nil {
 			panic(err) // This is how a function fails the engine's query.
 		}

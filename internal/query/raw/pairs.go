@@ -61,8 +61,8 @@ func IsPair(s storage.Series) bool {
 }
 
 // Between is pair.Pair.Window. The result has no labels, and lasts until the next call.
-func (w *Windows) Between(ctx context.Context, minT, maxT int64, byEdges bool) (promql.Series, error) {
-	stretches, err := w.pair.Window(ctx, minT, maxT, byEdges)
+func (w *Windows) Between(ctx context.Context, minT, maxT int64, f pair.Function) (promql.Series, error) {
+	stretches, err := w.pair.Window(ctx, minT, maxT, f)
 	if err != nil {
 		return promql.Series{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 func counted(t int64, count float64, hint histogram.CounterResetHint) model.Histogram {
@@ -51,7 +52,7 @@ func FuzzJoin(f *testing.F) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {
 			if windows, err := raw.FindWindows(joined, s.Labels()); windows != nil && err == nil {
-				_, _ = windows.Between(t.Context(), 0, 100, true)
+				_, _ = windows.Between(t.Context(), 0, 100, pair.FunctionNamed("rate"))
 			}
 			for it := s.Iterator(nil); it.Next() != chunkenc.ValNone; {
 				it.AtT()

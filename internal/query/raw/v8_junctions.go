@@ -22,7 +22,7 @@ const v8Reach = 31 * 60_000
 
 // AppendWithJunctions is Append for a pair whose Samples are its one window between two times.
 func AppendWithJunctions(ctx context.Context, batch []byte, l model.Labels, s Series, minT, maxT int64) ([]byte, error) {
-	stretches, err := s.Pair.Window(ctx, minT, maxT, false)
+	stretches, err := s.Pair.Window(ctx, minT, maxT, pair.Function{})
 	var takeovers, junctions []byte
 	var cuts []int64
 	for i := 1; i < len(stretches); i++ {

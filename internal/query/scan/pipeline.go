@@ -124,9 +124,9 @@ func (w *pipelineVisitor) addHistograms(ctx context.Context, s raw.Series, bytes
 	}
 	w.paid = max(w.paid, bytes)
 	if s.Pair != nil {
-		windows, byEdges := raw.NewWindows(s.Pair), pair.GoesByEdges(w.task.Pipeline.Window.Func)
+		windows, function := raw.NewWindows(s.Pair), pair.FunctionNamed(w.task.Pipeline.Window.Func)
 		return w.AddHistograms(ctx, func(minT, maxT int64) ([]promql.HPoint, error) {
-			window, err := windows.Between(ctx, minT, maxT, byEdges)
+			window, err := windows.Between(ctx, minT, maxT, function)
 			return window.Histograms, err
 		}, l)
 	}

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"context"
+	"math"
 	"slices"
 )
 
@@ -11,18 +12,18 @@ func (p *Pair) prepare(ctx context.Context) error {
 	w := &p.windows
 	w.all.Reset()
 	p.findMeasured()
-	w.shortest = unknown
-	var longest int64
+	shortest, longest := int64(unknown), int64(0)
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi, h.holes = 0, 0, h.holes[:0]
-		shortest, times := w.shortest, h.measured.T
+		times := h.measured.T
 		for i := 1; i < len(times); i++ {
 			shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
 		}
-		w.shortest = shortest
 	}
-	if longest > w.shortest*3/2 {
+	w.shortest, w.longest = shortest, longest
+	w.steadyFrom, w.steadyUntil = p.steadySpan()
+	if longest > shortest*3/2 {
 		if err := p.findHoles(ctx); err != nil {
 			return err
 		}
@@ -31,16 +32,26 @@ func (p *Pair) prepare(ctx context.Context) error {
 	return nil
 }
 
+// steadySpan is the time in which all halves were running, if none has missed a scrape. Otherwise it is empty.
+func (p *Pair) steadySpan() (from, until int64) {
+	isEven := p.windows.longest <= p.windows.shortest*5/4 && !p.isUneven()
+	from, until = math.MinInt64, math.MaxInt64
+	for i := range p.halves {
+		times := p.halves[i].measured.T
+		if !isEven || len(times) == 0 {
+			return math.MaxInt64, math.MinInt64
+		}
+		from, until = max(from, times[0]), min(until, times[len(times)-1])
+	}
+	return from, until
+}
+
 // findMeasured leaves out the stale markers, and the failures that another half excuses.
 func (p *Pair) findMeasured() {
-	mayNotBeLive := func(v float64) bool { return v != v || (p.isUp && v == 0) }
-	allLive := true
-	for i := range p.halves {
-		h := &p.halves[i]
-		h.measured = &h.stored
-		allLive = allLive && len(h.stored.H) == 0 && !slices.ContainsFunc(h.stored.V, mayNotBeLive)
-	}
-	if allLive {
+	if p.isAllLive() {
+		for i := range p.halves {
+			p.halves[i].measured = &p.halves[i].stored
+		}
 		return
 	}
 	for i := range p.halves {

@@ -72,6 +72,11 @@ func putFirst(newest []place, at place) []place {
 // every point, unless another half had a better outcome at its time, or a preferred half had just made the same scrape.
 func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	into.Reset()
+	defer into.Clip(minT, maxT)
+	if len(p.halves) == 2 && p.isAllLive() {
+		p.instantsOfTwo(into)
+		return
+	}
 	// An excused stale marker ends the series at endAt, if the half that excused it is not heard from again.
 	const never = math.MaxInt64
 	endAt := int64(never)
@@ -93,7 +98,6 @@ func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	if endAt != never {
 		into.AddFloat(endAt, staleMarker())
 	}
-	into.Clip(minT, maxT)
 }
 
 // excuse reports whether another half had a better outcome at a point's time, and when its next scrape is overdue.
@@ -111,11 +115,12 @@ func (p *Pair) excuse(at place, own outcome, newest []place) (overdueAt int64, e
 		if other.t < since || p.outcome(other) <= own {
 			continue
 		}
-		interval := p.usualGap(other, since)
+		interval, ownInterval := p.usualGap(other, since), min(p.usualGap(at, since), history)
 		if interval == unknown {
-			interval = min(p.usualGap(at, since), history)
+			interval = ownInterval
 		}
-		if at.t-other.t <= interval*5/4 {
+		// A much slower half must not hide failures for longer than an instant selector sees its own point.
+		if at.t-other.t <= min(interval*5/4, max(ownInterval*5/4, History)) {
 			overdueAt, excused = max(overdueAt, other.t+interval*3/2+deliveryTime), true
 		}
 	}
@@ -144,26 +149,59 @@ func (p *Pair) lastGap(at place, since int64) int64 {
 	return unknown
 }
 
-// repeatsPreferred reports whether a live point is the same scrape as the newest of a preferred half. Showing both would
-// make the series hop between the halves, and a counter fall if their clocks differ.
+// repeatsPreferred reports whether a live point is the same scrape as the newest of a preferred half. Showing both
+// would make the series hop between the halves, and a counter fall if their clocks differ.
 func (p *Pair) repeatsPreferred(at place, newest []place) bool {
-	since := Before(at.t, History)
 	for _, other := range newest {
-		if other.half >= at.half || p.outcome(other) != live {
-			continue
-		}
-		interval := p.lastGap(at, since)
-		if others := p.lastGap(other, since); interval > others*3/2 {
-			interval = lessJitter(others)
-		}
-		age := at.t - other.t
-		// If the preferred half has died, its point must stay within the lookback until this half's next.
-		lastsUntilNext := age+interval < History
-		if age < interval && lastsUntilNext && !p.hasTargetsStamps(since, at.t) {
+		if other.half < at.half && p.outcome(other) == live && p.isSameScrape(at, other) {
 			return true
 		}
 	}
 	return false
+}
+
+func (p *Pair) isSameScrape(at, earlier place) bool {
+	since := Before(at.t, History)
+	interval := p.lastGap(at, since)
+	if others := p.lastGap(earlier, since); interval > others*3/2 {
+		interval = lessJitter(others)
+	}
+	age := at.t - earlier.t
+	// If the earlier point's half has died, that point must stay within the lookback until this half's next.
+	lastsUntilNext := age+interval < History
+	return age < interval && lastsUntilNext && !p.hasTargetsStamps(since, at.t)
+}
+
+// instantsOfTwo is Instants for two halves that have only live points. That is the usual case, and takes no sweep.
+func (p *Pair) instantsOfTwo(into *chunk.Points) {
+	preferred, other := &p.halves[0].stored, &p.halves[1].stored
+	added, next := 0, 0
+	for i, t := range other.T {
+		next = seek(preferred.T, next, t+1)
+		if next > 0 && p.isSameScrape(place{t, 1, int32(i)}, place{preferred.T[next-1], 0, int32(next - 1)}) {
+			continue
+		}
+		into.Add(preferred, added, next)
+		if added = next; !endsAt(into, t) {
+			copyPoint(into, other, i)
+		}
+	}
+	into.Add(preferred, added, preferred.Len())
+}
+
+// isAllLive is a quick test that is true only if all stored points are floats with the outcome live.
+func (p *Pair) isAllLive() bool {
+	for _, stored := range p.Halves {
+		for _, v := range stored.V {
+			if math.IsNaN(v) || (v == 0 && p.isUp) {
+				return false
+			}
+		}
+		if len(stored.H) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // lessJitter is the least time between two scrapes of some interval.

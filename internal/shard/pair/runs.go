@@ -13,8 +13,7 @@ import (
 type Steps struct {
 	End, Range, Step int64
 	Count            int
-	// ByEdges says that the function GoesByEdges.
-	ByEdges bool
+	Function         Function
 }
 
 // EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as it
@@ -23,10 +22,10 @@ type Steps struct {
 func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, points chunk.Points) error) error {
 	w := &p.windows
 	first := 0
-	for step := range s.Count {
+	for step := 0; step < s.Count; step = p.skipSteady(s, step+1) {
 		maxT := s.End + int64(step)*s.Step
 		minT := maxT - s.Range + 1
-		chosen, err := p.Window(ctx, minT, maxT, s.ByEdges)
+		chosen, err := p.Window(ctx, minT, maxT, s.Function)
 		if err != nil {
 			return err
 		}
@@ -42,6 +41,30 @@ func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, po
 		first, w.run = step, append(w.run[:0], chosen...)
 	}
 	return visit(first, s.Count, w.concatenate(w.run))
+}
+
+// skipSteady extends a run of the preferred half over the steps from one on, for as long as that half is plainly whole.
+// It returns the first step that needs a closer look. A healthy pair has few, so a step costs only two comparisons.
+func (p *Pair) skipSteady(s Steps, step int) int {
+	w, preferred := &p.windows, p.halves[0].measured
+	isLong := s.Range > 2*w.longest
+	if !isLong || len(w.run) != 1 || w.run[0].Points != preferred {
+		return step
+	}
+	times, lo, hi := preferred.T, p.halves[0].lo, w.run[0].Hi
+	for ; step < s.Count; step++ {
+		maxT := s.End + int64(step)*s.Step
+		minT := maxT - s.Range + 1
+		if minT < w.steadyFrom || maxT > w.steadyUntil {
+			break
+		}
+		lo, hi = seek(times, lo, minT), seek(times, hi, maxT+1)
+		if times[lo]-minT >= w.shortest || maxT-times[hi-1] >= w.shortest {
+			break
+		}
+		w.run[0].Hi = hi
+	}
+	return step
 }
 
 // extendRun adds a window's points to the run, if both have the same points from the window's start until the run's end.
@@ -93,7 +116,7 @@ func (w *windows) concatenate(stretches []Stretch) chunk.Points {
 // the stale markers that an instant selector sees.
 func (p *Pair) Raw(ctx context.Context, minT, maxT int64, into *chunk.Points) error {
 	into.Reset()
-	chosen, err := p.Window(ctx, minT, maxT, false)
+	chosen, err := p.Window(ctx, minT, maxT, Function{})
 	if err != nil {
 		return err
 	}

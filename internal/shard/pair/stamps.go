@@ -4,13 +4,19 @@ package pair
 // clock, so there is nothing to choose: each time that any half has sent is a measurement, however soon it follows
 // the last. Such points are known by their uneven gaps, and by the times that the halves have in common.
 
+// A server that is busy scrapes late by up to one in so many parts of its interval.
+const partsOfJitter = 50
+
+// A half has had a turn if it was alone for up to so many times in a row. More are the other half's outage.
+const longestTurn = 2
+
 // stamps is the evidence about who has stamped the stored points. It is kept as running counts, so that judging
 // a window does not take a walk through it.
 type stamps struct {
 	counted bool
 	// times has each stored time once. It is empty if all halves are even.
 	times []int64
-	// Up to each of times, common counts those that several halves have, and turns those that follow another half's.
+	// Up to each of times, common counts those that several halves have, and turns those that end another half's turn.
 	common, turns []int32
 }
 
@@ -21,19 +27,17 @@ func (s *stamps) reset() {
 // hasTargetsStamps reports whether the points between two times, both included, were stamped by their target.
 func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
 	// Halves that stamp their own scrapes take turns all the time, and have a time in common only by chance.
-	const turnsOfAnOutage, turnsPerCommonTime = 2, 8
+	const turnsOfAMissedScrape, turnsPerCommonTime = 1, 8
 	s := &p.stamps
-	if !s.counted {
-		p.countStamps()
-	}
-	if len(s.times) == 0 {
+	if !p.isUneven() {
 		return false
 	}
 	first, last := countBefore(s.times, minT), countUntil(s.times, maxT)-1
 	if first >= last {
 		return false
 	}
-	if s.turns[last]-s.turns[first] > turnsOfAnOutage+turnsPerCommonTime*(s.common[last]-s.common[first]) {
+	turns, common := s.turns[last]-s.turns[min(first+longestTurn, last)], s.common[last]-s.common[first]
+	if turns > turnsOfAMissedScrape+turnsPerCommonTime*common {
 		return false
 	}
 	judged, uneven := 0, 0
@@ -45,6 +49,14 @@ func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
 		}
 	}
 	return uneven > 0 && 2*uneven >= judged
+}
+
+// isUneven reports whether any stored point is out of step.
+func (p *Pair) isUneven() bool {
+	if !p.stamps.counted {
+		p.countStamps()
+	}
+	return len(p.stamps.times) > 0
 }
 
 func (p *Pair) countStamps() {
@@ -67,12 +79,12 @@ func isOutOfStep(times []int64, i int) bool {
 		return false
 	}
 	a, b := times[i]-times[i-1], times[i-1]-times[i-2]
-	return a != b && !isAboutAMultiple(max(a, b), min(a, b))
+	return (max(a, b)-min(a, b))*partsOfJitter > min(a, b) && !isAboutAMultiple(max(a, b), min(a, b))
 }
 
 func isAboutAMultiple(gap, interval int64) bool {
 	over := gap % interval
-	return min(over, interval-over) <= interval/50
+	return min(over, interval-over) <= interval/partsOfJitter
 }
 
 func (p *Pair) countUneven() {
@@ -93,7 +105,7 @@ func (p *Pair) countTurns() {
 	const several = -1
 	s := &p.stamps
 	var common, turns int32
-	previous := int32(several)
+	previous, changedAt := int32(several), -longestTurn
 	for order := p.inOrder(); len(order) > 0; {
 		n := 1
 		for n < len(order) && order[n].t == order[0].t {
@@ -104,7 +116,10 @@ func (p *Pair) countTurns() {
 			sender = several
 			common++
 		} else if previous != several && previous != sender {
-			turns++
+			if len(s.times)-changedAt <= longestTurn {
+				turns++
+			}
+			changedAt = len(s.times)
 		}
 		s.times, s.common, s.turns = append(s.times, order[0].t), append(s.common, common), append(s.turns, turns)
 		previous, order = sender, order[n:]

@@ -22,8 +22,10 @@ type windows struct {
 	present    []*half
 	chosen     []Stretch
 
-	// shortest is the shortest gap of any half.
-	shortest int64
+	// shortest and longest are the extremes of the gaps of all halves.
+	shortest, longest int64
+	// From steadyFrom to steadyUntil every half scrapes evenly, and misses nothing.
+	steadyFrom, steadyUntil int64
 	// all has each measured time once. It is empty until it is needed.
 	all chunk.Points
 	// effort counts the comparisons of two halves since the last look at the context.
@@ -57,14 +59,29 @@ func (h *half) after(t int64) (_ ref, ok bool) {
 	return ref{h, at}, at < h.hi
 }
 
-// GoesByEdges reports whether a PromQL function stretches the rise between a window's first and last points.
-func GoesByEdges(function string) bool {
-	return function == "rate" || function == "increase" || function == "delta"
+// A Function is what the choice of points must know of the range function that gets them. The zero Function suits any
+// that takes each point by itself.
+type Function struct {
+	// byEdges says that it stretches the rise between the window's first and last points.
+	byEdges bool
+	// ofCounter says that it takes a fall for a reset.
+	ofCounter bool
+}
+
+// FunctionNamed returns the Function for a name in PromQL.
+func FunctionNamed(name string) Function {
+	switch name {
+	case "rate", "increase":
+		return Function{byEdges: true, ofCounter: true}
+	case "irate", "resets":
+		return Function{ofCounter: true}
+	}
+	return Function{byEdges: name == "delta"}
 }
 
 // Window returns the points that a range function is given between two times, both included. The result lasts until
-// the next call. byEdges says that the function GoesByEdges.
-func (p *Pair) Window(ctx context.Context, minT, maxT int64, byEdges bool) ([]Stretch, error) {
+// the next call.
+func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stretch, error) {
 	if !p.prepared {
 		if err := p.prepare(ctx); err != nil {
 			return nil, err
@@ -73,7 +90,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, byEdges bool) ([]St
 	w := &p.windows
 	p.moveTo(minT, maxT)
 	w.chosen = w.chosen[:0]
-	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || p.isNew()) {
+	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
 	}
@@ -97,7 +114,10 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, byEdges bool) ([]St
 		return nil, nil
 	}
 	err := w.join(ctx, ref{start, start.lo})
-	if byEdges {
+	if f.ofCounter && !p.isUp {
+		w.keepOwnCountersApart()
+	}
+	if f.byEdges {
 		w.dropBesideCut()
 	}
 	return w.chosen, err
@@ -160,21 +180,21 @@ func (p *Pair) isNew() bool {
 
 // beginsLate reports whether another half shows that this one has missed a scrape at the window's start.
 func (w *windows) beginsLate(h *half) bool {
-	own := ref{h, h.lo}
-	return !w.isNear(own, w.minT) &&
-		slices.ContainsFunc(w.present, func(o *half) bool { return fallsShort(own, ref{o, o.lo}, w.minT) })
+	for _, o := range w.present {
+		if o != h && w.fallsShort(ref{h, h.lo}, ref{o, o.lo}, w.minT) {
+			return true
+		}
+	}
+	return false
 }
-
-// isNear reports whether a point is so near an edge that no scrape can be missing between them.
-func (w *windows) isNear(r ref, edge int64) bool { return distance(r, edge) < lessJitter(w.shortest) }
 
 func distance(r ref, t int64) int64 { return max(r.time()-t, t-r.time()) }
 
 // fallsShort compares the points of two halves that are nearest to an edge, and reports whether the first half has
 // missed a scrape there. A series that begins or ends in both falls short in neither.
-func fallsShort(own, other ref, edge int64) bool {
+func (w *windows) fallsShort(own, other ref, edge int64) bool {
 	far, near := distance(own, edge), distance(other, edge)
-	if near >= far {
+	if near >= far || (far < w.shortest && far-near < lessJitter(w.shortest)) {
 		return false
 	}
 	interval := min(own.spacing(), other.spacing())
@@ -203,10 +223,7 @@ func (w *windows) leave(from ref) (end int, next ref, leaves bool) {
 			return at + 1, next, true
 		}
 	}
-	if last := (ref{h, h.hi - 1}); !w.isNear(last, w.maxT) {
-		return w.takeOver(last)
-	}
-	return h.hi, ref{}, false
+	return w.takeOver(ref{h, h.hi - 1})
 }
 
 // standIn returns the earliest point of another half that fills a hole after own. Points of two halves stay half an
@@ -233,7 +250,7 @@ func (w *windows) takeOver(last ref) (end int, best ref, found bool) {
 	end = last.hi
 	for _, o := range w.present {
 		othersLast := ref{o, o.hi - 1}
-		if !fallsShort(last, othersLast, w.maxT) {
+		if o == last.half || !w.fallsShort(last, othersLast, w.maxT) {
 			continue
 		}
 		next, _ := o.after(last.time())

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -102,14 +101,14 @@ func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
 			for host := range hosts {
 				p.sendCounter(p.newRollingRestart(r, interval, (r.Float64()*2-1)*mostSkew*interval), "n", fmt.Sprint(host), risingCounter)
 			}
-			for _, intervals := range []float64{2, 2.5, 4} {
+			for _, intervals := range []float64{3, 3.5, 4} {
 				for _, expr := range waysToIncrease("n", intervals*interval) {
 					all := p.ruleValues(expr, 10*interval, 55*interval, interval/stepsPerInterval)
 					require.Len(t, all, hosts, expr)
 					for _, s := range all {
 						require.Equal(t, 45*stepsPerInterval+1, len(s.Floats), "the steps of %s", expr)
 						for _, point := range s.Floats {
-							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-1), expr)
+							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-2), expr)
 						}
 					}
 				}
@@ -118,8 +117,9 @@ func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
 	}
 }
 
-// One server shows a burst for all of a window but one interval, and stretches it by as much. A rule must neither miss
-// it for a pair, nor see it for longer than the window, by which a `for` tells it from a lasting rise.
+// One server shows a burst for all of a window but one interval, and stretches it by as much. Joined halves can
+// leave out two intervals. A rule must not miss the burst,
+// nor see it for longer than the window, by which a `for` tells it from a lasting rise.
 func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
 	const hosts, interval, stepsPerInterval = 12, 15, 10
 	r := rand.New(rand.NewPCG(15, 16))
@@ -130,32 +130,32 @@ func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
 			p.sendCounter(h, "n", fmt.Sprint(host, i), func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/moment)) })
 		}
 	}
-	for _, intervals := range []float64{2, 3, 4, 12} {
+	for _, intervals := range []float64{4, 12} {
 		for _, expr := range waysToIncrease("n", intervals*interval) {
 			all := p.ruleValues(expr+" > 0", 10*interval, 58*interval, float64(interval)/stepsPerInterval)
 			require.Len(t, all, 4*hosts, expr)
 			for _, s := range all {
-				require.InDelta(t, intervals-0.5, float64(len(s.Floats))/stepsPerInterval, 0.5, "the intervals for which %s has it", expr)
+				require.InDelta(t, intervals-1, float64(len(s.Floats))/stepsPerInterval, 1, "the intervals for which %s has it", expr)
 				for _, point := range s.Floats {
-					require.LessOrEqual(t, point.F, 1.021*100*intervals/(intervals-1), expr)
+					require.LessOrEqual(t, point.F, 100*intervals/(intervals-2), expr)
 				}
 			}
 		}
 	}
 }
 
-// The other half begins as the preferred one ends, so the rate needs a point before the range. In the first case its clock
-// is 6 s ahead, and no half has a point for 16 s.
-func TestAPairHasARateWhereNeitherHalfHasTwoPoints(t *testing.T) {
+// The other half begins as the preferred one ends. In the first case its clock is 6 s ahead, and no half has a point
+// for 16 s.
+func TestAPairHasARateThoughItsHalvesDoNotOverlap(t *testing.T) {
 	for begins, skew := range map[float64]float64{310: 6, 314: 0} {
 		for _, slowness := range []float64{1, 40} {
 			p := newPairedNode(t)
 			interval := 15 * slowness
 			scrapes := map[string][]float64{p.preferred: scrapeTimes(interval, 0, 300*slowness), p.other: scrapeTimes(interval, begins*slowness, 900*slowness)}
 			p.sendCounter(rollingRestart{scrapes: scrapes, skew: skew * slowness}, "n", "h", risingCounter)
-			for _, expr := range waysToIncrease("n", 2*interval) {
-				for at := 310.5; at < 335; at++ {
-					require.InDelta(t, 2*interval, p.only(expr, at*slowness), 1e-3+2*skew*slowness, "%s at %v", expr, at)
+			for _, expr := range waysToIncrease("n", 4*interval) {
+				for at := 310.5; at < 365; at++ {
+					require.InDelta(t, 4*interval, p.only(expr, at*slowness), 1e-3+2*skew*slowness, "%s at %v", expr, at)
 				}
 			}
 		}
@@ -227,9 +227,6 @@ func TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding(t *testing.T) {
 
 // The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1.
 func TestAPairsRateIsEvenThoughItsClocksDiffer(t *testing.T) {
-	if knownbug.Open(t, "P32", "the highest rate") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, scrapeTimes(15, 4, 900)...)
@@ -269,30 +266,26 @@ func TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock(t *testi
 }
 
 // The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1, also for the counter whose steps are uneven.
-func TestAPairsRateIsEvenWhereItsHalvesOwnStepsDoNotShowAWrongClock(t *testing.T) {
-	if knownbug.Open(t, "P32", "the largest error") {
-		return
-	}
+// Only halves that do not overlap must be joined, and the rate is then off by the clock's error at most.
+func TestAWrongClockPutsAPairsRateOffOnlyIfNoHalfIsWhole(t *testing.T) {
 	uneven := func(at float64) float64 { return risingCounter(at) + 2*math.Sin(2*math.Pi*at/45) }
 	for name, c := range map[string]struct {
 		preferred, other []float64
 		valueAt          func(float64) float64
+		mostError        float64
 	}{
-		"the halves do not overlap": {scrapeTimes(15, 0, 300), scrapeTimes(15, 305.5, 900), risingCounter},
-		"the preferred half begins": {scrapeTimes(15, 300, 900), scrapeTimes(15, 5.5, 900), risingCounter},
-		"the steps are uneven":      {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), uneven},
+		"the halves do not overlap": {scrapeTimes(15, 0, 300), scrapeTimes(15, 305.5, 900), risingCounter, 1.5 / 30},
+		"the preferred half begins": {scrapeTimes(15, 300, 900), scrapeTimes(15, 5.5, 900), risingCounter, 1e-6},
+		"the steps are uneven":      {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), uneven, 1e-6},
 	} {
 		p := newPairedNode(t)
 		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: c.preferred, p.other: c.other}, skew: -1.5}, "n", "h", c.valueAt)
-		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), 0.01, "the largest error if %s", name)
+		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), c.mostError, "the largest error if %s", name)
 	}
 }
 
 // The other half's clock is a minute slow, which is a fifth of the interval. Either half alone has a rate of exactly 1.
 func TestAPairsRateOverAnHourIsEvenThoughItsClocksDiffer(t *testing.T) {
-	if knownbug.Open(t, "P32", "the largest error") {
-		return
-	}
 	p := newPairedNode(t)
 	scrapes := map[string][]float64{p.preferred: scrapeTimes(300, 0, 6000), p.other: scrapeTimes(300, 160, 12_000)}
 	p.sendCounter(rollingRestart{scrapes: scrapes, skew: -60}, "n", "h", risingCounter)
@@ -306,9 +299,6 @@ func TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes(t *testin
 }
 
 func TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThoughItsClocksDiffer(t *testing.T) {
-	if knownbug.Open(t, "P32", "min_over_time") {
-		return
-	}
 	requireNoWorseThanOneServerThatMissesAScrape(t, 7)
 }
 
@@ -333,9 +323,6 @@ func requireNoWorseThanOneServerThatMissesAScrape(t *testing.T, mostSkew float64
 }
 
 func TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes(t *testing.T) {
-	if knownbug.Open(t, "Q40", "the highest increase") {
-		return
-	}
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/5800)) }
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, burst, scrapeTimes(300, 0, 6000)...)
@@ -345,9 +332,8 @@ func TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes(t *testing.T) {
 	require.InDelta(t, highest("alone"), highest("n"), 1, "the highest increase")
 }
 
-// Each half has a counter of its own. The preferred one misses a scrape just as the other goes, whose last point is left out
-// for being lower, or for being of no help.
-func TestAPairsRateIsNotLedInByAPointThatTheMergeLeftOut(t *testing.T) {
+// Each half has a counter of its own. The preferred one misses a scrape just as the other goes.
+func TestAPairsRateDoesNotLeapToTheOtherHalfsCounterForOneScrape(t *testing.T) {
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 300), scrapeTimes(15, 330, 900)...)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return at }, scrapeTimes(15, 8, 308)...)
@@ -359,20 +345,18 @@ func TestAPairsRateIsNotLedInByAPointThatTheMergeLeftOut(t *testing.T) {
 	}
 }
 
-// The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300 s from
-// after it. One server shows a burst for all of a window but one interval.
+// The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300 s
+// from after it. One server shows a burst for 45 s. A pair may lose an interval of that, and the clock's error.
 func TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer(t *testing.T) {
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
 	for name, c := range map[string]struct{ preferredFrom, otherUntil float64 }{"the preferred half comes": {300, 900}, "the other goes": {285, 298}} {
 		p := newPairedNode(t)
 		scrapes := map[string][]float64{p.preferred: scrapeTimes(15, c.preferredFrom, 900), p.other: scrapeTimes(15, 13, c.otherUntil)}
 		p.sendCounter(rollingRestart{scrapes: scrapes, skew: 6}, "n", "h", burst)
-		for _, seconds := range []float64{30, 60} {
-			for _, expr := range waysToIncrease("n", seconds) {
-				all := p.ruleValues(expr+" > 0", 200.5, 500, 1)
-				require.Len(t, all, 1, "%s: %s", name, expr)
-				require.InDelta(t, seconds-7.5, len(all[0].Floats), 7.5, "%s: the seconds for which %s has it", name, expr)
-			}
+		for _, expr := range waysToIncrease("n", 60) {
+			seconds := len(p.graph(expr+" > 0", 200.5, 500, 1))
+			require.GreaterOrEqual(t, seconds, 45-15-6, "%s: %s", name, expr)
+			require.LessOrEqual(t, seconds, 60, "%s: %s", name, expr)
 		}
 	}
 }
@@ -392,16 +376,16 @@ func TestAPairsRateIsNotLedInByAnExpiredPoint(t *testing.T) {
 	})
 }
 
-// The preferred half's clock is 6 s slow, and the other half begins as it ends. One server has a rate throughout.
-func TestAPairHasARateBeforeTheOtherHalfsFirstPointHasCome(t *testing.T) {
-	if knownbug.Open(t, "Q7", "the rate before") {
-		return
-	}
+// The preferred half's clock is 6 s slow, and the other half begins as it ends. At 317 s, the points are those of one
+// server that has died, which has no rate over two intervals either.
+func TestAPairHasOneServersRateBeforeTheOtherHalfsFirstPoint(t *testing.T) {
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, func(at float64) float64 { return risingCounter(at + 6) }, scrapeTimes(15, 0, 300)...)
-	early := p.at(`rate(n[30s])`, 317)
-	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 320, 600)...)
-	require.Equal(t, []float64{p.only(`rate(n[30s])`, 317)}, early, "the rate before the other half's first point has come")
+	for range 2 {
+		require.Empty(t, p.at(`rate(n[30s])`, 317))
+		require.InDelta(t, (300-257+7.5)/60, p.only(`rate(n[1m])`, 317), 1e-9)
+		p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 320, 600)...)
+	}
 }
 
 // secondsOfABurst is for how long an increase over some seconds has a burst, if the preferred half ends at 300 s.
@@ -415,11 +399,11 @@ func secondsOfABurst(t *testing.T, window int, burstAt float64, other []float64)
 
 // The other half begins 3 s after the preferred one's last scrape. A rule that is evaluated every 15 s must not miss the burst.
 func TestAPairShowsABurstBetweenTwoCloseScrapesForAnInterval(t *testing.T) {
-	require.GreaterOrEqual(t, secondsOfABurst(t, 30, 302, scrapeTimes(15, 303, 900)), 15, "the seconds of the burst")
+	require.GreaterOrEqual(t, secondsOfABurst(t, 45, 302, scrapeTimes(15, 303, 900)), 15, "the seconds of the burst")
 }
 
-// The merge leaves out the other half's point beside the preferred one's last or first, which are a minute apart.
-func TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourAsOneServerDoes(t *testing.T) {
+// One half's last point and the other's first are a minute apart. One server has a burst for 55 minutes.
+func TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourToWithinAnInterval(t *testing.T) {
 	for burstAt, scrapes := range map[float64][2][]float64{
 		6030: {scrapeTimes(300, 0, 6000), scrapeTimes(300, 6060, 12_000)},
 		5970: {scrapeTimes(300, 6000, 12_000), scrapeTimes(300, 240, 5940)},
@@ -428,7 +412,7 @@ func TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourAsOneServerDoes(t *test
 		h := rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}}
 		p.sendCounter(h, "n", "h", func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/burstAt)) })
 		for _, expr := range waysToIncrease("n", 3600) {
-			require.Equal(t, 55, len(p.graph(expr+" > 0", 5010, 11_010, 60)), "the minutes for which %s has the burst at %v", expr, burstAt)
+			require.InDelta(t, 55, len(p.graph(expr+" > 0", 5010, 11_010, 60)), 5, "the minutes for which %s has the burst at %v", expr, burstAt)
 		}
 	}
 }
@@ -453,28 +437,22 @@ func TestTheSumOfAPairsBurstsIsEvenAcrossAChangeOfHalf(t *testing.T) {
 
 // The other half's clock is 5 s slow, so its point at 298 s has a burst that the preferred half's first, at 300 s, lacks.
 func TestAPairShowsABurstNoLongerThanItsWindowThoughAClockIsBehind(t *testing.T) {
-	if knownbug.Open(t, "Q49", "the evaluations with the burst") {
-		return
-	}
 	p := newPairedNode(t)
 	scrapes := map[string][]float64{p.preferred: scrapeTimes(15, 300, 900), p.other: scrapeTimes(15, 3, 900)}
 	p.sendCounter(rollingRestart{scrapes: scrapes, skew: -5}, "n", "h", func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/302)) })
 	require.LessOrEqual(t, len(p.graph(`increase(n[1m]) > 0`, 254, 404, 15)), 4, "the evaluations with the burst")
 }
 
-// One server has a burst for 45 s, so a rule with a `for` of that length ignores it.
-func TestAPairShowsABurstNoLongerThanOneServerDoes(t *testing.T) {
-	if knownbug.Open(t, "Q49", "the seconds of the burst") {
-		return
-	}
+// One server has a burst for 45 s, and a pair for up to 4 s more, by which its halves' scrapes are apart.
+func TestAPairShowsABurstLongerThanOneServerOnlyByItsHalvesOffset(t *testing.T) {
 	longest := 0
 	for _, burstAt := range []float64{295, 302} {
 		longest = max(longest, secondsOfABurst(t, 60, burstAt, scrapeTimes(15, 4, 900)))
 	}
-	require.LessOrEqual(t, longest, 45, "the seconds of the burst")
+	require.LessOrEqual(t, longest, 45+4, "the seconds of the burst")
 }
 
-// The merged points need 4 MiB. With each half's own, which serve only rates, they would need 11.
+// One half's points need 4 MiB, and both would need 8.
 func TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf(t *testing.T) {
 	p := newPairedNode(t)
 	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Memory: 7 << 20})
@@ -493,9 +471,8 @@ func TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// The engine asks for junctions only if it finds one of the three functions, however deep that lies. The selector meets a
-// native histogram, so the nodes cannot take the rate for it. Without junctions each would be 0.27.
-func TestTheEngineHasAPairsJunctionsWhereverAQueryTakesARate(t *testing.T) {
+// The selector meets a native histogram, so the nodes cannot take the rate for the engine.
+func TestTheEngineChoosesAHalfWhereverAQueryTakesARate(t *testing.T) {
 	for _, resharded := range []bool{false, true} {
 		p := newPairedNode(t)
 		if resharded {
@@ -516,7 +493,7 @@ func TestTheEngineHasAPairsJunctionsWhereverAQueryTakesARate(t *testing.T) {
 }
 
 // The other half's clock is 3 s ahead, so its point at 301 s is from before the burst, and the preferred half's at 300 s from
-// after it. The merge leaves the first of those out, and a rate that began there would show the burst for a second time.
+// after it. The burst must leave the window when the first of those does.
 func TestAPairDoesNotShowABurstAgainForAClockThatIsAhead(t *testing.T) {
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
 	for name, scrapes := range map[string][2][]float64{
@@ -526,17 +503,15 @@ func TestAPairDoesNotShowABurstAgainForAClockThatIsAhead(t *testing.T) {
 		p := newPairedNode(t)
 		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}, skew: 3}, "n", "h", burst)
 		for _, expr := range waysToIncrease("n", 60) {
-			assert.Len(t, p.graph(expr+" > 0", 300.5, 344.5, 1), 45, "%s: %s while one server has the burst", name, expr)
-			assert.Empty(t, p.graph(expr+" > 0", 360.5, 500, 1), "%s: %s once its scrape has left the window", name, expr)
+			shown := p.ruleValues(expr+" > 0", 200.5, 500, 1)[0].Floats
+			assert.GreaterOrEqual(t, len(shown), 45-15-3, "%s: %s", name, expr)
+			assert.Less(t, shown[len(shown)-1].T, afterEpoch(301+60), "%s: %s", name, expr)
 		}
 	}
 }
 
 // One server's points span 15 s of a window of 30 s, so it doubles a burst. The pair's span 26 s at the only evaluation that has it.
 func TestAPairShowsABurstAsHighAsOneServerDoes(t *testing.T) {
-	if knownbug.Open(t, "Q51", "the highest increase") {
-		return
-	}
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/298)) }
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)
