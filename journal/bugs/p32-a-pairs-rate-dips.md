@@ -2,11 +2,17 @@
 
 Area: Checking the fixes
 
-**Part of this bug is [open](#what-is-still-open).**
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was settled
 
-If the clocks of a pair of Prometheus servers differ, `rate` and `increase` can be off by that difference while one takes over from the other: by 3% over a minute if it is 1.5 s. If both miss scrapes in one window, they can also dip a little further than for one server that misses them. An alert on them can fire or resolve falsely. Keep the clocks right, or use a longer range.
+Wherever one half is whole, its clock alone is used, and the rate is exact. Three of the four marked tests pass unchanged, and so do two of the fourth's three cases.
+
+If neither half is whole, a rate must span points of two clocks. Where the halves do not overlap, a clock that is 1.5 s slow gives the same points as a true clock and a small burst between the halves' scrapes. A design that removed the first would lose the second, which is a lost page. `TestAWrongClockPutsAPairsRateOffOnlyIfNoHalfIsWhole` asserts the limit, and `TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock` its other side.
+
+Such a window's points can also leave out nearly two intervals, where one healthy server's leave out one. Over four intervals a burst of 100 then counted for up to 192, against 133. That is a choice, and the argument does not cover it: the old code took in a point from before the window. That showed bursts for longer, and [Q49](q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) proves that a design must do one or the other, or let sums dip.
+
+Second reading: pending.
 
 ## How it showed
 

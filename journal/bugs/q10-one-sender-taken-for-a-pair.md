@@ -2,11 +2,13 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-still-open).**
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair).
 
-## Known issue
+## How it was settled
 
-Series that differ only in `ha_replica_label` count as one, even if a single sender wrote them all. That sender gets an error only if they come in one request. Otherwise answers say so in `infos`, if the series have different values at one time, but rules do not. Choose a label that only the senders of a pair add.
+One sender's series in separate requests can be the same to the byte as a real pair's recorded series, as [the argument below](#what-is-still-open) shows. The default label, `__replica__`, is one that no target may use, so only a tenant that has chosen another can meet this. `TestSeriesThatDifferOnlyInTheReplicaLabelCountAsOneWhoeverSentThem` in `test/cluster` asserts the limit, that the answer says so, and that each series can still be read.
+
+Second reading: pending.
 
 ## How it showed
 

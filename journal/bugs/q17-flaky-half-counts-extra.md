@@ -2,11 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-still-open).**
+**This bug is fixed.** [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was closed
 
-With a pair of Prometheus servers, an outage of the preferred one adds a point to `count_over_time` and `sum_over_time`, unless it follows another within a quarter of an hour and the other server missed nothing. Use `avg_over_time`, or a `rate` over twelve intervals or more.
+If one half is whole, a count is that half's. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` passes unchanged. If neither is, a cut leaves a gap of between half an interval and one and a half, so cuts add no points on average.
 
 ## How it showed
 

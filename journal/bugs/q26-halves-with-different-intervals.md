@@ -2,11 +2,13 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-still-open).**
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was settled
 
-If one Prometheus server of a pair scrapes less often than about every seven minutes, and the other more often, the pair can page when only the faster one loses the target. With a smaller difference it can for a few scrapes after the slower one has changed its interval or restarted. Give both the same interval.
+If the fast half fails between two good scrapes of the slow one, the points are the same whether the target was down or only that half had lost it. To page is false in one history, and not to page loses an outage in the other. So a slower half excuses failures for five minutes, which is as long as a selector sees its point. `TestAMuchSlowerHalfExcusesFailuresForFiveMinutes` in `internal/shard/pair` asserts both sides. Halves with one interval, of up to an hour, never meet this.
+
+Second reading: pending.
 
 ## How it showed
 

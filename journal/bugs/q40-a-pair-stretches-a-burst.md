@@ -2,11 +2,11 @@
 
 Area: Checking the fixes
 
-**Part of this bug is [open](#what-is-still-open).**
+**This bug is fixed.** [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was closed
 
-When one Prometheus server of a pair takes over from the other, `rate` and `increase` over more than 31 minutes can overstate a burst by more than they do for one server: by up to a tenth more over twelve scrape intervals, and under 1% at an interval of 15 s. At intervals of over ten minutes they can also dip, and over two intervals be missing. An alert on them can fire falsely. Use a range of up to 31 minutes, or of many intervals.
+A whole half is used whatever the length of the window. `TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes` passes unchanged. A window in which both halves have missed scrapes is what is left of [P32](p32-a-pairs-rate-dips.md).
 
 ## How it showed
 

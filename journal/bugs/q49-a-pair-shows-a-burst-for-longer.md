@@ -2,11 +2,15 @@
 
 Area: Checking the fixes
 
-**This bug is open.** No fix is possible for [most of it](#why-no-fix-is-possible-for-all-of-it), and the attempts at the rest failed.
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was settled
 
-When one Prometheus server of a pair takes over from the other, `rate` and `increase` can show a burst for up to a scrape interval longer than they do for one server. If their clocks differ, it can be longer by that difference too. An alert whose `for` is just short of its range can then fire falsely. Make the `for` as long as the range, or an interval longer if the clocks may be wrong.
+Each step is now the answer of one real server. But the rule changes servers at the takeover, and they saw the burst at different moments. In the first marked test it is shown for 49 s, where it was 56 and one server has 45. The second passes unchanged. [The proof below](#why-no-fix-is-possible-for-all-of-it) holds for any design with one value at each step. `TestAPairShowsABurstLongerThanOneServerOnlyByItsHalvesOffset` asserts the limit.
+
+Ordinary use meets this at a takeover, and there is no default to change. With true clocks, a `for` as long as the range ignores every single burst, as `TestAPairShowsABurstAsOneServerDoesThroughARollingRestart` checks.
+
+Second reading: pending.
 
 ## How it showed
 

@@ -2,11 +2,15 @@
 
 Area: Checking the fixes
 
-**This bug is open.** No fix is possible without a false page.
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was settled
 
-When one Prometheus server of a pair takes over from the other, `rate` and `increase` can stretch a burst less than they do for one server, though never to less than its true size. An alert whose threshold lies between the two can be missed. Use a range of many intervals, or a threshold below the burst's true size.
+A whole half stretches a burst exactly as one server does, so `TestAPairShowsABurstAsHighAsOneServerDoes` passes unchanged. [The proof below](#why-no-fix-is-possible) still holds: the sum of many bursts stays even only if some are shown less. They are now shown for less time, and not lower: by up to an interval and the difference of the clocks. Over two intervals that can be the whole burst, which the old code did not lose. Over four, at least one and a half intervals are left.
+
+`TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer` asserts the limit. The manual now advises ranges of four intervals.
+
+Second reading: pending.
 
 ## How it showed
 

@@ -2,11 +2,15 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-left).**
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was settled
 
-If one Prometheus server of a pair stops just as the other starts, and their clocks differ, `rate` over two scrape intervals can be empty for up to half an interval, until the other's first point has come. Use a range of three intervals or more.
+Until the second half's first point has come, the stored points are those of one server that has died. Such a server has no rate over two intervals, and a rate that was made up for it would hide a dead target. `TestAPairHasOneServersRateBeforeTheOtherHalfsFirstPoint` asserts that.
+
+The old code filled the hole afterwards, from points outside the window, so a graph showed a rate that the rule had not had. Now the answer stays as it was. For the same reason, a window of under three intervals has no rate if each half has one point in it, and the two are under half an interval apart. Over three intervals there is always one, as `TestAPairIsNoWorseThanOneHealthyServer` checks.
+
+Second reading: pending.
 
 ## How it showed
 

@@ -2,11 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-still-open).**
+**This bug is fixed.** [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
-## Known issue
+## How it was closed
 
-A pair of Prometheus servers that scrapes less often than every hour counts twice, and can page for one server's failed scrape. Scrape more often.
+A window of two intervals shows the interval by itself, however long that is. `TestAPairThatScrapesEveryTwoHoursCountsOnce` passes unchanged, and the oracle's histories include an interval of two hours. That a success excuses a failed scrape for 62 minutes at most is part of [Q26](q26-halves-with-different-intervals.md).
 
 ## How it showed
 

@@ -209,25 +209,22 @@ func TestAnAnswerSaysWhenItMayHaveTakenOneSenderForAPair(t *testing.T) {
 }
 
 // A sender with several queues, as Prometheus has, puts the series of one scrape into different requests.
-func TestOneSenderIsNotTakenForAPairWhateverItsRequests(t *testing.T) {
+func TestSeriesThatDifferOnlyInTheReplicaLabelCountAsOneWhoeverSentThem(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Q10", "the sender was not told, and the lags add up to") {
-		return
-	}
 	base := start(t, 1).Nodes[0].URL
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
 	})
-	now, told := time.Now().UnixMilli(), false
+	now := time.Now().UnixMilli()
 	for replica, lag := range []int{1, 2, 900} {
 		eventually(t, func(t *assert.CollectT) {
 			a := call("POST", base+"/api/v2/write?precision=ms", fmt.Sprintf("db,replica=db-%d lag=%d %d", replica, lag, now))
-			require.Contains(t, []int{http.StatusNoContent, http.StatusBadRequest}, a.status, a.body)
-			told = told || a.status == http.StatusBadRequest
+			require.Equal(t, http.StatusNoContent, a.status, a.body)
 		})
 	}
-	sum := instantValue(t, base, "sum(db_lag)")
-	require.True(t, told || sum == 903, "the sender was not told, and the lags add up to %v", sum)
+	require.Equal(t, 1.0, instantValue(t, base, "count(db_lag)"))
+	require.Contains(t, call("GET", base+"/api/v1/query?query=sum(db_lag)", "").body, `"infos":["merged: `)
+	require.Equal(t, 903.0, instantValue(t, base, `sum(db_lag{replica=~".+"})`))
 }
 
 // A Collector drops an attribute, and then divides the export between two requests.

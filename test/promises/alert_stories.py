@@ -192,6 +192,15 @@ def edits_in_a_hold(run):
     load.stop()
 
 
+def is_a_whole_half(shop: Tenant, node: object, end: int) -> bool:
+    """Whether a pair's window of five scrapes has the points of a half that made all five, if there is one."""
+    def windows(matcher: str) -> list[list[object]]:
+        answer = ask(shop, node, "query", query=f'req_total{{host="h1"{matcher}}}[10s]', time=end)
+        return [series["values"] for series in answer["data"]["result"]]
+    whole = [values for values in windows(', __replica__=~".+"') if len(values) == 5]
+    return not whole or windows("")[0] in whole
+
+
 @story
 def pairs(run):
     """The halves of a pair scrape at different moments. Each is stuck or dead in turn, then both are stuck, while nodes fail."""
@@ -235,6 +244,8 @@ def pairs(run):
             gaps, extra = [b - a for a, b in zip(times, times[1:])], len(times) - 1 - (times[-1] - times[0]) / 2000
             run.claim("S7", max(gaps) <= 3000, "where one half missed scrapes, the other's stand in" + f": a gap of {max(gaps)} ms" * (max(gaps) > 3000))
             run.claim("S7", extra <= 3, "there is one point for each scrape, and at most one more for each outage and for the start" + f": {extra}" * (extra > 3))
+        foreign = [end for end in range(began + 20, int(gone[0] / 1000)) if not is_a_whole_half(shop, n, end)]
+        run.claim("S7", not foreign, f"a window is one half's, if one has missed no scrape in it {foreign[:5] or ''}")
 
 
 @story
