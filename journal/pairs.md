@@ -5,7 +5,7 @@ They should count once, and the death of either should leave no gap and page nob
 
 **What won.** Both halves are stored as series of their own, in the same shard, and are merged as they are read. One half is preferred, and the other's points stand in where it has missed a scrape.
 
-Several of the details below were later found to be wrong, and have changed. [The page of Q6](bugs/q6-pair-has-no-rate.md) has the merge as it is now.
+The merge was later replaced by [one whole half for each window](one-whole-half.md). How halves are stored, and their watermarks, are still as described here.
 
 ## Elect a half, or keep both?
 

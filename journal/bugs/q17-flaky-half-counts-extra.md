@@ -6,7 +6,7 @@ Area: Queries, the UI and the commands
 
 ## How it was closed
 
-If one half is whole, a count is that half's. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` passes unchanged. If neither is, a cut leaves a gap of between half an interval and one and a half, so cuts add no points on average.
+If one half is whole, a count is that half's. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` passes unchanged. If neither is, a cut leaves a gap of between half an interval and one and a half, so cuts add no points on average. Where both halves missed one scrape in 30, a count of 80 was off by 3 at most.
 
 ## How it showed
 

@@ -66,8 +66,9 @@ type half struct {
 	filtered chunk.Points
 	// holes lists the measured points after which some window may find that the half has missed a scrape.
 	holes []int
-	// The current window has the measured points from lo up to hi.
-	lo, hi int
+	// The current window has the measured points from lo up to hi. Those from knownFrom on may show its interval.
+	lo, hi    int
+	knownFrom int64
 }
 
 // Reset starts on the series with some labels.

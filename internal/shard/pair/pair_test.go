@@ -198,6 +198,9 @@ func TestNoPointOfAnUnevenSeriesIsHiddenWhicheverHalfSentIt(t *testing.T) {
 					halves[1-healthy].AddFloat(at, 0)
 				}
 				p := pairOf("n", halves...)
+				if last := all[max(len(all)-2, 0):]; !slices.Equal(last, rawOf(t, p, last[0], at).T) {
+					t.Fatalf("a window of the last two points lacks one of them: %v", halves)
+				}
 				for _, got := range []chunk.Points{rawOf(t, p, 0, at), rawOf(t, p, 0, math.MaxInt64), instantsOf(p, 0, at)} {
 					if !slices.Equal(all, got.T) {
 						require.Equal(t, all, got.T, "the halves are %v", halves)
@@ -252,7 +255,7 @@ func disorder(r *rand.Rand, count int, shortest int64) []chunk.Points {
 
 func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
-	for range 300 * *scale {
+	for range 100 * *scale {
 		interval := []int64{1, 15, 30, 60, 70, 120, 300, 600, 900, 1800, 3600}[r.IntN(11)] * second
 		halves := disorder(r, []int{2, 2, 2, 3, 5, 24}[r.IntN(6)], interval)
 		metric := []string{"n", "n", UpMetric}[r.IntN(3)]

@@ -43,12 +43,14 @@ type ref struct {
 
 func (r ref) time() int64 { return r.measured.T[r.at] }
 
-// spacing is the shortest of the gaps near a point, two on either side, as far as they are in the window.
+// spacing is the shortest of the gaps near a point, two on either side, as far as the window may know of them.
 func (r ref) spacing() int64 {
 	times := r.measured.T
 	shortest := int64(unknown)
-	for i := max(r.at-1, r.lo+1); i < min(r.at+3, r.hi); i++ {
-		shortest = min(shortest, times[i]-times[i-1])
+	for i := max(r.at-1, 1); i < min(r.at+3, r.hi); i++ {
+		if times[i-1] >= r.knownFrom {
+			shortest = min(shortest, times[i]-times[i-1])
+		}
 	}
 	return shortest
 }
@@ -139,9 +141,14 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	// Distances to the edges must not overflow.
 	w.minT, w.maxT = max(minT, math.MinInt64/4), min(maxT, math.MaxInt64/4)
 	w.present = w.present[:0]
+	knownFrom := w.minT - History
+	if p.isUp {
+		knownFrom = w.minT // Whether an earlier failure is excused depends on more history than has been read.
+	}
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi = seek(h.measured.T, h.lo, w.minT), seek(h.measured.T, h.hi, w.maxT+1)
+		h.knownFrom = knownFrom
 		if h.lo < h.hi {
 			w.present = append(w.present, h)
 		}

@@ -1,0 +1,62 @@
+# Which of a pair's points does a query see?
+
+**Problem.** [Both halves are stored](pairs.md), and a read spliced them into one timeline before any window was known. A window over a splice then had a short gap, an extra point and two clocks, even if one half had missed nothing in it. `rate`, `increase` and `delta` had 600 lines to undo the splice. Each fix there bred the next bug, and nine were open: Q7, Q9, Q10, Q17, Q26, Q40, Q49, Q51 and P32. The old code is in 8159ec6b.
+
+**What won.** Choose for each series and window. Take the first half that no other shows to have missed a scrape, and run plain PromQL on it. Join halves only if there is none.
+
+**The invariant.** If some half missed no scrape in a window of two intervals or more, the answer is Prometheus's on such a half, to the bit. Otherwise points of different halves are half an interval apart. Nothing looks ahead, so a graph shows what the rule saw.
+
+## The options
+
+We played 2,100 histories at 15 s: deaths, rolling restarts, two flaky halves and renamed replicas, with clocks up to 7 s apart. Rules on rates and ratios met a burst, a surge or a stall near a change of half. A page is false if neither half would send it as a healthy server, and lost if both would. The first two rows are the real query path. The others are models inside Prometheus's engine. The program is `pair_compare_test.go` in COMPAREHASH.
+
+| | False and lost of 35,910, over 1 and 5 minutes | Of 19,340, over 30 s | Histories with a wrong `count_over_time[20m]` | Spikes that `max_over_time` missed |
+|---|---|---|---|---|
+| One spliced timeline | 504 and 119 | 326 and 95 | 1,548 | 0 |
+| **One whole half** | 339 and 95 | 136 and 221 | 598 | 0 |
+| Always one half, never joined | 1,261 and 293 | 136 and 221 | 1,194 | 140 |
+| An election after 30 s of silence | 2,345 and 337 | 18 and 1,689 | 1,508 | 57 |
+| A third healthy server | 139 and 143 | 172 and 230 | 0 | 0 |
+
+The last row shows that no design gets near zero, since two healthy servers disagree about marginal pages.
+
+**The loss is in windows of two intervals.** More of their pages are lost than before, though no more than a third server loses. A rise between two close scrapes of different halves can be in no such window at all. So the manual now asks for four intervals. A joined window can also stretch a burst further than the splice did, as [P32](bugs/p32-a-pairs-rate-dips.md#how-it-was-settled) says.
+
+## What the first model lacked
+
+The model was 159 lines, and went by the window's timestamps alone. The old tests and the fault checker showed what else is needed.
+
+| It did | Found by | Now |
+|---|---|---|
+| Hid points of targets that stamp their own, as cAdvisor does | An old test | A window whose halves are uneven, and do not take turns, has every time |
+| Leapt between counters that each half keeps for itself, in 1,063 histories. The splice did in 1,786 | Two old tests | Counters that disagree where the halves overlap are not joined. 2 histories are left |
+| Let a slow half excuse a fast one's failed scrapes for an hour | [Q26's page](bugs/q26-halves-with-different-intervals.md#a-fix-that-was-built-and-was-worse), where that had lost real pages | Five minutes |
+| Kept a series for five minutes if one half marked it stale as the other died | An old test | The marker takes effect when the other is overdue, as before |
+| Hid one of two scrapes if each half had one point in the window | `verify --pairs --varied --seed 301`, with 48 short answers | The five minutes before the window show the interval |
+
+Our first test for a target's stamps counted every change of sender as a turn, so three outages in five minutes hid a point. Now only a change within two points of the last counts.
+
+## Speed
+
+Walking every window would cost its length at each step. So each half's holes are found once, and a window looks only at those and at its two edges. Steps whose windows fit one timeline form a run, which the ordinary kernels take at once.
+
+We expected that to be enough, and it was not: a healthy pair's graph took 62 to 65 ms against 47 to 56, since the splice had a fast path for just that case. Skipping the steps at which the preferred half is plainly whole gave 41 to 48. For a plain selector, a shortcut that needed every point of the other half to be a repeat gained nothing, because a series' first point never is. Merging two live halves directly took it from 56 ms to 35.
+
+`BenchmarkPairs`, in ms for 1,000 series of an hour. These are the least and the most of three runs, each on one core of a busy machine, with the old code first. One sender's queries, whose code has not changed, took a fifth to a third less in the later runs, so a healthy pair is no more than as fast as it was.
+
+| | Graph of a rate | Graph of a selector | A rule's rate | A selector in the engine |
+|---|---|---|---|---|
+| Healthy, before | 50–56 | 42–46 | 16–20 | 21–23 |
+| after | 36–47 | 26–38 | 12–13 | 18–19 |
+| Each half restarted, before | 167–190 | 122–131 | 46–54 | 47–50 |
+| after | 74–90 | 28–36 | 11–12 | 17–20 |
+| Both miss one in 30, before | 511–589 | 307–321 | 83–89 | 81–90 |
+| after | 272–316 | 33–35 | 13–17 | 15–17 |
+| Stamped by the target, before | 481–515 | 449–502 | 75–79 | 76–86 |
+| after | 289–292 | 155–167 | 28–29 | 31–36 |
+
+We did not measure two cases that must be slower. A range function that only the engine has gets both halves. And with many holes in both halves, a range of days is copied again for many of its steps.
+
+## Two releases in one cluster
+
+The last release already has a task that returns halves as they are stored. Until the upgrade is finalized, a coordinator that meets pairs asks again with that, and chooses itself, as it does near a resharding. Pipelines run by the rules of the node that has the series. A coordinator of the last release gets one window, with the junctions by which its own code keeps a rate even.
