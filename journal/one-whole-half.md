@@ -8,7 +8,7 @@
 
 ## The options
 
-We played 2,100 histories at 15 s: deaths, rolling restarts, two flaky halves and renamed replicas, with clocks up to 7 s apart. Rules on rates and ratios met a burst, a surge or a stall near a change of half. A page is false if neither half would send it as a healthy server, and lost if both would. The first two rows are the real query path. The others are models inside Prometheus's engine. The program is `pair_compare_test.go` in COMPAREHASH.
+We played 2,100 histories at 15 s: deaths, rolling restarts, two flaky halves and renamed replicas, with clocks up to 7 s apart. Rules on rates and ratios met a burst, a surge or a stall near a change of half. A page is false if neither half would send it as a healthy server, and lost if both would. The first two rows are the real query path. The others are models inside Prometheus's engine. The program and the models are the patch in 30eb0fad.
 
 | | False and lost of 35,910, over 1 and 5 minutes | Of 19,340, over 30 s | Histories with a wrong `count_over_time[20m]` | Spikes that `max_over_time` missed |
 |---|---|---|---|---|
