@@ -21,7 +21,7 @@ import (
 func TestAPairsRateIsEvenWhileTwoReleasesShareACluster(t *testing.T) {
 	t.Parallel()
 	const hosts = 20
-	last := clustertest.BuildCommit(t, version8Commit)
+	last := clustertest.BuildCommit(t, clustertest.LastRelease)
 	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 2, Replicas: 1, Partitions: 8})
 	startWith(t, c.Nodes[1], clustertest.Binary(t))
 	require.NoError(t, c.WaitReady(patiently(t)))
