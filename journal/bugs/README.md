@@ -507,16 +507,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
 - [Q5: a pair hid acknowledged points that were not the same scrape](q5-pair-hides-points.md)
 - [Q6: a pair had no `rate` for up to 20 s when its preferred half died](q6-pair-has-no-rate.md)
-- [Q7: a rolling restart of a pair could look like a counter's reset **(open)**](q7-pair-looks-like-a-reset.md)
+- [Q7: a rolling restart of a pair could look like a counter's reset](q7-pair-looks-like-a-reset.md)
 - [Q8: a pair's answer depended on the range that was read, and on resharding](q8-pair-depends-on-the-range.md)
-- [Q9: a pair that scraped every five minutes counted twice **(open)**](q9-slow-pair-counts-twice.md)
-- [Q10: one sender was taken for a pair if its own series had the replica label **(open)**](q10-one-sender-taken-for-a-pair.md)
+- [Q9: a pair that scraped every five minutes counted twice](q9-slow-pair-counts-twice.md)
+- [Q10: one sender was taken for a pair if its own series had the replica label](q10-one-sender-taken-for-a-pair.md)
 - [Q12: a restore gave a resharded tenant's pairs a counter's reset](q12-restore-resets-a-pair.md)
 - [Q13: an export of deltas counted twice if its retry came in the same request](q13-retry-in-one-batch.md)
 - [Q14: with four senders of a series, a graph disagreed with its steps](q14-four-senders.md)
 - [Q15: a restore lost the points of a pair's other half](q15-restore-drops-a-half.md)
 - [Q16: two lines that were cut short could cost a third, and store the inside of its string](q16-backslash-after-an-unclosed-quote.md)
-- [Q17: a preferred half that often missed a scrape made a pair count too many **(open)**](q17-flaky-half-counts-extra.md)
+- [Q17: a preferred half that often missed a scrape made a pair count too many](q17-flaky-half-counts-extra.md)
 - [Q18: making long ranges exact refused dashboards that had been answered](q18-long-dashboards-were-refused.md)
 - [Q19: with three senders or more, a series had a gap that one of them did not have](q19-a-gap-among-three-senders.md)
 - [Q20: curly quotes or brackets around a matcher made a silence mute every alert](q20-quotes-around-a-matcher.md)
@@ -525,7 +525,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q23: a slow pair did not page for a scrape that both halves failed](q23-a-slow-pair-misses-a-page.md)
 - [Q24: a slow pair's failures were judged by the wrong half's interval](q24-a-slow-half-starts-with-a-failure.md)
 - [Q25: an invisible character or a stray quotation mark in a value made a silence mute every alert](q25-an-invisible-character-in-a-matcher.md)
-- [Q26: halves with different intervals paged when only the faster one lost the target **(open)**](q26-halves-with-different-intervals.md)
+- [Q26: halves with different intervals paged when only the faster one lost the target](q26-halves-with-different-intervals.md)
 - [Q27: a half that had missed scrapes was taken for a slower one, which delayed pages](q27-a-flaky-half-was-taken-for-a-slow-one.md)
 - [Q28: series that had ended up to an hour before made a query of pairs exceed its memory](q28-ended-series-took-a-pair-querys-memory.md)
 - [Q29: one short gap of a slow half made a false page last for several of its scrapes](q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md)
@@ -576,7 +576,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
 - [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
 - [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
-- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other](p32-a-pairs-rate-dips.md)
 - [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
 - [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
 - [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
@@ -601,13 +601,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P77: a paused intake kept the others from creating a tenant's series](p77-a-paused-intake-keeps-the-room-for-new-series.md)
 - [P78: a starting node passed for an earlier release, and its old batch reached a later tenant](p78-a-starting-node-passed-for-an-earlier-release.md)
 - [P79: a late answer vouched for a starting node, and its old batch reached a later tenant](p79-a-late-answer-vouched-for-a-starting-node.md)
-- [Q40: a pair's `rate` stretches a burst further than one server's when a half takes over **(open)**](q40-a-pair-stretches-a-burst.md)
+- [Q40: a pair's `rate` stretches a burst further than one server's when a half takes over](q40-a-pair-stretches-a-burst.md)
 - [Q41: a delta that took the place of a deleted one got 400, though it counted](q41-a-delta-after-a-deletion-got-400.md)
 - [Q45: a pair's `rate` could begin at a point that the merge had left out, and leap](q45-a-rate-began-at-a-point-that-was-left-out.md)
 - [Q46: a pair with a wrong clock could show a burst too briefly, or never](q46-a-wrong-clock-hid-a-burst.md)
 - [Q47: an expired point could lead a pair's `rate` in](q47-an-expired-point-led-a-rate-in.md)
 - [Q48: a burst between two close scrapes of a pair was shown for less than an interval](q48-a-burst-between-two-close-scrapes.md)
-- [Q49: a pair shows a burst for longer than one server when a half takes over **(open)**](q49-a-pair-shows-a-burst-for-longer.md)
+- [Q49: a pair shows a burst for longer than one server when a half takes over](q49-a-pair-shows-a-burst-for-longer.md)
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
-- [Q51: a pair can show a burst lower than one server when a half takes over **(open)**](q51-a-pair-shows-a-burst-lower.md)
+- [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)
