@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-packages test-clusters test-chart test-sim test-faults check-promises lint docs proto tools with-faults raced clean
+.PHONY: build run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -26,7 +26,7 @@ test: with-faults
 
 ## test-packages: all that starts no node. The tests with the build tag "slow" run without the race detector.
 test-packages: $(UI)/index.html
-	$(RUN_TESTS) -omit $(WITH_NODES) $(POOL) race slow
+	$(RUN_TESTS) -omit '^test/(cluster|e2e|sim/.*)$$' $(POOL) race slow
 
 ## test-clusters: clusters of real processes, also with the real programs that Tidemark works with. Some need root.
 test-clusters: tools raced with-faults
@@ -42,6 +42,10 @@ test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
+
+## test-sim-raced: a few seeds under the race detector, and the simulations' slow tests. It soon needs only one core.
+test-sim-raced:
+	$(RUN_TESTS) -match '^test/sim/' $(POOL) race slow
 
 ## test-faults: a fixed set of runs of tidemark-lab verify, three at a time for every four cores.
 FAULT_RUNS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) * 3 + 1) / 4 )))

@@ -65,6 +65,17 @@ func (table costs) of(t test) cost {
 	return cost{seconds: 0.5, coreSeconds: 0.5}
 }
 
+// subtestsOf returns the subtests that the table names. Adding their lines by hand splits up a very long test, which
+// is right only if the test asserts nothing about its subtests together.
+func (table costs) subtestsOf(t test) (subtests []test) {
+	for listed := range table {
+		if listed.testProgram == t.testProgram && strings.HasPrefix(listed.name, t.name+"/") {
+			subtests = append(subtests, listed)
+		}
+	}
+	return subtests
+}
+
 // coresFor returns how many cores to set aside for a test.
 func (table costs) coresFor(t test) float64 {
 	c := table.of(t)
@@ -80,5 +91,5 @@ func (table costs) coresFor(t test) float64 {
 func (table costs) isQuick(t test) bool {
 	t.suite = "race"
 	c := table.of(t)
-	return c.seconds < 5 && c.coreSeconds < 5
+	return c.seconds < 5 && c.coreSeconds < 5 && len(table.subtestsOf(t)) == 0
 }

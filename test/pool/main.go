@@ -62,12 +62,15 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	tests = slices.DeleteFunc(tests, func(t test) bool { return t.suite == "quick" && !costs.isQuick(t) })
+	for _, t := range tests {
+		tests = append(tests, costs.subtestsOf(t)...)
+	}
 	if len(tests) == 0 {
 		return errors.New("no test was chosen: name a suite, and check -match and -omit")
 	}
 
 	report := newReport(os.Stdout, tests)
-	schedule(ctx, tests, costs, o.cores, func(t test) { report.add(t, t.run(ctx, o.timeout)) })
+	schedule(ctx, tests, costs, o.cores, func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
 	err = report.close()
 	if o.record {
 		costs.update(tests, report.passed)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -29,9 +30,19 @@ type result struct {
 	err    error
 }
 
-func (t test) run(ctx context.Context, timeout time.Duration) result {
-	cmd := exec.CommandContext(ctx, t.path(),
-		"-test.run=^"+t.name+"$", "-test.timeout="+timeout.String(), "-test.paniconexit0", "-test.v")
+// pattern selects exactly this test, or subtest.
+func (t test) pattern() string {
+	return "^" + strings.ReplaceAll(regexp.QuoteMeta(t.name), "/", "$/^") + "$"
+}
+
+// run leaves out the subtests that have a process of their own.
+func (t test) run(ctx context.Context, apart []test, timeout time.Duration) result {
+	var skip []string
+	for _, subtest := range apart {
+		skip = append(skip, subtest.pattern())
+	}
+	cmd := exec.CommandContext(ctx, t.path(), "-test.run="+t.pattern(), "-test.skip="+strings.Join(skip, "|"),
+		"-test.timeout="+timeout.String(), "-test.paniconexit0", "-test.v")
 	cmd.Dir = t.dir
 	cmd.Env = append(cmd.Environ(),
 		"TEST_TIDEMARK="+inBin(suites[t.suite].program), "TEST_TIDEMARK_UNRACED="+inBin("tidemark-faults"))
