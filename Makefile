@@ -39,9 +39,9 @@ test-chart: tools
 ## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500
 test-sim:
-	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
-	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
-	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
+	nice go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
+	nice go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
+	nice go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
 
 ## test-sim-raced: a few seeds under the race detector, and the simulations' slow tests. It soon needs only one core.
 test-sim-raced:

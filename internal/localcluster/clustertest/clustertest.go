@@ -22,14 +22,14 @@ func Binary(t testing.TB) string {
 	return Build(t)
 }
 
-// Build returns the program with its fault endpoint, and without the race detector: the one
-// that TEST_TIDEMARK_UNRACED names, or else one that it builds.
+// Build returns the program with its fault endpoint, and without the race detector, in a file that the
+// test may replace. It copies the one that TEST_TIDEMARK_UNRACED names, or else builds one.
 func Build(t testing.TB) string {
-	if path := os.Getenv("TEST_TIDEMARK_UNRACED"); path != "" {
-		return path
-	}
 	path := filepath.Join(t.TempDir(), "tidemark")
 	build := exec.Command("go", "build", "-tags", "faults", "-o", path, "github.com/harborlight/tidemark/cmd/tidemark")
+	if built := os.Getenv("TEST_TIDEMARK_UNRACED"); built != "" {
+		build = exec.Command("cp", built, path)
+	}
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building tidemark: %v\n%s", err, out)
 	}
