@@ -31,7 +31,7 @@ func TestWhichWritesTakeASeriesOffItsIntakesRoll(t *testing.T) {
 	for name, c := range map[string]struct {
 		from       Origin
 		v          float64
-		was, isNow int // on the roll before release.LastingWaits, and from then on
+		was, isNow int // on the roll before cluster version 3, and from then on
 	}{
 		"a backfill":       {Origin{Sender: model.BackfillTag}, 1, 0, 1},
 		"a rule's output":  {Origin{}, 1, 0, 0},

@@ -50,7 +50,7 @@ type Snapshot struct {
 	LoneWrites []int64 `json:"lone_writes,omitempty"`
 	// UnconfirmedRetentions says that a recovery may have forgotten longer retentions, and that nobody has set the template's since.
 	UnconfirmedRetentions bool `json:"unconfirmed_retentions,omitempty"`
-	// GapsAwaited, from release.FormerGaps on, are the partitions that have yet to hand a revived catalog the gaps which it lacks. It is immutable.
+	// GapsAwaited, from cluster version 7 on, are the partitions that have yet to hand a revived catalog the gaps which it lacks. It is immutable.
 	GapsAwaited []model.Partition `json:"gaps_awaited,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`

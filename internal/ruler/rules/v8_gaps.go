@@ -188,7 +188,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 // checkFailedInputs returns an error if an alerting rule must stay suspended, because an earlier rule of its group has failed in each window since
 // series were left out. That rule's last points are short, and a query sees them for a while yet. Its gap must not go on, since it would then
 // have windows without points, and so suspend the readers that need only the series which are stored.
-// From release.FailedRecorders on, the gap itself says that to every reader.
+// From cluster version 7 on, the gap itself says that to every reader.
 func (w *Window) checkFailedInputs(r *Rule) error {
 	at := w.state.Next
 	if own, held := w.gaps[r]; r.Recording || !held || own.To < w.state.Last {
