@@ -219,7 +219,6 @@ func (n *sagaNode) Swap(ctx context.Context, name string, data []byte, old bucke
 		err := b.Swap(ctx, name, data, old)
 		isLateHead := isLate && path.Base(name) == blockstore.HeadName
 		n.note("refused a late head", isLateHead && err != nil)
-		n.note("took a late head", isLateHead && err == nil)
 		return err
 	})
 }

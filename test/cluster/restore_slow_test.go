@@ -85,6 +85,9 @@ func TestAnOldCopyOfAClusterOverwritesNothingNewerInTheBucket(t *testing.T) {
 	for _, name := range catalogs {
 		runFor(t, fresh, time.Minute, nil, "restore --from-bucket file://"+bucket+" --cluster-id "+filepath.Base(name))
 	}
+	_, complete, _ := countOnce(fresh, "a", "m[1h]")
+	require.False(t, complete, "the old disk has found that it lacks points, and the restore brings that mark")
+	acceptLoss(t, []*localcluster.Node{fresh})
 	assert.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"), "the points of the tenant that is newer than the copy")
 	a.url = fresh.URL
 	assert.Contains(t, a.call("GET", "/prometheus/config/v1/rules", "").body, "Newer")

@@ -1,0 +1,29 @@
+# Tests that changed with the head in the bucket
+
+[The head](../one-head-in-the-bucket.md) changes what is in a bucket, and what a copy or an old disk may do.
+
+## In `shard`
+
+The stories with a bucket run at cluster version 8 with their old seeds and assertions, since an upgrade still uses that code. `TestStoriesWithAHead` also runs those that apply at version 9, the random histories among them.
+There the bucket may have `head` and `probe` beside its blocks, and a stale leader counts as refused when it acts, since it no longer gets as far as the log. The three tests of scrubbing run only at version 9, and one reads `head` in place of the saved list.
+
+| Marked test, now deleted | In its place |
+|---|---|
+| D59: two variants of `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead` | `TestAnUploadThatNoHeadEverNamedIsCollectedThoughTheHeadIsDamaged` |
+| D70: `TestALeaderGoesBackFromALostMergedBlockThoughTheBucketRefusesWhatIsMissing` | `TestNothingIsSealedIntoABucketThatRefusesWhatIsMissingUntilItIsMended`, `TestALeaderThatNeverSawALostBlockBuildsItAgain` |
+| D72: `TestALogThatHasGoneBackSalvagesFromAListOfAnotherID`, `TestALogThatHasGoneBackTwiceSealsThoughItWentBackToDeletedBlocks` | `TestARecoveredLogHasEverySealedPointThoughTheHeadHasAnotherID`, `TestAnOldDiskKeepsItsOwnPointsAndSetsTheHeadAside` |
+| L70: `TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket`, in `deletion` | `TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints`, which removes the records as that copy would |
+| D27: `TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint` | `TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown`, which asserts the limit |
+
+The marked tests of [L11](../bugs/l11-recover-brings-back-deletions.md) and [D65](../bugs/d65-a-rescue-of-old-blocks-keeps-the-later-value.md) keep their stories, and assert the limits.
+
+## In `test/cluster`
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAnOldCopyOfAClusterOverwritesNothingNewerInTheBucket` | Demands a mark and accepts the loss, before its old assertions | **It failed first.** The old disk now marks its answers, where it used to be silently short, and a restore carries that on |
+| `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Waits for the copy to refuse, in place of its second list | A copy seals nothing |
+| `TestAMajorityThatRestartsWithACopyOfTheBucketLosesNoPoint` | Waits until the address is recorded. Then waits for the refusal and demands that the copy has no block, in place of waiting for the seal | Nothing is sealed into a bucket at another address |
+| `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne`, `TestPointsThatWereSealedAfterALossBringItsMark`, `TestARestoreFromTheBucketDoesNotSucceedWithLess` | Wait for, or hide, `head` in place of a saved list | The list is there now |
+
+Second reading: pending.
