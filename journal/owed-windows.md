@@ -16,7 +16,7 @@ Only a person gives a window up, with `tidemark rules skip`. That leaves a plain
 | The whole group owes the window | About fifteen lines. But one recorder then stops every rule of its group, and of each group that reads any of those. That makes D15 the common case. |
 | Give up by itself, after a time or once a successor works | Not built here. The reader then judges a hole, which is the false page that gaps were made to prevent. |
 | A next window for each rule | Not built. A healthy window's entry takes 19 bytes whatever the number of rules, and edits, rewinds and batches all rely on one next window. |
-| **Owe, and stay behind in a lane** | The faults changed neither pages nor points in any of 150 histories. A group that never owes writes the same entries as before, less the gaps' fields. |
+| **Owe, and stay behind in a lane** | The faults changed neither pages nor points in any of 240 histories. A group that never owes writes the same entries as before, less the gaps' fields. |
 
 ## Lanes
 
@@ -30,7 +30,9 @@ A lane is one more `rulestate.Group`, with a job of its own, so it passes throug
 - **The main lane always goes on, even empty.** A reader waits for main lanes as a whole group, and for side lanes rule by rule. So a healthy tenant never splits, and nobody guesses by a timer whether a delay will last.
 
 An owed window is tried once in an interval, or every 30 s if that is sooner. With its early pass, the rule is queried at most twice as often as when it is well, which a test asserts.
-A waiting reader asks for its dependency's progress every 2 s, as before. We did not measure many tenants owing at once.
+A waiting reader asks for its dependency's progress every 2 s, as before.
+In the simulated world, 50 recorders with a reader each made 1,000 queries in five healthy minutes, and 994 while all owed. The whole simulation took 0.63 to 0.66 s of processor time in three healthy runs, and 3.9 to 4.0 s while they owed. We did not profile the difference.
+Scaled up, one such pair in each of 30,000 tenants would take about eight cores in all. That was not run, and a real network would add to it.
 
 All recorded series now share one ceiling, twice `max_series`. At the old 110%, a modest burst would have held their readers.
 
@@ -47,7 +49,7 @@ Its faults are no room, a costly query, a bug, a lost block and a bucket that is
 
 The last two do not depend on lanes, and by reading, any long hold had them.
 
-To see whether it can fail, we took out four guards, one at a time. Without the wait for other lanes it failed in 9 of 12 histories, and without holding back a later writer in 8.
+Before it had outages, we compared it with gaps, and took out four guards, one at a time. Without the wait for other lanes it failed in 9 of 12 histories, and without holding back a later writer in 8.
 It missed the other two, which now have tests of their own: storing a rule's output before a later rule overwrites its input, and not recording a series ahead once it has been left out.
 
 By hand, we upgraded three real nodes of 8159ec6b while 300 recorders lacked room, rolled one back, and finalized. At each of six looks, four readers that would fire for a short count were inactive, and no unrelated alert was held. The recorders then owed their windows, and made them up once they had room.
