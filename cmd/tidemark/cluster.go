@@ -51,13 +51,14 @@ addresses, process id and command. A node that dies is not restarted; its comman
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes")
+	f.IntVar(&cfg.Zones, "zones", 0, "how many zones to put the nodes into, in order")
 	f.IntVar(&cfg.Intakes, "intakes", 0, "how many of the first nodes take writes; a few dozen at most (default all)")
 	f.StringVar(&cfg.Dir, "data", "./data", "the `folder` for all nodes' data and logs")
 	f.IntVar(&cfg.Port, "port", 9400, "the first node's HTTP port; the others follow")
 	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
-	f.StringVar(&cfg.ExternalURL, "external-url", "", "the load balancer's `URL`, by which senders and people reach the cluster")
+	f.StringVar(&cfg.ExternalURL, "external-url", "", externalURLUsage)
 	f.StringVar(&bucket, "bucket", "", bucketUsage)
 	return cmd
 }

@@ -39,7 +39,7 @@ the command worked and found something that needs attention.`,
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run it:", serveCommand(), clusterCommand(), recoverCommand())
+	group("Run it:", serveCommand(), cli.InitCommand(), clusterCommand(), recoverCommand())
 	group("Use it:", cli.Commands()...)
 	return root
 }

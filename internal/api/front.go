@@ -29,28 +29,43 @@ type Backend struct {
 // for one if need be. The zero value is ready to use.
 type FrontHandler struct {
 	backend atomic.Pointer[Backend]
+	init    atomic.Pointer[http.Handler]
+}
+
+// SetInit has h, unless it is nil, serve /admin/init while there is no Backend.
+func (f *FrontHandler) SetInit(h http.Handler) { f.init.Store(&h) }
+
+// handlerFor returns what can serve a request now, or nil.
+func (f *FrontHandler) handlerFor(r *http.Request) http.Handler {
+	if b := f.backend.Load(); b != nil {
+		return b.Handler
+	}
+	if h := f.init.Load(); h != nil && r.URL.Path == "/admin/init" {
+		return *h
+	}
+	return nil
 }
 
 // SetBackend passes requests to b from now on. With nil, they wait again.
 func (f *FrontHandler) SetBackend(b *Backend) { f.backend.Store(b) }
 
 func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	b := f.backend.Load()
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
-		serveReady(w, r, b)
+		serveReady(w, r, f.backend.Load())
 	default:
-		for deadline := time.Now().Add(startupTimeout); b == nil && time.Now().Before(deadline); b = f.backend.Load() {
+		h := f.handlerFor(r)
+		for deadline := time.Now().Add(startupTimeout); h == nil && time.Now().Before(deadline); h = f.handlerFor(r) {
 			time.Sleep(50 * time.Millisecond)
 		}
-		if b == nil {
+		if h == nil {
 			rest.Fail(w, http.StatusServiceUnavailable,
 				"this node is still looking for its cluster; its log says what it waits for")
 			return
 		}
-		b.Handler.ServeHTTP(w, r)
+		h.ServeHTTP(w, r)
 	}
 }
 

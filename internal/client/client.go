@@ -17,7 +17,11 @@ import (
 )
 
 // Cluster is any node of a cluster, and who is calling it. Only URL is needed.
-type Cluster struct{ URL, Tenant, Token string }
+type Cluster struct {
+	URL, Tenant, Token string
+	// Transport replaces the default one, if it is set.
+	Transport http.RoundTripper
+}
 
 // As returns c for another tenant.
 func (c Cluster) As(tenant string) Cluster {
@@ -61,6 +65,7 @@ func (c Cluster) Do(ctx context.Context, method, path string, body []byte, heade
 	}
 	c.Identify(req.Header)
 	caller := *http.DefaultClient
+	caller.Transport = cmp.Or(c.Transport, caller.Transport)
 	caller.CheckRedirect = checkRedirect
 	resp, err := caller.Do(req)
 	if err != nil {

@@ -38,6 +38,8 @@ type Config struct {
 	Nodes int
 	// Intakes is how many of the first nodes take writes. With 0 all do.
 	Intakes int
+	// Zones, unless it is 0, divides the first nodes into so many zones, in order. Later nodes go to each in turn.
+	Zones int
 	// Port is the first node's HTTP port; the others follow. With 0 they get free ones.
 	Port int
 	// Partitions and Replicas are the server's defaults if 0.
@@ -60,9 +62,12 @@ type Cluster struct {
 	// Nodes grows with Add.
 	Nodes []*Node `json:"nodes"`
 
-	cfg    Config
-	seeds  []string
-	output sync.Mutex
+	cfg   Config
+	seeds []string
+	// needsInit says that Start must found the cluster. id is set once Init has.
+	needsInit bool
+	id        string
+	output    sync.Mutex
 }
 
 // Start starts the nodes and returns once all are ready and cluster.json is written.
@@ -78,6 +83,12 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 			break
 		}
 	}
+	if err == nil && c.needsInit {
+		err = c.Init(ctx)
+	}
+	if len(c.Nodes) > maxSeeds {
+		c.giveID()
+	}
 	if err == nil {
 		err = c.WaitReady(ctx)
 	}
@@ -91,6 +102,9 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 func plan(cfg Config) (_ *Cluster, err error) {
 	if cfg.Nodes < 1 {
 		return nil, errors.New("a cluster needs at least 1 node")
+	}
+	if cfg.Zones < 0 || cfg.Zones > cfg.Nodes {
+		return nil, fmt.Errorf("%d nodes cannot be put into %d zones", cfg.Nodes, cfg.Zones)
 	}
 	if cfg.Binary == "" {
 		cfg.Binary, err = SiblingBinary()
@@ -119,8 +133,13 @@ func plan(cfg Config) (_ *Cluster, err error) {
 			c.seeds = append(c.seeds, n.Peer)
 		}
 	}
+	var expect []string
+	if !hasInit(cfg.Binary) {
+		expect = []string{"--expect", strconv.Itoa(cfg.Nodes)}
+	}
+	c.needsInit = expect == nil && cfg.Nodes > 1 && c.isNew()
 	for i, n := range c.Nodes {
-		n.Command = c.command(i, "--expect", strconv.Itoa(cfg.Nodes))
+		n.Command = c.command(i, expect...)
 		if err := cmp.Or(awaitFree(strings.TrimPrefix(n.URL, "http://")), awaitFree(n.Peer)); err != nil {
 			return nil, fmt.Errorf("%s: %w; stop what listens there, which may be an earlier start of this cluster", n.Name, err)
 		}
@@ -180,6 +199,9 @@ func (c *Cluster) command(i int, more ...string) []string {
 	if c.cfg.Replicas != 0 {
 		argv = append(argv, "--replicas", strconv.Itoa(c.cfg.Replicas))
 	}
+	if c.cfg.Zones != 0 {
+		argv = append(argv, "--zone", c.zone(i))
+	}
 	if c.cfg.Intakes != 0 && i >= c.cfg.Intakes {
 		argv = append(argv, "--roles", "storage,query")
 	}
@@ -193,6 +215,13 @@ func (c *Cluster) command(i int, more ...string) []string {
 		argv = append(argv, c.cfg.Args(i)...)
 	}
 	return argv
+}
+
+func (c *Cluster) zone(i int) string {
+	if i < c.cfg.Nodes {
+		return fmt.Sprint("zone-", i*c.cfg.Zones/c.cfg.Nodes)
+	}
+	return fmt.Sprint("zone-", i%c.cfg.Zones)
 }
 
 func (c *Cluster) freeAddress() string {
@@ -232,8 +261,7 @@ func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.It
 
 func (c *Cluster) file() string { return filepath.Join(c.cfg.Dir, "cluster.json") }
 
-// WaitReady waits until every running node is ready, and writes cluster.json.
-func (c *Cluster) WaitReady(ctx context.Context) error {
+func (c *Cluster) awaitNodes(ctx context.Context) error {
 	waits, ctx := errgroup.WithContext(ctx)
 	waits.SetLimit(16)
 	for _, n := range c.Nodes {
@@ -241,7 +269,12 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			waits.Go(func() error { return n.WaitReady(ctx) })
 		}
 	}
-	if err := waits.Wait(); err != nil {
+	return waits.Wait()
+}
+
+// WaitReady waits until every running node is ready, and writes cluster.json.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	if err := c.awaitNodes(ctx); err != nil {
 		return err
 	}
 	data, err := json.MarshalIndent(c, "", "  ")
@@ -255,7 +288,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 }
 
 // Add starts one more node, and waits until it is ready. It is told of the founders,
-// which may be down or gone, and of some later nodes that are running.
+// which may be down or gone, and of some later nodes that are running. A cluster of one is restarted for it.
 func (c *Cluster) Add(ctx context.Context) (*Node, error) {
 	founders := min(c.cfg.Nodes, maxSeeds)
 	c.seeds = c.seeds[:founders]
@@ -266,8 +299,15 @@ func (c *Cluster) Add(ctx context.Context) (*Node, error) {
 	}
 	n := c.newNode()
 	n.Command = c.command(len(c.Nodes) - 1)
+	c.giveID()
 	if err := n.Start(); err != nil {
 		return n, err
+	}
+	if len(c.Nodes) == 2 {
+		if err := c.Nodes[0].invite(n); err != nil {
+			return n, err
+		}
+		return n, c.awaitNodes(ctx)
 	}
 	return n, n.WaitReady(ctx)
 }

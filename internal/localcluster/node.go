@@ -129,7 +129,9 @@ func (n *Node) start(env ...string) error {
 	if err != nil {
 		return err
 	}
+	n.mu.Lock()
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
+	n.mu.Unlock()
 	cmd.Env = append(n.environment(), env...)
 	cmd.Stdout = log
 	cmd.Stderr = log

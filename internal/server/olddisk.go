@@ -13,7 +13,10 @@ import (
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
-const diskCheckEvery = 200 * time.Millisecond
+const (
+	diskCheckEvery = 200 * time.Millisecond
+	remindEvery    = time.Minute
+)
 
 // gone reports whether a member will never come back, so that the logs need not wait for its word. A folder that is known to be
 // a copy takes only the operator's word for that: the member may have acknowledged writes with the original, which are then lost.

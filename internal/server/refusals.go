@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -78,8 +79,8 @@ func (n *node) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{
 }
 
 // handler serves the node's routes.
-func (n *node) handler() http.Handler {
-	handler := api.Handler(n.routes, n.authorizer, n.cfg.Logger)
+func (n *node) handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
+	handler := api.Handler(routes, authorizer, n.cfg.Logger)
 	if n.cfg.AdminToken != "" || n.cfg.Insecure {
 		return handler
 	}

@@ -16,6 +16,7 @@ import (
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	n.shares.Note(q)
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
+	report.LacksExternalURL = n.lacksExternalURL()
 	report.Detours = n.detours()
 	report.Awaits = n.host.DiskCheck().Awaited
 	report.DiskFreeBytes, _ = n.env.disk.Free()
@@ -98,6 +99,15 @@ func (n *node) exportGauges() {
 			}
 		}
 		return count
+	})
+	gauge("tidemark_external_url_missing", "1 if this node is open to other machines without --external-url.", func() int64 {
+		if n.lacksExternalURL() {
+			return 1
+		}
+		return 0
+	})
+	gauge("tidemark_kept_disks", "Old disks in kept/, which only the operator deletes.", func() int64 {
+		return int64(n.dir.Kept())
 	})
 	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
 		free, _ := n.env.disk.Free()

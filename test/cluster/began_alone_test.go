@@ -12,38 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-// The first node returns with a copy of its disk from when it was alone, while the others are down. It acknowledges a
-// dashboard. When the others return, it must keep its disk, as it does after a point, a rule or a setting.
-func TestADashboardSavedAloneIsNotThrownAway(t *testing.T) {
-	t.Parallel()
-	c := growFromOne(t)
-	c.Kill()
-	loseMachines(t, c.Cluster)
-	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
-	require.NoError(t, c.first.Restart(patiently(t)))
-	m := team{t: t, id: "a", url: c.first.URL}
-	m.must("PUT", "/api/v1/dashboards/shop", `{"title": "The shop"}`)
-
-	for _, n := range c.others {
-		require.NoError(t, n.Start())
-	}
-	eventually(t, func(t *assert.CollectT) {
-		require.NotEmpty(t, logLines(c.first, "rejoining as a new node", "this node has stopped serving"))
-	})
-	if rejoined := logLines(c.first, "rejoining as a new node"); rejoined != nil {
-		require.NoError(t, c.WaitReady(patiently(t)))
-		settle(t, 3, c.Nodes...)
-		time.Sleep(5 * time.Second)
-		kept, _ := filepath.Glob(c.first.Data + "/discarded/*")
-		require.Equal(t, http.StatusOK, m.call("GET", "/api/v1/dashboards/shop", "").status, "%q; folders kept: %d", rejoined, len(kept))
-	}
-}
-
-// On loopback a node may grow without a --join, and then only its peers file says that it has.
 func TestAFirstNodeThatHasForgottenGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	for name, forget := range forgetfulDisks() {
@@ -52,6 +22,7 @@ func TestAFirstNodeThatHasForgottenGivesNoShortAnswer(t *testing.T) {
 			c := growFromOne(t)
 			formerID := c.first.ID()
 			c.Kill()
+			loseMachines(t, c.Cluster)
 			require.NoError(t, forget(c))
 			c.startFirstAlone(t)
 			for _, n := range c.others {
@@ -61,18 +32,6 @@ func TestAFirstNodeThatHasForgottenGivesNoShortAnswer(t *testing.T) {
 			c.awaitRejoin(t, formerID)
 		})
 	}
-}
-
-func TestAFirstNodeOnANewMachineGivesNoShortAnswer(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "L12", "points in an answer that is marked complete") {
-		return
-	}
-	c := growFromOne(t)
-	c.Kill()
-	loseMachines(t, c.Cluster)
-	require.NoError(t, c.first.Wipe())
-	c.startFirstAlone(t)
 }
 
 // startFirstAlone starts the first node while the others are down, and fails if it gives a short answer.
@@ -85,28 +44,14 @@ func (c grownCluster) startFirstAlone(t *testing.T) {
 	}
 }
 
-func TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted(t *testing.T) {
-	t.Parallel()
-	c := growFromOne(t)
-	c.Kill()
-	require.NoError(t, c.first.Wipe())
-	require.NoError(t, c.others[0].Wipe())
-	require.NoError(t, c.first.Start())
-	awaitLog(t, c.first, "members=["+c.others[1].Peer+"]")
-	require.NoError(t, c.others[1].Wipe())
-	require.NoError(t, c.first.WaitReady(patiently(t)))
-}
-
 // A single node listens for peers on loopback by default, so it needs another peer address in order to grow.
-func TestAFirstNodeLearnsFromItsBucketAtAnotherAddress(t *testing.T) {
+func TestAFirstNodeThatGrewAtAnotherAddressGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
-	root := t.TempDir()
-	c, f := start(t, 1, "--bucket", "file://"+root), &feed{tenant: "a"}
+	c, f := start(t, 1), &feed{tenant: "a"}
 	first := c.Nodes[0]
 	f.write(t, first.URL)
 	first.Stop()
 	growAtAnotherAddress(t, c)
-	awaitObject(t, root+"/catalogs/*", c.Nodes[2].Peer)
 
 	c.Kill()
 	loseMachines(t, c)
@@ -152,42 +97,12 @@ func TestAnOldDiskThatListsFormerMembersWaitsForItsJoin(t *testing.T) {
 	}
 }
 
-func TestADashboardSavedOnAnEmptyDiskIsNotThrownAway(t *testing.T) {
+func TestANodeGrowsOnlyWithFlagsThatOutliveItsDisk(t *testing.T) {
 	t.Parallel()
-	c := growFromOne(t)
-	formerID := c.first.ID()
-	c.Kill()
-	loseMachines(t, c.Cluster)
-	require.NoError(t, c.first.Wipe())
-	require.NoError(t, c.first.Restart(patiently(t)))
-	const path = "/api/v1/dashboards/mine"
-	require.Equal(t, http.StatusOK, call("PUT", c.first.URL+path, `{"title": "mine"}`, "X-Scope-OrgID", "a").status)
-	for _, n := range c.others {
-		require.NoError(t, n.Start())
-	}
-	stopped := false
-	eventually(t, func(t *assert.CollectT) {
-		ready := call("GET", c.first.URL+"/-/ready", "")
-		stopped = strings.Contains(ready.body, "belongs to a cluster")
-		require.True(t, stopped || (ready.status == http.StatusOK && stateOf(t, c.others[0], ready.header.Get("X-Tidemark-Node")) != ""))
-	})
-	if !stopped {
-		c.awaitRejoin(t, formerID)
-		a := call("GET", c.first.URL+path, "", "X-Scope-OrgID", "a")
-		require.Equal(t, http.StatusOK, a.status, "the node rejoined by itself, without the dashboard: %s", a.body)
-	}
-}
-
-// The first node's address is no loopback one by its spelling, though it leads there.
-func TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk(t *testing.T) {
-	t.Parallel()
-	c, f := start(t, 1, "--insecure"), &feed{tenant: "a"}
+	c, f := start(t, 1), &feed{tenant: "a"}
 	first := c.Nodes[0]
 	f.write(t, first.URL)
 	first.Stop()
-	dropFlags(first, "--join", "--expect")
-	first.Command = append(first.Command, "--advertise", strings.Replace(first.Peer, "127.0.0.1", "LOCALHOST", 1))
-	require.NoError(t, first.Restart(patiently(t)))
 	brief, cancel := context.WithCancel(t.Context())
 	cancel()
 	var peers []string
@@ -195,7 +110,9 @@ func TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk(t *test
 		n, _ := c.Add(brief) // It is not ready yet.
 		peers = append(peers, n.Peer)
 	}
-	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, logLines(c.Nodes[1], "msg=ready", "still looking")) })
+	dropFlags(first, "--join")
+	require.NoError(t, first.Restart(patiently(t)))
+	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, logLines(c.Nodes[1], "msg=ready", "lets no node")) })
 	require.NotEmpty(t, logLines(c.Nodes[1], "restart it with a --join"))
 
 	first.Stop()

@@ -40,8 +40,13 @@ func TestASingleNodeGrowsAndIsThenRemoved(t *testing.T) {
 	t.Parallel()
 	c, f := start(t, 1), &feed{tenant: "a"}
 	first := c.Nodes[0]
+	brief, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _ = c.Add(brief) // It restarts the first node, and waits for neither.
+	require.NoError(t, first.WaitReady(patiently(t)))
 	during(t, f, first, func() {
-		for range 3 {
+		require.NoError(t, c.WaitReady(t.Context()))
+		for range 2 {
 			_, err := c.Add(t.Context())
 			require.NoError(t, err)
 		}

@@ -14,13 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A grownCluster began as one node without --join, and has three now.
+// A grownCluster began as one node without --join, which was given one in order to grow. It has three nodes now.
 type grownCluster struct {
 	*localcluster.Cluster
 	feed   *feed
@@ -28,8 +27,6 @@ type grownCluster struct {
 	others []*localcluster.Node
 	// oldDisk is a copy of the first node's data folder from when it was alone.
 	oldDisk string
-	// oldState is a copy of its folder for state from the same time.
-	oldState string
 }
 
 func growFromOne(t *testing.T, args ...string) grownCluster {
@@ -38,10 +35,7 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 	c.feed.write(t, c.first.URL)
 	c.first.Kill()
 	require.NoError(t, c.first.SaveDisk(c.oldDisk))
-	c.oldState = t.TempDir()
-	require.NoError(t, os.MkdirAll(c.first.StateDir(), 0o700))
-	require.NoError(t, os.CopyFS(c.oldState, os.DirFS(c.first.StateDir())))
-	dropFlags(c.first, "--join", "--expect")
+	dropFlags(c.first, "--join")
 	require.NoError(t, c.first.Restart(patiently(t)))
 	c.feed.write(t, c.first.URL)
 	for range 2 {
@@ -57,7 +51,7 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 // growAtAnotherAddress restarts a single node with a new peer address, and adds two nodes.
 func growAtAnotherAddress(t *testing.T, c *localcluster.Cluster) {
 	first := c.Nodes[0]
-	dropFlags(first, "--join", "--expect", "--peer-listen")
+	dropFlags(first, "--join", "--peer-listen")
 	first.Peer = localcluster.FreeAddress()
 	first.Command = append(first.Command, "--peer-listen", first.Peer)
 	require.NoError(t, first.Restart(patiently(t)))
@@ -156,7 +150,6 @@ func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)
 	formerID := c.first.ID()
-	awaitLog(t, c.first, "give it a --join")
 	c.first.Kill()
 	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.Wipe())
@@ -166,7 +159,7 @@ func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
 }
 
 // Once its replicas have been rebuilt elsewhere, no log has a reason to call it.
-func TestAWipedFirstNodeIsCalledThoughItHasBeenDeadForLong(t *testing.T) {
+func TestAWipedFirstNodeRejoinsThoughItHasBeenDeadForLong(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t, "--dead-after", "3s")
 	c.first.Kill()
@@ -180,97 +173,66 @@ func TestAWipedFirstNodeIsCalledThoughItHasBeenDeadForLong(t *testing.T) {
 	askUntilComplete(t, c.feed, c.first)
 }
 
-func TestAFirstNodeThatIsReachedLateRejoinsIfItTookNoWrites(t *testing.T) {
+// A machine that is restored whole, even with its memory, also has the flags with which it ran alone.
+func TestAFirstNodeThatWasRestoredWithItsFlagsKeepsItsWritesAndRejoins(t *testing.T) {
 	t.Parallel()
-	for name, forget := range forgetfulDisks() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := growFromOne(t)
-			formerID := c.first.ID()
-			c.Kill()
-			loseMachines(t, c.Cluster)
-			require.NoError(t, forget(c))
-			require.NoError(t, c.first.Restart(patiently(t)))
-			for _, n := range c.others {
-				require.NoError(t, n.Start())
-			}
-			c.awaitRejoin(t, formerID)
-		})
+	c, stray := growFromOne(t), &feed{tenant: "a"}
+	formerID := c.first.ID()
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	dropFlags(c.first, "--join")
+	require.NoError(t, c.first.Restart(patiently(t)))
+	stray.write(t, c.first.URL)
+	a := team{t: t, id: "a", url: c.first.URL}
+	a.must("PUT", "/api/v1/dashboards/shop", `{"title": "The shop"}`)
+	c.first.Kill()
+	require.NoError(t, c.first.Restart(patiently(t)))
+	for _, n := range c.others {
+		require.NoError(t, n.Start())
 	}
+	c.awaitRejoin(t, formerID)
+	awaitLog(t, c.first, filepath.Join(c.first.Data, "kept/1"))
+	require.Contains(t, call("GET", c.first.URL+"/metrics", "").body, "tidemark_kept_disks 1\n")
+
+	// The operator does what the runbook says.
+	rescue := start(t, 1).Nodes[0]
+	rescue.Kill()
+	require.NoError(t, rescue.RestoreDisk(filepath.Join(c.first.Data, "kept/1")))
+	require.NoError(t, rescue.Restart(patiently(t)))
+	place := t.TempDir()
+	shell{node: rescue}.run(t, "backup "+place, 0, "1 tenant")
+	shell{node: c.first}.run(t, "restore "+place, 0, "points")
+	c.feed.acked = slices.Sorted(slices.Values(append(c.feed.acked, stray.acked...)))
+	c.feed.check(t, c.Nodes...)
+	require.Contains(t, a.call("GET", "/api/v1/dashboards/shop", "").body, "The shop")
 }
 
-func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) {
+// With neither its disk nor its flags, a node on loopback is a plain "tidemark serve".
+func TestANewDatabaseAtAMembersAddressMixesNothingWithItsCluster(t *testing.T) {
 	t.Parallel()
-	for name, forget := range forgetfulDisks() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, stray := growFromOne(t), &feed{tenant: "a"}
-			formerID := c.first.ID()
-			c.Kill()
-			loseMachines(t, c.Cluster)
-			require.NoError(t, forget(c))
-			require.NoError(t, c.first.Restart(patiently(t)))
-			stray.write(t, c.first.URL)
-			// After a restart, only its disk can tell the node that it has taken writes.
-			c.first.Kill()
-			require.NoError(t, c.first.Restart(patiently(t)))
-			for _, n := range c.others {
-				require.NoError(t, n.Start())
-			}
-			refusesAll := func() {
-				eventually(t, func(t *assert.CollectT) {
-					require.Contains(t, call("GET", c.first.URL+"/-/ready", "").body, "belongs to a cluster")
-				})
-				require.Equal(t, http.StatusServiceUnavailable, stray.ask(c.first.URL, "").status)
-				refused := stray.send(c.first.URL, time.Now().UnixMilli())
-				require.Equal(t, http.StatusServiceUnavailable, refused.status)
-				require.NotEmpty(t, refused.header.Get("Retry-After"))
-			}
-			refusesAll()
-			awaitLog(t, c.first, "tidemark backup")
-			require.NoError(t, c.others[0].WaitReady(patiently(t)))
-			c.feed.check(t, c.others[0])
+	c, stray := growFromOne(t), &feed{tenant: "a"}
+	asMember := slices.Clone(c.first.Command)
+	c.first.Kill()
+	require.NoError(t, c.first.Wipe())
+	dropFlags(c.first, "--join")
+	require.NoError(t, c.first.Restart(patiently(t)))
+	stray.write(t, c.first.URL)
+	c.feed.write(t, c.others[0].URL)
+	c.feed.check(t, c.others...)
 
-			// It remembers, though nobody is there to tell it again.
-			c.Kill()
-			require.NoError(t, c.first.Start())
-			refusesAll()
-
-			// The operator does what the log says.
-			c.first.Stop()
-			rescue := start(t, 1).Nodes[0]
-			rescue.Kill()
-			require.NoError(t, rescue.RestoreDisk(c.first.Data))
-			require.NoError(t, c.first.Wipe())
-			require.NoError(t, rescue.Restart(patiently(t)))
-			for _, n := range c.others {
-				require.NoError(t, n.Start())
-			}
-			require.NoError(t, c.WaitReady(patiently(t)))
-			require.NoError(t, c.first.Start())
-			c.awaitRejoin(t, formerID)
-			place := t.TempDir()
-			shell{node: rescue}.run(t, "backup "+place, 0, "1 tenant")
-			shell{node: c.first}.run(t, "restore "+place, 0, "points")
-			c.feed.acked = append(c.feed.acked, stray.acked...)
-			c.feed.check(t, c.Nodes...)
-		})
-	}
+	c.first.Kill()
+	alone := c.first.Command
+	c.first.Command = asMember
+	said, err := c.first.Try(patiently(t), asMember[0])
+	require.Error(t, err)
+	require.Contains(t, said, "belongs to cluster")
+	c.first.Command = alone
+	require.NoError(t, c.first.Restart(patiently(t)))
+	stray.check(t, c.first)
 }
 
-// A restored machine's clock may go on from the time of its snapshot, which is before the cluster grew.
-func TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	requireStrayWritesKept(t, func(beforeGrowth int64) int64 { return beforeGrowth + 1 })
-}
-
-// Such a machine goes on in the run that it was saved in, and so makes no new note before it takes writes.
-func TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	requireStrayWritesKept(t, func(beforeGrowth int64) int64 { return beforeGrowth })
-}
-
-// A copy of a running node's disk ends where no run did, here in a torn write. The peers file shows that no memory came back with it.
+// A copy of a running node's disk ends where no run did, here in a torn write.
 func TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine(t *testing.T) {
 	t.Parallel()
 	requireRejoinFromRunningCopy(t, growFromOne(t))
@@ -301,24 +263,11 @@ func TestAFirstNodeRejoinsFromARunningCopyThoughItHasMovedSinceItGrew(t *testing
 	requireRejoinFromRunningCopy(t, c)
 }
 
-// TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites demands the opposite of such a disk.
-func TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "L97", "the node waits for the operator") {
-		return
-	}
-	c := growFromOne(t)
-	require.NoError(t, os.Remove(filepath.Join(c.oldDisk, "node/state-mark")))
-	formerID := c.first.ID()
-	startFromRunningCopy(t, c)
-	require.NotContains(t, awaitVerdict(t, c.first), "has stopped serving", "the node waits for the operator")
-	c.awaitRejoin(t, formerID)
-}
-
 func requireRejoinFromRunningCopy(t *testing.T, c grownCluster) {
 	formerID := c.first.ID()
 	startFromRunningCopy(t, c)
 	c.awaitRejoin(t, formerID)
+	require.DirExists(t, filepath.Join(c.first.Data, "kept/1/node/log"))
 }
 
 func startFromRunningCopy(t *testing.T, c grownCluster) {
@@ -331,161 +280,6 @@ func startFromRunningCopy(t *testing.T, c grownCluster) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(last, append(whole, 1), 0o600))
 	require.NoError(t, c.first.Start())
-}
-
-// requireStrayWritesKept has the first node take a write on its old disk, and restart before its cluster reaches it. noted returns
-// the note of lone writes that the restored machine would have left there, given the one that the disk had.
-func requireStrayWritesKept(t *testing.T, noted func(beforeGrowth int64) int64) {
-	c := growFromOne(t)
-	c.Kill()
-	loseMachines(t, c.Cluster)
-	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
-	dir := datadir.Dir{FS: vfs.OS(c.first.Data)}
-	beforeGrowth, err := dir.WroteAlone()
-	require.NoError(t, err)
-	require.NoError(t, c.first.Restart(patiently(t)))
-	(&feed{tenant: "a"}).write(t, c.first.URL)
-	c.first.Kill()
-	require.NoError(t, dir.SaveWroteAlone(noted(beforeGrowth)))
-	require.NoError(t, c.first.Restart(patiently(t)))
-	for _, n := range c.others {
-		require.NoError(t, n.Start())
-	}
-	eventually(t, func(t *assert.CollectT) {
-		log, _ := os.ReadFile(c.first.Log())
-		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
-	})
-	kept, err := dir.Displaced()
-	require.NoError(t, err)
-	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")
-}
-
-func TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, state string) {
-		mountState(t, n, state)
-		awaitLog(t, n, "seems to have been restored")
-		n.Kill()
-	})
-}
-
-func TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, state string) {
-		mountState(t, n, state)
-		(&feed{tenant: "a"}).write(t, n.URL)
-		n.Kill()
-	})
-}
-
-// The folder for state is out of reach for as long as the process runs, as when its mount is late.
-func TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	t.Run("it has never seen the folder", func(t *testing.T) {
-		t.Parallel()
-		c := growFromOne(t)
-		c.oldState = t.TempDir()
-		requireRestoredProcessKeepsWrites(t, c, func(n *localcluster.Node, _ string) { n.Kill() })
-	})
-	t.Run("it saw the folder before it was saved", func(t *testing.T) {
-		t.Parallel()
-		requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) {
-			mountState(t, n, t.TempDir())
-			(&feed{tenant: "a"}).write(t, n.URL)
-			n.Kill()
-		})
-	})
-}
-
-// The last run before the growth had no mark, so the growth leaves that of an earlier run where it is. A process that is restored
-// from that run finds it there, and has no peers file at its own address.
-func TestARestoredProcessKeepsItsWritesIfItsMarkWasLeftBehindAtAnotherAddress(t *testing.T) {
-	t.Parallel()
-	c := grownCluster{Cluster: start(t, 1), feed: &feed{tenant: "a"}, oldDisk: filepath.Join(t.TempDir(), "old")}
-	c.first = c.Nodes[0]
-	dir, atOldAddress := datadir.Dir{FS: vfs.OS(c.first.Data)}, slices.Clone(c.first.Command)
-	c.feed.write(t, c.first.URL)
-	c.first.Kill()
-	require.NoError(t, c.first.SaveDisk(c.oldDisk))
-	beforeGrowth, err := dir.WroteAlone()
-	require.NoError(t, err)
-	require.NoError(t, dir.SaveStateMark(0))
-	growAtAnotherAddress(t, c.Cluster)
-	c.Kill()
-
-	atNewAddress := c.first.Command
-	c.first.Command = atOldAddress
-	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
-	require.NoError(t, c.first.Restart(patiently(t)))
-	c.feed.write(t, c.first.URL)
-	c.first.Kill()
-	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
-	c.first.Command = atNewAddress
-	requireDiskKept(t, c)
-}
-
-// Such a process may have been restored and never have seen its peers file, and nothing on its disk says so.
-func TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) {
-		n.Kill()
-		require.NoError(t, os.Remove(filepath.Join(n.Data, "node/state-mark")))
-	})
-}
-
-// The process reads just what it read before it was saved, and the newer folder is back at its next start.
-func TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
-		return
-	}
-	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) { n.Kill() })
-}
-
-// mountState puts a folder in the place of a node's folder for state, in one step.
-func mountState(t *testing.T, n *localcluster.Node, folder string) {
-	require.NoError(t, os.Symlink(folder, n.StateDir()+".next"))
-	require.NoError(t, os.Rename(n.StateDir()+".next", n.StateDir()))
-}
-
-// requireRestoredProcessKeepsWrites has the first node take a write on its old disk, under a note that its cluster knows. A restored
-// process has started long before, so it finds the old folder for state at first. end is given the present one, and must kill the node.
-func requireRestoredProcessKeepsWrites(t *testing.T, c grownCluster, end func(n *localcluster.Node, state string)) {
-	c.Kill()
-	hidden := filepath.Join(t.TempDir(), "state")
-	require.NoError(t, os.Rename(c.first.StateDir(), hidden))
-	mountState(t, c.first, c.oldState)
-	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
-	dir := datadir.Dir{FS: vfs.OS(c.first.Data)}
-	beforeGrowth, err := dir.WroteAlone()
-	require.NoError(t, err)
-	require.NoError(t, c.first.Restart(patiently(t)))
-	(&feed{tenant: "a"}).write(t, c.first.URL)
-	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
-	end(c.first, hidden)
-	mountState(t, c.first, hidden)
-	requireDiskKept(t, c)
-}
-
-// awaitVerdict returns a node's log once that says what becomes of its old disk.
-func awaitVerdict(t *testing.T, n *localcluster.Node) string {
-	var log []byte
-	eventually(t, func(t *assert.CollectT) {
-		log, _ = os.ReadFile(n.Log())
-		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
-	})
-	return string(log)
-}
-
-// requireDiskKept starts all nodes, and requires that the first waits for the operator.
-func requireDiskKept(t *testing.T, c grownCluster) {
-	for _, n := range c.Nodes {
-		require.NoError(t, n.Start())
-	}
-	awaitVerdict(t, c.first)
-	kept, err := datadir.Dir{FS: vfs.OS(c.first.Data)}.Displaced()
-	require.NoError(t, err)
-	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")
 }
 
 // Senders drop their data on a 401.
@@ -563,6 +357,7 @@ func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
 		c.first.Kill()
 		loseMachines(t, c.Cluster)
 		require.NoError(t, c.first.Wipe())
+		dropFlags(c.first, "--join")
 		c.first.Command = append(c.first.Command, "--cluster-secret", "the-secret-of-another-owner")
 		require.NoError(t, c.first.Restart(patiently(t)))
 		f.write(t, c.first.URL)
@@ -583,30 +378,4 @@ func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
 		f.write(t, n.URL)
 		f.check(t, n)
 	})
-}
-
-func TestAFirstNodeLearnsFromItsBucketThatItHasPeers(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	c := growFromOne(t, "--bucket", "file://"+root)
-	formerID := c.first.ID()
-	awaitObject(t, root+"/catalogs/*", c.others[1].Peer)
-	c.Kill()
-	loseMachines(t, c.Cluster)
-	for name, forget := range forgetfulDisks() {
-		c.first.Kill()
-		require.NoError(t, forget(c))
-		require.NoError(t, os.Remove(c.first.Log()))
-		require.NoError(t, c.first.Start())
-		eventually(t, func(t *assert.CollectT) {
-			log, _ := os.ReadFile(c.first.Log())
-			require.Regexp(t, "msg=ready|still looking for the cluster|waiting for another node", string(log))
-		})
-		require.Equal(t, http.StatusServiceUnavailable, c.feed.ask(c.first.URL, "").status, name)
-	}
-	for _, n := range c.others {
-		require.NoError(t, n.Start())
-	}
-	askUntilComplete(t, c.feed, c.first)
-	c.awaitRejoin(t, formerID)
 }

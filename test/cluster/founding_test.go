@@ -4,24 +4,29 @@ package cluster
 
 import (
 	"context"
+	"flag"
+	"math/rand/v2"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Nine nodes in three zones have the Helm chart's flags: --join names the first three, and all have --expect 3.
+// Nine nodes in three zones have the flags of an earlier Helm chart: --join names the first three, and all have --expect 3.
 // The site loses power. One zone returns first, and with empty disks. The other two return a few seconds later.
 func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
@@ -35,6 +40,7 @@ func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 	for i, n := range c.Nodes {
 		n.Command[slices.Index(n.Command, "--join")+1] = strings.Join([]string{c.Nodes[0].Peer, c.Nodes[1].Peer, c.Nodes[2].Peer}, ",")
 		n.Command = append(n.Command, "--expect", "3")
+		dropFlags(n, "--cluster-id")
 		if i%3 == 0 {
 			wiped = append(wiped, n)
 		}
@@ -66,9 +72,9 @@ func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 }
 
 // startZoned starts three founders in one zone, and four more nodes in two others, all with the same flags.
-func startZoned(t *testing.T, args ...string) (c *localcluster.Cluster, f *feed, founders, rest []*localcluster.Node) {
+func startZoned(t *testing.T) (c *localcluster.Cluster, f *feed, founders, rest []*localcluster.Node) {
 	zone := func(i int) []string {
-		return append([]string{"--zone", string("aaabbcc"[i]), "--expect", "3"}, args...)
+		return []string{"--zone", string("aaabbcc"[i]), "--expect", "3"}
 	}
 	c, f = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Args: zone}), &feed{tenant: "a"}
 	for range 4 {
@@ -106,15 +112,6 @@ func TestFoundersThatReturnEmptyRejoinTheirCluster(t *testing.T) {
 	f.check(t, rest[0])
 }
 
-// foundAgain has the founders return on new machines while the rest are down, and waits until one is ready or has had time to be.
-func foundAgain(t *testing.T) (f *feed, founders, rest []*localcluster.Node) {
-	c, f, founders, rest := startZoned(t)
-	c.Kill()
-	loseMachines(t, c)
-	startFounders(t, founders)
-	return f, founders, rest
-}
-
 func startFounders(t *testing.T, founders []*localcluster.Node) {
 	for _, n := range founders {
 		require.NoError(t, n.Start())
@@ -132,74 +129,92 @@ func requireNoShortAnswer(t *testing.T, n *localcluster.Node) {
 
 func TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer(t *testing.T) {
 	t.Parallel()
-	for name, inBucket := range map[string]bool{"on their machines": false, "on new machines with a bucket": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var args []string
-			root := t.TempDir()
-			if inBucket {
-				args = []string{"--bucket", "file://" + root}
-			}
-			c, f, founders, rest := startZoned(t, args...)
-			if inBucket {
-				awaitObject(t, root+"/catalogs/*", rest[len(rest)-1].Peer)
-			}
-			c.Kill()
-			if inBucket {
-				loseMachines(t, c)
-			}
-			startFounders(t, founders)
-			requireNoShortAnswer(t, founders[0])
-			for _, n := range rest {
-				require.NoError(t, n.Start())
-			}
-			askUntilComplete(t, f, founders[0])
-		})
-	}
-}
-
-func TestFoundersOnNewMachinesGiveNoShortAnswer(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "L20", "points in an answer that is marked complete") {
-		return
-	}
-	_, founders, _ := foundAgain(t)
+	c, f, founders, rest := startZoned(t)
+	c.Kill()
+	loseMachines(t, c)
+	startFounders(t, founders)
 	requireNoShortAnswer(t, founders[0])
-}
-
-func TestASecondClusterStopsWhenTheFirstReturns(t *testing.T) {
-	t.Parallel()
-	f, founders, rest := foundAgain(t)
-	(&feed{tenant: "stray"}).write(t, founders[0].URL)
 	for _, n := range rest {
 		require.NoError(t, n.Start())
 	}
-	for _, n := range founders {
-		awaitLog(t, n, "this node has stopped serving")
-		require.Equal(t, http.StatusServiceUnavailable, f.ask(n.URL, "").status)
-		require.NoDirExists(t, n.Data+"/discarded")
-	}
-	f.check(t, rest[0])
+	askUntilComplete(t, f, founders[0])
 }
 
-// The founders stop one by one, so the last may have lost its majority by the time that it is called.
-func TestTheLastNodeOfASecondClusterStopsToo(t *testing.T) {
+// Without the ID, the calls of the rest could be those of any cluster that once had these addresses.
+func TestFoundersThatReturnEmptyWithoutTheIDWaitUntilOneIsGivenIt(t *testing.T) {
 	t.Parallel()
-	f, founders, rest := foundAgain(t)
-	(&feed{tenant: "stray"}).write(t, founders[0].URL)
+	c, f, founders, rest := startZoned(t)
+	awaitLog(t, founders[0], "give it --cluster-id")
+	c.Kill()
+	loseMachines(t, c)
+	withID := slices.Clone(founders[2].Command)
 	for _, n := range founders {
-		n.Kill()
+		dropFlags(n, "--cluster-id")
 	}
-	last := founders[2]
-	require.NoError(t, last.Start())
-	awaitLog(t, last, "this node reaches no majority of the catalog")
+	startFounders(t, founders)
 	for _, n := range rest {
 		require.NoError(t, n.Start())
 	}
-	awaitLog(t, last, "this node has stopped serving")
-	require.Equal(t, http.StatusServiceUnavailable, f.ask(last.URL, "").status)
-	require.NoDirExists(t, last.Data+"/discarded")
-	f.check(t, rest[0])
+	requireNoShortAnswer(t, founders[0])
+	require.Equal(t, http.StatusServiceUnavailable, f.send(founders[0].URL, time.Now().UnixMilli()).status)
+
+	founders[2].Kill()
+	founders[2].Command = withID
+	require.NoError(t, founders[2].Start())
+	askUntilComplete(t, f, founders[0])
+}
+
+var wipeSeed = flag.Uint64("wipe.seed", 1, "the seed of TestAnyWipesAndRestartsLeaveOneCluster")
+
+// Each round begins with the disks as they were after the write. A majority may be wiped, so no answer is required.
+// But a disk that has a cluster must have the first one, and a complete answer must have every point.
+func TestAnyWipesAndRestartsLeaveOneCluster(t *testing.T) {
+	t.Parallel()
+	c, f, copies := start(t, 5, "--expect", "2"), &feed{tenant: "a"}, t.TempDir()
+	f.write(t, c.Nodes[0].URL)
+	id := savedCatalog(t, c.Nodes[0]).InitialCluster.Cluster.ID
+	c.Kill()
+	for _, n := range c.Nodes {
+		n.Command[slices.Index(n.Command, "--join")+1] = c.Nodes[0].Peer + "," + c.Nodes[1].Peer
+		require.NoError(t, n.SaveDisk(filepath.Join(copies, n.Name)))
+	}
+	// Bit i of a set stands for node i. The first rounds wipe and start only the seeds, and then all nodes.
+	rounds, random := [][2]int{{0b00011, 0b00011}, {0b11111, 0b11111}}, rand.New(rand.NewPCG(*wipeSeed, 0))
+	for range 6 {
+		rounds = append(rounds, [2]int{random.IntN(32), 1 + random.IntN(31)})
+	}
+	for _, round := range rounds {
+		wiped, started := round[0], round[1]
+		t.Logf("wiping %05b and starting %05b", wiped, started)
+		loseMachines(t, c)
+		var readers sync.WaitGroup
+		for i, n := range c.Nodes {
+			require.NoError(t, n.RestoreDisk(filepath.Join(copies, n.Name)))
+			if wiped>>i&1 == 1 {
+				require.NoError(t, n.Wipe())
+			}
+			if started>>i&1 == 1 {
+				require.NoError(t, n.Start())
+				readers.Go(func() { watchForShortAnswers(t, n) })
+			}
+		}
+		readers.Wait()
+		c.Kill()
+		for _, n := range c.Nodes {
+			saved, err := datadir.Dir{FS: vfs.OS(n.Data)}.Catalog()
+			require.NoError(t, err)
+			require.True(t, saved == nil || saved.InitialCluster.Cluster.ID == id, "%s has another cluster", n.Name)
+		}
+	}
+}
+
+func watchForShortAnswers(t *testing.T, n *localcluster.Node) {
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if got, complete := countAllOnce(n, "cpu.load", "X-Scope-OrgID", "a"); complete {
+			assert.Equal(t, feedSeries, got, "points in an answer of %s that is marked complete", n.Name)
+		}
+	}
+	assert.True(t, n.Running(), "%s has ended", n.Name)
 }
 
 // A founder is given the address of another cluster's dead member, and starts well before the other two.
@@ -215,9 +230,6 @@ func TestANewClusterIsNotSwallowedByOneThatHadTwoOfItsAddresses(t *testing.T) {
 
 func TestANewClusterIsNotSwallowedByItsLikeThatHadTwoOfItsAddresses(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K8", "the new cluster has the old one's points") {
-		return
-	}
 	foundOnAddressesOfAnother(t, 2, "--partitions", "16", "--replicas", "5")
 }
 
@@ -254,6 +266,7 @@ func foundOnAddressesOfAnother(t *testing.T, reused int, args ...string) {
 			time.Sleep(20 * time.Second)
 		}
 	}
+	shell{node: old.Nodes[0]}.run(t, "init --wait 2m --url "+urls[0], 0)
 	for _, url := range urls {
 		eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", url+"/-/ready", "").status) })
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -29,8 +30,8 @@ func TestNoNodeOutlivesAKilledClusterCommand(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Zero(t, status()) })
 }
 
-// Whoever runs a command from cluster.json does so in their own environment, and the node must find its peers file there too.
-func TestANodeThatIsStartedByItsCommandRemembersItsPeers(t *testing.T) {
+// Whoever runs a command from cluster.json does so in their own environment, with the node's disk or an empty one.
+func TestAnEmptyNodeThatIsStartedByItsCommandWaitsForItsPeers(t *testing.T) {
 	t.Parallel()
 	dir, env := t.TempDir(), append(os.Environ(), "XDG_STATE_HOME="+t.TempDir())
 	output, err := os.Create(filepath.Join(dir, "output"))
@@ -44,9 +45,7 @@ func TestANodeThatIsStartedByItsCommandRemembersItsPeers(t *testing.T) {
 		t.Cleanup(kill)
 		return kill
 	}
-	binary, second, secondPeer := clustertest.Binary(t), localcluster.FreeAddress(), localcluster.FreeAddress()
-	_, port, _ := net.SplitHostPort(localcluster.FreeAddress())
-	killFirst := run(binary, "cluster", "--nodes=1", "--partitions=4", "--data", dir, "--port", port)
+	killAll := run(clustertest.Binary(t), "cluster", "--nodes=2", "--partitions=4", "--data", dir, "--port=0")
 	var listed localcluster.Cluster
 	eventually(t, func(t *assert.CollectT) {
 		data, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
@@ -54,12 +53,9 @@ func TestANodeThatIsStartedByItsCommandRemembersItsPeers(t *testing.T) {
 		require.NoError(t, json.Unmarshal(data, &listed))
 	})
 	first := listed.Nodes[0]
-	killSecond := run(binary, "serve", "--data", t.TempDir(), "--listen", second, "--peer-listen", secondPeer, "--join", first.Peer)
-	eventually(t, func(t *assert.CollectT) { require.Equal(t, 200, call("GET", "http://"+second+"/-/ready", "").status) })
-	killSecond()
-	killFirst()
+	killAll()
 	eventually(t, func(t *assert.CollectT) {
-		for _, address := range []string{first.Peer, "127.0.0.1:" + port} {
+		for _, address := range []string{first.Peer, strings.TrimPrefix(first.URL, "http://"), listed.Nodes[1].Peer} {
 			l, err := net.Listen("tcp", address)
 			require.NoError(t, err)
 			require.NoError(t, l.Close())
@@ -72,7 +68,7 @@ func TestANodeThatIsStartedByItsCommandRemembersItsPeers(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		ready = call("GET", first.URL+"/-/ready", "").status == 200
 		log, _ := os.ReadFile(output.Name())
-		require.True(t, ready || bytes.Contains(log, []byte("may live on at ["+secondPeer+"]")))
+		require.True(t, ready || bytes.Contains(log, []byte("still looking for the cluster")))
 	})
 	require.False(t, ready, "it serves an empty disk as the whole cluster")
 }

@@ -69,7 +69,8 @@ type Authorizer struct {
 	clock     clock.Clock
 }
 
-// NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty.
+// NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty. A node that has no cluster
+// yet passes no Catalog, and accepts adminToken alone.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
 	a := &Authorizer{catalog: c, clock: clk, Span: func() (time.Time, time.Time) {
 		now := clk.Now()
@@ -179,6 +180,9 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	sum := hash(offered)
 	if subtle.ConstantTimeCompare(sum, a.adminHash) == 1 {
 		return administrator, nil
+	}
+	if a.catalog == nil {
+		return catalog.Token{}, deny(http.StatusUnauthorized, "a node without a cluster takes only its --admin-token")
 	}
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
 	token, known := a.catalog.Token(id)

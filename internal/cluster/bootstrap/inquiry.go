@@ -31,7 +31,7 @@ type inquiry struct {
 	Cluster uint64 `json:"cluster"`
 	After   uint64 `json:"after"`
 	// A catalog of another cluster is wanted if it lists a member at Address that joined before JoinedBefore.
-	// A cluster that began to list the address later cannot be one that the caller has forgotten.
+	// Only a node whose own catalog is unreadable asks for that.
 	Address      string `json:"address,omitempty"`
 	JoinedBefore int64  `json:"joined_before,omitempty"`
 	// Working wants no catalog from a node that reaches no majority of its own.
@@ -41,13 +41,10 @@ type inquiry struct {
 // inquiryFor returns what a node with the given catalog needs to know.
 func inquiryFor(mine catalog.Snapshot, self catalog.Member) inquiry {
 	q := inquiry{Cluster: mine.InitialCluster.Cluster.ID}
+	// A node that is alone raises its version by itself, so comparing versions would prove nothing.
 	if !mine.Alone(self.ID) {
 		q.After = mine.Version
-		return q
 	}
-	// A node that is alone raises its version by itself, so comparing versions would prove nothing.
-	q.Address = self.Peer
-	q.JoinedBefore = mine.Members[self.ID].Joined
 	return q
 }
 
@@ -73,7 +70,7 @@ type inquiryResponse struct {
 // mistaken for an empty node.
 func (b *Bootstrapper) serveInquiry(ctx context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
 	f := inquiryResponse{Address: b.cfg.Self.Peer}
-	s := b.cfg.Saved
+	s := b.saved.Load()
 	if c := b.served(); c != nil {
 		s = new(c.Snapshot())
 	}

@@ -32,9 +32,6 @@ func Inspect(fsys vfs.FS, inspector Inspector) error {
 	return nil
 }
 
-// Fingerprint returns a hash of how a node's write-ahead log ends.
-func Fingerprint(fsys vfs.FS) (uint64, error) { return wal.Fingerprint(vfs.Sub(fsys, walDir)) }
-
 func (in Inspector) inspectFolder(fsys vfs.FS, name string) error {
 	number, err := strconv.ParseUint(name, 10, 32)
 	if err != nil {

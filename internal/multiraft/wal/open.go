@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -41,22 +39,6 @@ func Scan(fsys vfs.FS, visit Visitor) error {
 	l := &Log{fs: fsys}
 	_, err := l.scan(&scanner{visit: visit})
 	return errors.Join(err, l.Close())
-}
-
-// Fingerprint returns a hash of how the log in fsys ends, and changes nothing. It covers two segments, since the last may be empty.
-func Fingerprint(fsys vfs.FS) (uint64, error) {
-	starts, err := listSegments(fsys)
-	if err != nil {
-		return 0, err
-	}
-	sum := xxh3.New()
-	for _, start := range starts[max(0, len(starts)-2):] {
-		_, _ = sum.WriteString(segmentName(start))
-		if err := copySegment(sum, fsys, start); err != nil {
-			return 0, err
-		}
-	}
-	return sum.Sum64(), nil
 }
 
 func copySegment(to io.Writer, fsys vfs.FS, start Offset) error {

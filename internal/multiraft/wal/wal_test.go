@@ -1,7 +1,6 @@
 package wal_test
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 
@@ -167,17 +166,4 @@ func FuzzOpen(f *testing.F) {
 			require.Zero(t, again.Torn)
 		}
 	})
-}
-
-func TestTheFingerprintTellsLogsOfOneLengthApart(t *testing.T) {
-	endingWith := func(record string) uint64 {
-		m, o, _ := sample(t)
-		require.NoError(t, o.Write(o.batch(record)))
-		require.NoError(t, vfs.WriteAtomic(m, fmt.Sprintf("%016x.wal", uint64(o.End)), nil))
-		sum, err := wal.Fingerprint(m)
-		require.NoError(t, err)
-		return sum
-	}
-	require.Equal(t, endingWith("g"), endingWith("g"))
-	require.NotEqual(t, endingWith("g"), endingWith("h"), "though the last segment is empty")
 }

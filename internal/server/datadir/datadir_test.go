@@ -100,23 +100,3 @@ func FuzzFiles(f *testing.F) {
 		}
 	})
 }
-
-func TestTheEndOfLoneWritesOutlastsRunsThatTakeNone(t *testing.T) {
-	d := Dir{vfs.OS(t.TempDir())}
-	logs, err := d.Logs()
-	require.NoError(t, err)
-	require.NoError(t, logs.MkdirAll("wal"))
-	endAfter := func(log string) int64 {
-		require.NoError(t, vfs.WriteAtomic(logs, "wal/0000000000000000.wal", []byte(log)))
-		end, err := d.EndOfLoneWrites()
-		require.NoError(t, err)
-		return end
-	}
-	require.Zero(t, endAfter("a"))
-	require.NoError(t, d.SaveWroteAlone(5))
-	first := endAfter("ab")
-	require.NotZero(t, first)
-	require.Equal(t, first, endAfter("abc"))
-	require.NoError(t, d.SaveWroteAlone(5))
-	require.NotEqual(t, first, endAfter("abcd"), "a run that began at the same time")
-}

@@ -22,12 +22,12 @@ type progress struct {
 const progressBytes = 80
 
 // ProgressFile returns the path of the file that SaveProgress writes.
-func (s State) ProgressFile() string { return filepath.Join(s.folder, s.name(progressKind)) }
+func (s State) ProgressFile() string { return filepath.Join(s.folder, s.progressName()) }
 
 // Progress returns what SaveProgress last saved for a node, or 0 if that cannot be read.
 func (s State) Progress(node rpc.NodeID) uint64 {
 	var p progress
-	if s.dir().load(s.name(progressKind), &p) != nil || p.Node != node {
+	if s.dir().load(s.progressName(), &p) != nil || p.Node != node {
 		return 0
 	}
 	return p.SyncSeq
@@ -41,6 +41,9 @@ func (s State) SaveProgress(node rpc.NodeID, syncSeq uint64) error {
 		return err
 	}
 	data := fmt.Appendf([]byte{FormatVersion}, "%-*s", progressBytes, body)
+	if err := os.MkdirAll(s.folder, 0o755); err != nil {
+		return err
+	}
 	f, err := os.OpenFile(s.ProgressFile(), os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
