@@ -19,6 +19,7 @@ COPY --from=build /out/tidemark /tidemark
 COPY --from=build --chown=9400:9400 /out/data /data
 USER 9400:9400
 # That is beyond loopback, so the node also needs TIDEMARK_ADMIN_TOKEN, or --insecure.
+# With --insecure or a cluster secret, its peer port is open too, and a new node waits for "tidemark init".
 ENV TIDEMARK_DATA=/data TIDEMARK_LISTEN=:9400
 VOLUME /data
 EXPOSE 9400 9500

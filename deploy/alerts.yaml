@@ -139,6 +139,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found a damaged file."}
 
+      - alert: TidemarkOldDiskKept
+        expr: tidemark_kept_disks > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has put aside an old disk, whose writes the cluster may lack."}
+
+      - alert: TidemarkExternalURLMissing
+        expr: sum by (job) (tidemark_external_url_missing) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes have no --external-url, and cannot watch the load balancer."}
+
       - alert: TidemarkCertificateExpiring
         expr: (tidemark_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
         labels: {severity: warning}

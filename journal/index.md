@@ -40,6 +40,7 @@
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
+- [Who founds a cluster?](founding.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)

@@ -130,8 +130,7 @@ func (n *node) lacksExternalURL() bool {
 // warnOfMissingFlags tells the operator of flags whose lack would show only in an outage.
 func (n *node) warnOfMissingFlags(ctx context.Context) error {
 	if n.lacksExternalURL() {
-		n.cfg.Logger.Warn("an outage of the load balancer could page for data that is only late; " +
-			"give its URL as --external-url, or --external-url none if there is no load balancer")
+		n.cfg.Logger.Warn("this node " + bootstrap.NoExternalURL)
 	}
 	for n.cfg.ClusterID == 0 && ctx.Err() == nil {
 		changed := n.catalog.Changed()

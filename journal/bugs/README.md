@@ -6,7 +6,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Joining, replacing and recovering
 
-- [K8: a new cluster was swallowed by one that had once had one of its addresses **(open)**](k8-a-new-cluster-is-swallowed.md)
+- [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
 - [L3: a damaged or old disk that was over half full never refilled](l3-a-half-full-disk-never-refills.md)
@@ -16,7 +16,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L9: `recover` kept the survivor with the lowest ID, and deleted the better replica](l9-recover-keeps-the-worse-replica.md)
 - [L10: after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed](l10-a-recovered-catalog-is-behind.md)
 - [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one **(open)**](l11-recover-brings-back-deletions.md)
-- [L12: a node that began alone served an empty or old disk as complete **(open)**](l12-a-node-that-began-alone.md)
+- [L12: a node that began alone served an empty or old disk as complete](l12-a-node-that-began-alone.md)
 - [L13: a node that ran alone by mistake threw away a dashboard that it had acknowledged](l13-a-dashboard-saved-alone-is-discarded.md)
 - [L14: one unreadable sector in the log or a manifest stopped a node at every start](l14-an-unreadable-sector-stops-a-node.md)
 - [L15: `recover` said "Done", but could not revive a catalog whose replicas were all lost](l15-a-catalog-without-replicas.md)
@@ -24,7 +24,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L17: a newcomer with a running member's `--advertise` made that member discard its disk](l17-a-newcomer-replaces-a-running-member.md)
 - [L18: with the smallest limits, a replica in the log's simulation might never catch up](l18-the-smallest-messages-never-catch-up.md)
 - [L19: a volume that was saved just as another node left could be rolled back unnoticed **(open)**](l19-volume-saved-as-a-node-left.md)
-- [L20: founders that all returned empty while the rest were down served as a new cluster for a time **(open)**](l20-founders-return-empty.md)
+- [L20: founders that all returned empty while the rest were down served as a new cluster for a time](l20-founders-return-empty.md)
 - [L21: `recover` brought back the exemplars of deleted series](l21-recover-brings-back-exemplars.md)
 - [L22: a copy that its peers refused ran on, and lost writes or answered short](l22-a-refused-copy-runs-on.md)
 - [L23: `recover` passed over a survivor without storage, and its newer catalog](l23-a-survivor-without-storage-is-passed-over.md)
@@ -49,7 +49,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L42: an emptied node knew only one of the clusters that had had its peers' addresses](l42-two-former-clusters.md)
 - [L43: a node took its own empty folder for a peer's](l43-own-folder-taken-for-a-peers.md)
 - [L44: a lone founder went ahead without the members that joined in its absence](l44-a-founder-misses-later-members.md)
-- [L45: containers that share a host name and a folder for state take each other for emptied **(open)**](l45-containers-take-each-other-for-emptied.md)
+- [L45: containers that share a host name and a folder for state take each other for emptied](l45-containers-take-each-other-for-emptied.md)
 - [L46: a disk that was full to its headroom never refilled after its data was put aside](l46-a-full-disk-makes-no-room.md)
 - [L47: a replica did not catch up while one read of its snapshot hung on the leader](l47-a-read-that-hangs-on-a-leader.md)
 - [L48: a node that still waited for one peer went on counting another as gone after its return](l48-a-returned-peer-still-counts-as-gone.md)
@@ -79,7 +79,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L94: a former cluster's volume kept every later one from starting afresh](l94-a-former-clusters-volume.md)
 - [L95: a node that was alone did not stop while its folder for state hung](l95-a-lone-node-did-not-stop.md)
 - [L96: a first node that had grown at another peer address no longer rejoined from a copy of its running disk](l96-the-mark-stayed-at-the-old-address.md)
-- [L97: a first node does not rejoin by itself from a copy of its running disk from before there were marks **(open)**](l97-an-earlier-builds-copy-had-no-mark.md)
+- [L97: a first node does not rejoin by itself from a copy of its running disk from before there were marks](l97-an-earlier-builds-copy-had-no-mark.md)
 - [L100: a mark that a growth had left behind vouched for a restored process](l100-a-mark-that-was-left-behind.md)
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)

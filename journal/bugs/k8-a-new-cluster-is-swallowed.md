@@ -2,11 +2,10 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** where two addresses are reused, and the flags do not set the new cluster apart.
+## How it was closed
 
-## Known issue
-
-A new cluster joins an old one, and each reads the other's points, if it has that one's secret and two addresses of its dead members, unless it is given other `--partitions` or `--replicas` and has an address of its own. Give each cluster its own `--cluster-secret`.
+[Only an operator founds a cluster](../founding.md). An empty node follows a caller only if its `--cluster-id` is that caller's. The test that was marked passes, with `tidemark init` added.
+The rest of this page describes the mechanism that this replaced.
 
 ## How it showed
 

@@ -2,11 +2,10 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket. It is also open for [a process that is restored with an old folder for state](#a-restored-process-that-never-sees-its-peers-file).
+## How it was closed
 
-## Known issue
-
-A single node that grew into a cluster on loopback or under an earlier release, or whose `--join` was taken away later, and has neither a `--join` nor a bucket, answers from an empty or old disk as complete while the others are down, if its [peers file](../../docs/operating.md#what-a-node-keeps-outside-its-folder) is lost too. Give it a `--join` that names them, as its log asks. If its whole machine is restored with its memory from before cluster version 6, it can discard the writes that it then takes. So can one that is restored with its memory and an old folder for state, if the newer folder is back at the next start. Never restore a node's memory.
+[Only an operator founds a cluster](../founding.md). A single node now grows only with a `--join` that names another node, so its empty or old disk waits for that node. An old disk is never discarded, so no restore of memory can lose its writes. A member that also loses its flags is [a limit](../../docs/guarantees.md#a-node-that-began-alone): it then has the same disk and flags as a single node, which must serve.
+The rest of this page describes the mechanism that this replaced.
 
 ## How it showed
 

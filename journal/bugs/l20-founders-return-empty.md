@@ -2,11 +2,10 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** for founders that have all lost their whole machines, and have no bucket.
+## How it was closed
 
-## Known issue
-
-If every node of `--join` returns on a new machine with an empty disk while all other members are down, there is no bucket that answers, and `--expect` is still set to no more than their number, they answer as a new, empty cluster until the others are back. Drop `--expect` once the cluster has formed. The Helm chart is not affected.
+[Only an operator founds a cluster](../founding.md). Empty nodes found nothing by themselves, whatever `--expect` says. `TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer` has them return on new machines with no bucket.
+The rest of this page describes the mechanism that this replaced.
 
 ## How it showed
 

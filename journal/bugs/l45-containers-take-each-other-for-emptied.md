@@ -2,11 +2,10 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open in part.**
+## How it was closed
 
-## Known issue
-
-Containers that share a host name and a folder for state, and have their data at different paths that are on no volume of their own, take each other for emptied if they have not run side by side for 5 seconds. L12 and L20 then apply though the peers file is not lost. Give each container its own folder for state.
+[Only an operator founds a cluster](../founding.md). The peers file is gone, so no node judges another's folder.
+The rest of this page describes the mechanism that this replaced.
 
 ## How it showed
 

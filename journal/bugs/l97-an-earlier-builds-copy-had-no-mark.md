@@ -2,11 +2,10 @@
 
 Area: Joining, replacing and recovering
 
-This is a cost of the mark of [L12](l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file), and it is open. Nothing is lost, but a healthy node waits for the operator, which breaks promise G18. The one way round it lost acknowledged writes, and was taken back.
+## How it was closed
 
-## Known issue
-
-A single node that grew into a cluster does not rejoin by itself from a copy of its disk that was taken while it ran alone, if the copy or the growth was under a build that left no mark in the folder for state, or that folder was replaced in between. It keeps the disk and answers 503. Nothing is lost. Give it an empty disk, as its log says.
+[Only an operator founds a cluster](../founding.md), and the marks of [L12](l12-a-node-that-began-alone.md) are gone. A disk from before the growth always moves to `kept/`, and the node always rejoins.
+The rest of this page describes the mechanism that this replaced.
 
 ## How it showed
 

@@ -5,3 +5,4 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
+- [The tests of founding, once only `tidemark init` founds a cluster](founding.md)

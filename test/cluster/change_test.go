@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -189,6 +190,8 @@ func TestAWipedNodeIsFoundThoughItsSeedsHaveLeft(t *testing.T) {
 	n.Kill()
 	require.NoError(t, n.Wipe())
 	n.Command[slices.Index(n.Command, "--join")+1] = localcluster.FreeAddress()
+	id := savedCatalog(t, c.Nodes[0]).InitialCluster.Cluster.ID
+	n.Command = append(n.Command, "--cluster-id", fmt.Sprintf("%016x", id))
 	require.NoError(t, n.Start())
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", n.URL+"/-/ready", "").status) })
 	require.NoError(t, n.WaitReady(t.Context()))

@@ -139,9 +139,9 @@ func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 
 func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
-	// The first node's --join names only itself, so with that the others must find it.
+	// Without a --join, the others must find the first node.
 	for name, prepare := range map[string]func(first *localcluster.Node, others []*localcluster.Node){
-		"the others call": func(*localcluster.Node, []*localcluster.Node) {},
+		"the others call": func(first *localcluster.Node, _ []*localcluster.Node) { dropFlags(first, "--join") },
 		"it asks its seeds": func(first *localcluster.Node, others []*localcluster.Node) {
 			first.Command = append(first.Command, "--join", others[0].Peer, "--peer-listen", localcluster.FreeAddress())
 		},
@@ -196,12 +196,13 @@ func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 	}
 }
 
+// Such a command line is from an earlier release.
 func TestASingleNodeDoesNotWaitForSeedsThatDoNotRun(t *testing.T) {
 	t.Parallel()
 	n, f := start(t, 1).Nodes[0], &feed{tenant: "a"}
 	f.write(t, n.URL)
 	n.Kill()
-	n.Command = append(n.Command, "--join", localcluster.FreeAddress())
+	n.Command = append(n.Command, "--join", localcluster.FreeAddress(), "--expect", "1")
 	require.NoError(t, n.Restart(patiently(t)))
 	f.check(t, n)
 }

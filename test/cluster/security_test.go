@@ -114,6 +114,7 @@ func TestMistakesInFlagsAreNamed(t *testing.T) {
 		"--peer-listen 0.0.0.0:0": "--cluster-secret",
 		"--admin-token short":     "at least 16 characters",
 		"--roles ingest":          "the roles are intake, storage and query",
+		"--cluster-id mine":       "that tidemark init printed",
 		"--memory lots":           "such as 8GiB",
 		"--join node1":            `--join: "node1" is not HOST:PORT`,
 		"--alertmanager am:9093":  "is not like http://",

@@ -8,14 +8,14 @@ from stories import story
 
 @story
 def alone(run, forget=True):
-    """A node that began alone, and whose --join has been taken away again, returns with an empty disk while the others are down."""
+    """A node that began alone, and has only --cluster-id and no --join, returns with an empty disk while the others are down."""
     c = run.cluster(auth=False, tls=False)
     first, = c.form(1)
     shop = Tenant(c, "shop")
     others = c.grow(2)
     assert c.settle() and c.replicated()
     if forget:
-        first.flags = []
+        first.flags = ["--cluster-id", c.id]
     fill(shop, first, "before")
     with run.fault(c, "wipe", [first], majority=True):
         [n.stop() for n in c.nodes]
@@ -286,10 +286,10 @@ def zone_wiped(run):
     c = run.cluster(auth=False, tls=False)
     founders = [c.node("--zone", "a") for _ in range(3)]
     for n in founders:
-        n.flags += ["--join", ",".join(m.peer for m in founders), "--expect", "3"]
+        n.flags += ["--join", ",".join(m.peer for m in founders)]
         n.start()
-    c.nodes = founders
-    assert c.settle()
+    c.found(founders)
+    c.flags += ["--cluster-id", c.id]
     others = [c.node("--zone", zone, *founders[0].flags[2:]) for zone in "bbcc"]
     [n.start() for n in others]
     c.nodes = founders + others

@@ -274,7 +274,7 @@ def shared_bucket(run):
     time.sleep(150)  # The original merges, and deletes what it has replaced.
     with run.fault(original, "restart", [node], majority=True):
         node.stop(signal.SIGTERM)
-        before, twin = blocks(), copy.node("--expect", "1")
+        before, twin = blocks(), copy.node()
         shutil.copytree(node.data, twin.data)
         copy.secrets("2" * 64)
         copy.nodes = [twin]

@@ -216,10 +216,9 @@ def roles(run):
     os.mkdir(run.dir + "/bucket")
     nodes = [c.node(roles=r) for r in ["storage"] * 3 + ["intake"] * 2 + ["query"] * 2]
     for n in nodes:
-        n.flags = ["--join", ",".join(m.peer for m in nodes[:3])] + ["--expect", "3"] * (n.roles == "storage")
+        n.flags = ["--join", ",".join(m.peer for m in nodes[:3])]
         n.start()
-    c.nodes = nodes
-    assert c.settle()
+    c.found(nodes)
     for n in nodes:
         write, read = n.call("POST", "/api/v2/write", "a b=1", tenant="roles"), n.call("GET", "/api/v1/query?query=a_b", tenant="roles")
         run.claim("O6", (write.status, read.status) == (204 if n.roles == "intake" else 503, 200 if n.roles == "query" else 503), "a node answers 503 to what it has no role for")

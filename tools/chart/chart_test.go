@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	apps "k8s.io/api/apps/v1"
+	batch "k8s.io/api/batch/v1"
+	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
@@ -46,8 +48,8 @@ func helm(values string, args ...string) (string, error) {
 }
 
 // render decodes the chart's objects as an API server would, refusing any field that it does not know.
-func render(t *testing.T, values string) (objects []runtime.Object) {
-	text, err := helm(values, "template", "metrics")
+func render(t *testing.T, values string, args ...string) (objects []runtime.Object) {
+	text, err := helm(values, append([]string{"template", "metrics"}, args...)...)
 	require.NoError(t, err, text)
 	decoder := serializer.NewCodecFactory(scheme.Scheme, serializer.EnableStrict).UniversalDeserializer()
 	for documents := yaml.NewYAMLReader(bufio.NewReader(strings.NewReader(text))); ; {
@@ -67,8 +69,8 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 		report, err := helm(values, "lint", "--strict")
 		require.NoError(t, err, report)
 		objects := render(t, values)
-		require.Len(t, objects, 5)
-		set := objects[len(objects)-1].(*apps.StatefulSet).Spec
+		require.Len(t, objects, 6)
+		set := objects[4].(*apps.StatefulSet).Spec
 		require.True(t, labels.SelectorFromSet(set.Selector.MatchLabels).Matches(labels.Set(set.Template.Labels)))
 		volumes := []string{set.VolumeClaimTemplates[0].Name}
 		for _, volume := range set.Template.Spec.Volumes {
@@ -82,19 +84,41 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 
 func TestGrowingRestartsNoPod(t *testing.T) {
 	pod := func(values string) any { return render(t, values)[4].(*apps.StatefulSet).Spec.Template }
-	require.Equal(t, pod("nodes: 3"), pod("nodes: 9"))
+	require.Equal(t, pod("nodes: 3"), pod("{nodes: 9, clusterID: 00000000000000a1}"))
 }
 
-func TestFoundingTakesEveryNode(t *testing.T) {
-	text, err := helm("nodes: 9", "template", "metrics")
-	require.NoError(t, err, text)
-	require.NotContains(t, text, "--expect")
-	require.Contains(t, text, "configMapKeyRef: {name: metrics-size, key: nodes}")
-	require.Contains(t, text, `nodes: "9"`)
+func TestOnlyAnInstallationWithoutAnIDFoundsACluster(t *testing.T) {
+	for values, args := range map[string][]string{
+		"":         {"init", "--nodes=$(NODES)", "--url=http://metrics-0.metrics-peers:9400"},
+		everything: {"init", "--url=https://metrics-0.metrics-peers:9400", "--tls-cert=/tls/tls.crt"},
+	} {
+		pod := render(t, values)[5].(*batch.Job).Spec.Template
+		require.Subset(t, pod.Spec.Containers[0].Args, args)
+		require.Len(t, pod.Spec.Containers[0].VolumeMounts, len(pod.Spec.Volumes))
+		require.Empty(t, pod.Labels, "the services would take the job's pod for a node")
+	}
+	require.Len(t, render(t, "", "--is-upgrade"), 5)
+	withID := render(t, "clusterID: 00000000000000a1")
+	require.Len(t, withID, 5)
+	require.Equal(t, "00000000000000a1", withID[1].(*core.ConfigMap).Data["cluster-id"])
+}
+
+func TestEveryNodeHasAnExternalURL(t *testing.T) {
+	for values, url := range map[string]string{
+		"":                  "http://metrics.shop.svc:9400",
+		"externalURL: none": "none",
+		everything:          "https://tidemark.example",
+	} {
+		pod := render(t, values, "--namespace=shop")[4].(*apps.StatefulSet).Spec.Template
+		require.Contains(t, pod.Spec.Containers[0].Args, "--external-url="+url)
+	}
 }
 
 func TestMistakesInValuesAreNamed(t *testing.T) {
-	for values, named := range map[string]string{"nodes: 2": "nodes", "replicas: 5": "replicas", "bucket: history": "bucket"} {
+	for values, named := range map[string]string{
+		"nodes: 2": "nodes", "replicas: 5": "replicas", "bucket: history": "bucket",
+		"clusterID: mine": "clusterID", "tlsSecret: certificate": "externalURL",
+	} {
 		report, err := helm(values, "template", "metrics")
 		require.Error(t, err)
 		require.Contains(t, report, named)

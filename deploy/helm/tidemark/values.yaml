@@ -5,6 +5,10 @@ imagePullSecrets: []
 # To grow, raise this. To shrink, first see docs/kubernetes.md.
 nodes: 3
 
+# The ID that the installation's job has printed: kubectl logs job/NAME-init. Set it once you have over three nodes, so
+# that the first three find the rest again if they lose their volumes together. With it, an installation founds nothing.
+clusterID: ""
+
 # The name of a Secret that you have made, with the keys admin-token and cluster-secret.
 secret: tidemark
 
@@ -12,6 +16,7 @@ secret: tidemark
 tlsSecret: ""
 
 # The address by which senders and people reach the cluster. Links in pages use it, and the nodes probe it.
+# By default it is that of the service, unless there is a tlsSecret. "none" says that senders call the pods directly.
 externalURL: ""
 
 # s3://BUCKET/PREFIX, for history. Put its credentials in envFrom, or use the service account.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/release"
@@ -86,6 +87,10 @@ func (s server) finalize(w http.ResponseWriter, r *http.Request, _ string) {
 		for _, m := range s.catalog.Members() {
 			if !reports[m.ID].Ready {
 				rest.Fail(w, http.StatusConflict, "%s is down or not ready; bring it back or remove it first", m.URL)
+				return
+			}
+			if reports[m.ID].LacksExternalURL {
+				rest.Fail(w, http.StatusConflict, "%s %s", m.URL, bootstrap.NoExternalURL)
 				return
 			}
 		}

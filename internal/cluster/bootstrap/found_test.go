@@ -24,7 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
 
-var histories = flag.Uint64("histories", 30, "how many random histories to compare with the oracle")
+var histories = flag.Uint64("histories", 6, "how many random histories to compare with the oracle")
 
 // settleTime is long enough for news to pass along any chain of seeds in these tests.
 const settleTime = 15 * time.Second

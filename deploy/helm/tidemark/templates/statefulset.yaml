@@ -8,7 +8,7 @@ metadata:
 spec:
   replicas: {{ .Values.nodes }}
   serviceName: {{ $name }}-peers
-  # No node is ready until it has met the others.
+  # No node is ready until all have started, and the cluster is founded.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
@@ -62,9 +62,7 @@ spec:
             - --tls-cert=/tls/tls.crt
             - --tls-key=/tls/tls.key
             {{- end }}
-            {{- with .Values.externalURL }}
-            - {{ print "--external-url=" . | quote }}
-            {{- end }}
+            - {{ print "--external-url=" (include "tidemark.externalURL" .) | quote }}
             {{- with .Values.bucket }}
             - {{ print "--bucket=" . | quote }}
             {{- end }}
@@ -82,9 +80,9 @@ spec:
             - name: TIDEMARK_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
-            - name: TIDEMARK_EXPECT
+            - name: TIDEMARK_CLUSTER_ID
               valueFrom:
-                configMapKeyRef: {name: {{ $name }}-size, key: nodes}
+                configMapKeyRef: {name: {{ $name }}-size, key: cluster-id, optional: true}
             - name: TIDEMARK_ADMIN_TOKEN
               valueFrom:
                 secretKeyRef: {name: {{ .Values.secret | quote }}, key: admin-token}

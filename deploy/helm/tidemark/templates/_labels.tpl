@@ -1,3 +1,0 @@
-{{- define "tidemark.selector" -}}
-{app.kubernetes.io/name: tidemark, app.kubernetes.io/instance: {{ .Release.Name | quote }}}
-{{- end }}
