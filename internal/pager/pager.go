@@ -31,7 +31,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
@@ -72,9 +71,7 @@ type Config struct {
 	StateBytes int64
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
-	// ClusterVersion says which formats may be written. Without it, all may.
-	ClusterVersion func() release.Version
-	Guard          *crashguard.Guard
+	Guard       *crashguard.Guard
 
 	Clock   Clock
 	Logger  *slog.Logger
@@ -114,7 +111,7 @@ func New(cfg Config) *Service {
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
 		unloggedOrder: rpc.NewOrder(func() uint64 { return 0 }),
-		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt, ClusterVersion: cfg.ClusterVersion},
+		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt},
 		cfg:           cfg, runners: map[runnerKey]*runner{}, gate: gate{underWay: map[string]int{}},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
