@@ -2,11 +2,11 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.** It came with the fix of [X33](x33-new-addresses-shut-out-an-old-one.md).
+## How it was closed
 
-## Known issue
-
-During such a flood, a few handshakes from other addresses can wait behind it until they are closed after 8 s. Their senders try again.
+It came with the fix of [X33](x33-new-addresses-shut-out-an-old-one.md). Both bugs were wrong guesses at when a round should end, so there are no rounds any more.
+While both kinds wait, new addresses get three turns of four, and addresses that have been served get the fourth, in order. Neither share depends on how many of the other kind there are.
+The tests of X33 and X34 pass unchanged, in ten runs of ten. The cost is that a load balancer gets a quarter of the turns at most during a flood from ever new addresses.
 
 ## How it shows
 
@@ -19,7 +19,7 @@ A round now ends once it has served as many addresses as are waiting, and those 
 
 ## The test
 
-`TestAFloodFromTheSameAddressesDelaysNoOther` is marked. It passes without X33's fix.
+`TestAFloodFromTheSameAddressesDelaysNoOther` was marked. It passed without X33's fix.
 
 ## What failed
 

@@ -26,7 +26,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A slowKey takes its time over each signature, without using a processor.
@@ -242,9 +241,6 @@ func TestEverNewAddressesDoNotShutOutOneThatComesAgain(t *testing.T) {
 
 // A hundred addresses keep the line long. Senders, each from an address of its own, need two in five of the node's 500 turns a second.
 func TestAFloodFromTheSameAddressesDelaysNoOther(t *testing.T) {
-	if knownbug.Open(t, "X34", "a sender waited behind the flood") {
-		return
-	}
 	const turn = 2 * time.Millisecond
 	var l line
 	for i := range 2000 {
