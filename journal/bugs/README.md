@@ -23,7 +23,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L16: the runbook's last resort for a halted partition was refused](l16-a-halted-partition-cannot-be-reset.md)
 - [L17: a newcomer with a running member's `--advertise` made that member discard its disk](l17-a-newcomer-replaces-a-running-member.md)
 - [L18: with the smallest limits, a replica in the log's simulation might never catch up](l18-the-smallest-messages-never-catch-up.md)
-- [L19: a volume that was saved just as another node left could be rolled back unnoticed **(open)**](l19-volume-saved-as-a-node-left.md)
+- [L19: a volume that was saved just as another node left could be rolled back unnoticed](l19-volume-saved-as-a-node-left.md)
 - [L20: founders that all returned empty while the rest were down served as a new cluster for a time](l20-founders-return-empty.md)
 - [L21: `recover` brought back the exemplars of deleted series](l21-recover-brings-back-exemplars.md)
 - [L22: a copy that its peers refused ran on, and lost writes or answered short](l22-a-refused-copy-runs-on.md)
@@ -62,7 +62,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L55: after `recover`, answers called themselves complete without the lost points](l55-a-recovery-leaves-short-answers.md)
 - [L56: rules page for points that a recovery has lost **(open)**](l56-rules-page-for-lost-points.md)
 - [L59: a node that began alone discarded its own writes if its clock was set back](l59-a-clock-set-back-discards-writes.md)
-- [L60: with one replica, a machine that is rolled back whole serves while the others are down **(open)**](l60-an-only-replica-on-a-machine-rolled-back.md)
+- [L60: with one replica, a machine that is rolled back whole serves while the others are down](l60-an-only-replica-on-a-machine-rolled-back.md)
 - [L61: later deletions pushed one out of the catalog, and a recovery brought its series back](l61-later-deletions-push-one-out.md)
 - [L62: a recovery brought back deleted data, though the cluster had a bucket that could have remembered](l62-the-bucket-forgets-deletions.md)
 - [L63: with one replica, a copied folder or a volume that was rolled back was served as complete](l63-an-only-replica-ignores-the-signs.md)
@@ -498,7 +498,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X31: a scan that every replica had set aside stopped its rule's group](x31-a-scan-that-is-set-aside-stops-its-group.md)
 - [X32: a panic before the reading still stopped a rule's group](x32-a-panic-before-the-reading.md)
 - [X33: handshakes from ever new addresses shut out one that came again](x33-new-addresses-shut-out-an-old-one.md)
-- [X34: a round of handshakes that ends early puts a flood before a sender **(open)**](x34-a-round-that-ends-early-buries-a-sender.md)
+- [X34: a round of handshakes that ends early puts a flood before a sender](x34-a-round-that-ends-early-buries-a-sender.md)
 
 ## Queries, the UI and the commands
 

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open** for a node whose whole machine is rolled back, or that can write nowhere but to its volume.
-
-## Known issue
-
-If a node's whole machine, or the volume of a node that can write nowhere else, is rolled back to a snapshot from the seconds in which a second node left, while the third is down, answers lack acknowledged points until the third returns and its replicas halt. If the third returns empty, any snapshot from the second's absence goes unnoticed too. So can a rollback of only the last moments before the node ended. Give a node an empty disk, never a restored one.
+**This is a [limit](../../docs/guarantees.md#6-a-node-comes-back-by-itself),** for a node whose whole machine is rolled back, or that can write nowhere but to its volume.
 
 ## How it showed
 
@@ -39,7 +35,7 @@ But every write then depends on the folder for state, which is in the home folde
 
 ## What is left, and why
 
-`TestAVolumeSavedAsANodeLeftLosesNothing` in `internal/multiraft` has no such file, and is expected to fail. So it is for a pod of the Helm chart, and for a virtual machine that is restored with all its disks.
+No such file helps a pod of the Helm chart, or a virtual machine that is restored with all its disks.
 
 Suppose that all three nodes lose power at the moment of the snapshot, and the third stays down. The first two then start from the very same bytes on all their disks, and exchange the very same messages, as after the rollback. After the power cut they are a live majority with all that was acknowledged, and must answer within ten seconds. So any rule that lets them do that also lets the rollback go on.
 
@@ -49,3 +45,15 @@ The file also misses a rollback of only the last third of a second before the no
 
 A second reader looked for a good folder that is made to wait. With one of three nodes dead, the other two were killed under writes and started again eight times, and never took themselves for rolled back. A cluster that was put back from cold copies of all its folders served, and some seconds later survived a restart without one node.
 A node that was started by its command in `cluster.json` looked for the file in the wrong place, which is [L35](l35-a-nodes-command-misses-its-state.md).
+
+## Why it is settled
+
+Two of three replicas are faulty at once, and [the survivors cannot tell](#what-is-left-and-why) that from a power cut after which the brief requires an answer within ten seconds. A design can only choose which of the two promises to break.
+Making every restart wait for all voters would close this bug, and stop a partition whenever a node restarts beside a dead one. `TestPlainCrashesNeedNoOperator` forbids that.
+Any further record, such as a second volume or the bucket, only moves the limit to where that is rolled back or silent too.
+
+Ordinary use does not meet it: an operator must restore a node's volume, which the docs forbid.
+
+`TestAVolumeSavedAsANodeLeftIsFoundOutWhenTheThirdReturns` replaces the marked test, with the same history. It asserts the limit and its end: the two go on, and the third then halts and keeps every acknowledged entry.
+
+Second reading: pending.

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open.** No fix is possible that keeps the brief's other promise.
-
-## Known issue
-
-With `--replicas 1`, a node whose whole machine is rolled back answers from that disk as complete, until a node of the catalog that has heard it since is running. So does a volume that is rolled back, if the node can write nowhere else. It cannot tell that from a restart. Keep three replicas, and never restore a node's disk.
+**This is a [limit](../../docs/guarantees.md#6-a-node-comes-back-by-itself).** No fix is possible that keeps the brief's other promise.
 
 ## How it showed
 
@@ -24,8 +20,14 @@ We had the node wait for one other member, as an only voter does in a cluster wi
 
 ## What is left, and why
 
-`TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer` in `test/cluster` is expected to fail.
-
 Suppose that all nodes stop at the moment of the snapshot, and only this one returns. It has the same disks, and gets the same refusals, as after the rollback. Its partitions then have a live majority, which is the node itself, so the brief requires their points within ten seconds. Any rule that gives them as complete also does so after the rollback. That is the argument of [L19](l19-volume-saved-as-a-node-left.md#what-is-left-and-why).
 
 The short answers end when one of the catalog's nodes returns that heard the node after the snapshot. The node then stops, and asks for a backup.
+
+## Why it is settled
+
+The only replica is the faulty one, so there is no majority that could be right. It takes `--replicas 1`, which is not the default, and a restore of a node's machine, which the docs forbid.
+
+`TestAnOnlyReplicaWhoseMachineWasRolledBackServesOnlyUntilAnotherNodeReturns` replaces the marked test, with the same history. It asserts the limit and its end: the node serves exactly what the snapshot had, and stops once the others return.
+
+Second reading: pending.

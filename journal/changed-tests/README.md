@@ -5,6 +5,6 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
-- [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
+- [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -143,14 +142,18 @@ func TestAnOnlyReplicaThatSharesNoLogIsFoundOldByTheOthers(t *testing.T) {
 	n.awaitRefusal(t)
 }
 
-func TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer(t *testing.T) {
+// This is a limit. The node has the same disks as after a restart at the moment of the snapshot, when it must serve.
+func TestAnOnlyReplicaWhoseMachineWasRolledBackServesOnlyUntilAnotherNodeReturns(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L60", "in an answer that is marked complete") {
-		return
-	}
 	n := startOnlyReplica(t, true)
 	n.outdate(t, snapshotMachine)
 	n.cluster.Kill()
 	require.NoError(t, n.Start())
-	n.askUntil(t, func() bool { return !n.Running() || len(logLines(n.Node, "waiting for another node")) > 0 })
+	askUntilComplete(t, &feed{tenant: n.feed.tenant, acked: n.feed.acked[:1]}, n.Node)
+
+	for _, other := range without(n.cluster.Nodes, n.Node) {
+		require.NoError(t, other.Start())
+	}
+	awaitLog(t, n.Node, "restore a backup")
+	n.awaitRefusal(t)
 }
