@@ -12,8 +12,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // restartEmpty gives each node an empty disk and some more flags, and waits until all answer.
@@ -102,4 +106,25 @@ func TestLocalNodesFillTheirZonesInOrder(t *testing.T) {
 		zones = append(zones, m.Zone)
 	}
 	require.Equal(t, []string{"zone-0", "zone-0", "zone-1", "zone-1"}, zones)
+}
+
+func TestBeyondLoopbackFinalizingNeedsAnExternalURL(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1, "--insecure").Nodes[0]
+	n.Kill()
+	// The folder becomes that of a cluster which the last release has only just founded.
+	initial := savedCatalog(t, n).InitialCluster
+	initial.Members[0].Supports.Newest = release.V8
+	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "node/log")))
+	require.NoError(t, datadir.Dir{FS: vfs.OS(n.Data)}.SaveCatalog(catalog.InitialSnapshot(initial)))
+	n.Command = append(n.Command, "--advertise", strings.Replace(n.Peer, "127.0.0.1", "LOCALHOST", 1))
+	require.NoError(t, n.Restart(patiently(t)))
+	sh := shell{node: n}
+	eventually(t, func(t *assert.CollectT) { sh.run(t, "upgrade", 0, "tidemark upgrade finalize") })
+	sh.run(t, "upgrade finalize", 1, "--external-url none")
+
+	n.Kill()
+	n.Command = append(n.Command, "--external-url", "none")
+	require.NoError(t, n.Restart(patiently(t)))
+	sh.run(t, "upgrade finalize", 0, fmt.Sprint("is at version ", release.Supported().Newest))
 }
