@@ -37,7 +37,7 @@ disks, it would found a second cluster. Exits with 3 if there is a cluster.`
 	f := cmd.Flags()
 	f.IntVar(&o.nodes, "nodes", 0, "wait for at least this many nodes, if --join does not name them all")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to wait for the nodes")
-	f.StringVar(&o.certFile, "tls-cert", "", "trust the node only if it has the certificate in this PEM `file`, by any name")
+	f.StringVar(&o.certFile, "tls-cert", "", "trust only a node with the certificate in this PEM `file`, by any name")
 	return cmd
 }
 

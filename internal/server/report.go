@@ -100,7 +100,7 @@ func (n *node) exportGauges() {
 		}
 		return count
 	})
-	gauge("tidemark_external_url_missing", "1 if this node is open to other machines without --external-url.", func() int64 {
+	gauge("tidemark_external_url_missing", "1 if this node needs an --external-url.", func() int64 {
 		if n.lacksExternalURL() {
 			return 1
 		}

@@ -26,7 +26,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Nine nodes in three zones have the flags of an earlier Helm chart: --join names the first three, and all have --expect 3.
+// Nine nodes in three zones have an earlier chart's flags: --join names the first three, and all have --expect 3.
 // The site loses power. One zone returns first, and with empty disks. The other two return a few seconds later.
 func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()

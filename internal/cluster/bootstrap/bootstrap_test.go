@@ -119,12 +119,14 @@ func TestAnOnlyVoterThatExpectsOthersWaitsForThem(t *testing.T) {
 		}
 		require.ErrorIs(t, verify(Config{}, snapshot(7, 5, 1)), context.DeadlineExceeded, "it may only join")
 		require.NoError(t, verify(Config{ExpectsNobody: true}, snapshot(7, 5, 1)))
-		require.ErrorIs(t, verify(Config{ExpectsNobody: true}, growing), context.DeadlineExceeded, "a member was to get replicas")
+		require.ErrorIs(t, verify(Config{ExpectsNobody: true}, growing), context.DeadlineExceeded,
+			"a member was to get replicas")
 		require.NoError(t, verify(Config{ExpectsNobody: true, Lost: []rpc.NodeID{2}}, growing))
 		for _, other := range []catalog.Member{{State: catalog.Dead, Roles: []catalog.Role{catalog.Storage}}, {State: catalog.Active}} {
 			other.ID, other.Peer = 2, growing.Members[2].Peer
 			growing.Members[2] = other
-			require.ErrorIs(t, verify(Config{ExpectsNobody: true}, growing), context.DeadlineExceeded, "others may have joined since")
+			require.ErrorIs(t, verify(Config{ExpectsNobody: true}, growing), context.DeadlineExceeded,
+				"others may have joined since")
 		}
 		f.node(2, Config{})
 		require.NoError(t, verify(Config{}, snapshot(7, 5, 1)), "its seed is an empty node that waits to join")

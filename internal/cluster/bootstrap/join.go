@@ -52,7 +52,7 @@ func (b *Bootstrapper) Join(ctx context.Context) (catalog.Snapshot, error) {
 	}
 }
 
-// ownCluster returns the ID of the only cluster that the node may belong to, or 0 if neither its disk nor its flags say.
+// ownCluster returns the ID of the only cluster that the node may belong to, or 0 if it has none.
 func (b *Bootstrapper) ownCluster() uint64 {
 	if saved := b.saved.Load(); saved != nil {
 		return saved.InitialCluster.Cluster.ID
@@ -134,10 +134,12 @@ func (b *Bootstrapper) checkNewcomer(ctx context.Context, c *catalog.Catalog, ne
 	// It would replace the member at its address, so its own word for that address is not enough.
 	there, err := WhoIsAt(ctx, b.cfg.Network, newcomer.Peer)
 	if err != nil {
-		return fmt.Errorf("%s cannot call this node back at %s; check --advertise: %w", b.cfg.Self.Peer, newcomer.Peer, err)
+		return fmt.Errorf("%s cannot call this node back at %s; check --advertise: %w",
+			b.cfg.Self.Peer, newcomer.Peer, err)
 	}
 	if there.Member.ID != newcomer.ID {
-		return fmt.Errorf("node %s answers at %s; give this node an --advertise of its own", there.Member.ID, newcomer.Peer)
+		return fmt.Errorf("node %s answers at %s; give this node an --advertise of its own",
+			there.Member.ID, newcomer.Peer)
 	}
 	return nil
 }

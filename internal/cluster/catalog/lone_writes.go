@@ -2,7 +2,7 @@ package catalog
 
 import "slices"
 
-// keptLoneWrites bounds Snapshot.LoneWrites. Nothing reads those notes any more, but old logs have entries that add them.
+// keptLoneWrites bounds Snapshot.LoneWrites. Nothing reads those notes any more, but old logs add them.
 const keptLoneWrites = 256
 
 func (s *state) noteLoneWrites(note int64) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,19 +38,6 @@ func Scan(fsys vfs.FS, visit Visitor) error {
 	l := &Log{fs: fsys}
 	_, err := l.scan(&scanner{visit: visit})
 	return errors.Join(err, l.Close())
-}
-
-func copySegment(to io.Writer, fsys vfs.FS, start Offset) error {
-	file, err := fsys.Open(segmentName(start))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := file.Size()
-	if err == nil {
-		_, err = io.Copy(to, io.NewSectionReader(file, 0, size))
-	}
-	return err
 }
 
 // scan opens every segment, and visits its records.
