@@ -17,8 +17,8 @@ import (
 
 // hasInit reports whether a program has "tidemark init". Releases before 0.3.0 found their cluster by --expect instead.
 func hasInit(binary string) bool {
-	_, refused := errors.AsType[*exec.ExitError](exec.Command(binary, "init", "--help").Run())
-	return !refused
+	help, _ := exec.Command(binary, "init", "--help").Output() // Start reports a program that does not run.
+	return strings.Contains(string(help), "tidemark init")
 }
 
 // isNew reports whether no node's disk has been part of a cluster.

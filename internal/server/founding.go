@@ -16,11 +16,7 @@ import (
 )
 
 // findCluster returns the catalog that is on the disk, or else that of the cluster which the node joins or founds.
-func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
-	saved, err := n.dir.Catalog()
-	if err != nil {
-		return catalog.Snapshot{}, err
-	}
+func (n *node) findCluster(ctx context.Context, saved *catalog.Snapshot) (catalog.Snapshot, error) {
 	if saved != nil {
 		if err := n.checkFolder(ctx, *saved); err != nil {
 			return catalog.Snapshot{}, err

@@ -30,7 +30,7 @@ func (b *Bootstrapper) Join(ctx context.Context) (catalog.Snapshot, error) {
 		answers, err := b.discover(ctx, addresses)
 		if i := slices.IndexFunc(answers, b.mayJoin); i >= 0 {
 			through := answers[i].Member.Peer
-			if err := answers[i].Versions.Admit(b.cfg.Self.Supports); err != nil {
+			if err := answers[i].Versions.AdmitBeside(b.cfg.Self.Supports, answers[i].Member.Supports); err != nil {
 				return catalog.Snapshot{}, fmt.Errorf("cannot join: %w; run the same release as %s", err, through)
 			}
 			err = b.joinThrough(ctx, through)
