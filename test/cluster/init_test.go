@@ -20,6 +20,14 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
+// savedCatalog reads a node's saved copy of the catalog.
+func savedCatalog(t require.TestingT, n *localcluster.Node) *catalog.Snapshot {
+	saved, err := datadir.Dir{FS: vfs.OS(n.Data)}.Catalog()
+	require.NoError(t, err)
+	require.NotNil(t, saved)
+	return saved
+}
+
 // restartEmpty gives each node an empty disk and some more flags, and waits until all answer.
 func restartEmpty(t *testing.T, c *localcluster.Cluster, args ...string) {
 	c.Kill()

@@ -17,17 +17,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/localcluster"
-	"github.com/harborlight/tidemark/internal/server/datadir"
-	"github.com/harborlight/tidemark/internal/vfs"
 )
-
-// savedCatalog reads a node's saved copy of the catalog.
-func savedCatalog(t require.TestingT, n *localcluster.Node) *catalog.Snapshot {
-	saved, err := datadir.Dir{FS: vfs.OS(n.Data)}.Catalog()
-	require.NoError(t, err)
-	require.NotNil(t, saved)
-	return saved
-}
 
 // awaitSettled waits until each of the nodes has saved a catalog in which nothing moves, and all replicas are on these nodes.
 func awaitSettled(t *testing.T, nodes ...*localcluster.Node) {
