@@ -243,15 +243,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W19: an edit during a hold applied to the windows before it, and could lose their pages](w19-an-edit-reaches-back-into-a-hold.md)
 - [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](w20-a-muted-alert-does-not-page-anew.md)
 - [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
-- [W22: a total over series of which one was left out misses a breach **(open)**](w22-a-total-with-left-out-series-misses-a-breach.md)
+- [W22: a total over series of which one was left out misses a breach](w22-a-total-with-left-out-series-misses-a-breach.md)
 - [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
 - [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
-- [W25: if the catalog keeps no revision, an edit still reaches back into a hold **(open)**](w25-an-edit-without-a-kept-revision.md)
+- [W25: if the catalog keeps no revision, an edit still reaches back into a hold](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
 - [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)
 - [W28: a long `query_offset` or negative `offset` could not be taken back](w28-a-long-offset-cannot-be-taken-back.md)
 - [W29: an `@` in the future could not be taken back](w29-a-future-time-cannot-be-taken-back.md)
-- [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops **(open)**](w30-a-rule-with-left-out-series-goes-on.md)
+- [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops](w30-a-rule-with-left-out-series-goes-on.md)
 - [W31: after a lost block, an old threshold judged what a new expression recorded](w31-an-old-threshold-judges-a-new-expression.md)
 - [W32: the hole that a lost block left in a recorded series paged](w32-the-hole-of-a-lost-block-pages.md)
 - [W33: a renamed group's short page cut short one that a long `group_interval` needed](w33-a-namesake-cuts-a-long-turn-short.md)
@@ -264,7 +264,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W40: an Alertmanager that restarted just before a late page was resolved lost it](w40-a-restart-just-before-the-resolution.md)
 - [W41: a renamed group's silenced page hid its successor's, in a tenant's own pager](w41-a-namesake-hides-an-unsilenced-spell.md)
 - [W42: an early pass judged a gap of its own group through an offset](w42-an-offset-reaches-its-own-groups-gap.md)
-- [W43: a breach never pages if it ends while the alert's range covers a hole **(open)**](w43-a-breach-ends-while-a-range-covers-a-hole.md)
+- [W43: a breach never pages if it ends while the alert's range covers a hole](w43-a-breach-ends-while-a-range-covers-a-hole.md)
 - [W44: a gap was forgotten when its rule moved, and its readers paged for the hole](w44-a-gap-is-forgotten.md)
 - [W45: a second gap replaces the first, and a reader with an offset of days pages for that](w45-a-second-gap-replaces-the-first.md)
 - [W46: recording rules passed a gap on for a month, or dropped it after an hour](w46-a-gap-goes-round-too-long-or-not-at-all.md)
@@ -275,7 +275,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W51: a gap could be written to the catalog before the upgrade was finalized](w51-a-gap-reaches-the-catalog-before-the-upgrade.md)
 - [W52: counting the points in a gap made a false page, and kept back a real one](w52-counting-a-series-points-goes-wrong.md)
 - [W53: a series that misses the end of a gap can seem whole](w53-a-series-that-misses-the-end-of-a-gap.md)
-- [W54: an alert that overwrites a label resolves late while its range covers a hole **(open)**](w54-an-overwritten-label-delays-a-resolution.md)
+- [W54: an alert that overwrites a label resolves late while its range covers a hole](w54-an-overwritten-label-delays-a-resolution.md)
 - [W57: a revived catalog forgets the gap of a rule that has just moved](w57-a-revived-catalog-forgets-a-gap.md)
 - [W61: a recording rule that failed ended its gap, and its readers paged for the series that had been left out](w61-a-failing-recorder-ends-its-gap.md)
 - [W65: an alert failed as its range left a gap whose recorder had become slower](w65-no-window-of-a-gap-to-count.md)
@@ -295,8 +295,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W89: a question for the routes used up the time of the post that followed](w89-a-question-uses-up-a-posts-time.md)
 - [W90: rules waited for a revived catalog that failed again](w90-rules-wait-for-a-revived-catalog.md)
 - [W91: a partition that is reset repeats old pages **(open)**](w91-a-reset-partition-repeats-old-pages.md)
-- [W92: a merged gap holds the readers of each of its metrics for the holes of all **(open)**](w92-a-merged-gap-holds-for-its-whole-span.md)
-- [W93: an alert pages for a hole whose gap no survivor of a recovery has **(open)**](w93-a-gap-that-no-survivor-has.md)
+- [W92: a merged gap holds the readers of each of its metrics for the holes of all](w92-a-merged-gap-holds-for-its-whole-span.md)
+- [W93: an alert pages for a hole whose gap no survivor of a recovery has](w93-a-gap-that-no-survivor-has.md)
 - [W94: a total beside a lost block paged when two deletions evened out](w94-two-deletions-even-out.md)
 - [W95: a total beside a lost block paged for a deletion that a late write undid](w95-a-late-write-hides-a-deletion.md)
 - [W96: readers paged before a slow successor had had its window](w96-a-slow-successor-is-misjudged.md)
@@ -311,14 +311,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W109: a leader whose clock was ahead forgot who had asked for namesakes](w109-a-wrong-clock-forgets-the-askers.md)
 - [W111: a recorder that was made much later, and had gone, held a reader that was behind](w111-a-later-recorder-holds-a-reader.md)
 - [W112: a pause in the input of a slow successor paged, once its group had been made faster](w112-a-pause-in-a-slow-successors-input.md)
-- [W113: a reader that looks back misjudges a successor whose revision has been finished **(open)**](w113-a-finished-revision-takes-its-interval.md)
+- [W113: a reader that looks back misjudges a successor whose revision has been finished](w113-a-finished-revision-takes-its-interval.md)
 - [W114: a slow recorder that was made too late, and had gone, held a reader that was behind](w114-a-slow-later-recorder-holds-a-reader.md)
 - [W115: the questions ahead held up other pages, and were asked every 10 s in a storm](w115-a-question-ahead-holds-up-pages.md)
 - [W116: the questions about one late page used up those of another](w116-questions-ahead-use-up-anothers.md)
 - [W117: a jump of the cluster's time made a new leader forget who had asked for namesakes](w117-a-jump-of-time-forgets-the-askers.md)
-- [W120: a slow rule that was added too late to an older group, and has gone, holds a reader **(open)**](w120-a-rule-that-has-gone-has-no-date.md)
-- [W121: a reader waits for a slow successor that takes nothing over **(open)**](w121-a-slow-successor-that-takes-nothing-over.md)
-- [W122: making a recorder faster shortens its earlier gap **(open)**](w122-a-faster-interval-shortens-an-earlier-gap.md)
+- [W120: a slow rule that was added too late to an older group, and has gone, holds a reader](w120-a-rule-that-has-gone-has-no-date.md)
+- [W121: a reader waits for a slow successor that takes nothing over](w121-a-slow-successor-that-takes-nothing-over.md)
+- [W122: making a recorder faster shortens its earlier gap](w122-a-faster-interval-shortens-an-earlier-gap.md)
 
 ## Storage, backups and imports
 
@@ -336,7 +336,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D12: a former leader's late PUT set the bucket's copy back if its clock was ahead](d12-late-put-with-a-clock-ahead.md)
 - [D13: a node whose bucket was a copy of the right one sealed where no other looks](d13-a-copy-of-the-bucket.md)
 - [D14: a restore that was killed left the limits lifted](d14-killed-restore.md)
-- [D15: a lost block stopped the alerts that share a group with a rule that reads it **(open)**](d15-lost-block-stops-a-group.md)
+- [D15: a lost block stopped the alerts that share a group with a rule that reads it](d15-lost-block-stops-a-group.md)
 - [D16: a later tenant of a name inherited a deleted one's record of loss](d16-later-tenant-inherits-a-loss.md)
 - [D17: a verbatim write could store a histogram that no query can show](d17-verbatim-zero-bucket.md)
 - [D18: blocks from before a leader went back stayed in the bucket, deleted points and all](d18-blocks-from-before-going-back.md)
@@ -507,16 +507,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
 - [Q5: a pair hid acknowledged points that were not the same scrape](q5-pair-hides-points.md)
 - [Q6: a pair had no `rate` for up to 20 s when its preferred half died](q6-pair-has-no-rate.md)
-- [Q7: a rolling restart of a pair could look like a counter's reset **(open)**](q7-pair-looks-like-a-reset.md)
+- [Q7: a rolling restart of a pair could look like a counter's reset](q7-pair-looks-like-a-reset.md)
 - [Q8: a pair's answer depended on the range that was read, and on resharding](q8-pair-depends-on-the-range.md)
-- [Q9: a pair that scraped every five minutes counted twice **(open)**](q9-slow-pair-counts-twice.md)
-- [Q10: one sender was taken for a pair if its own series had the replica label **(open)**](q10-one-sender-taken-for-a-pair.md)
+- [Q9: a pair that scraped every five minutes counted twice](q9-slow-pair-counts-twice.md)
+- [Q10: one sender was taken for a pair if its own series had the replica label](q10-one-sender-taken-for-a-pair.md)
 - [Q12: a restore gave a resharded tenant's pairs a counter's reset](q12-restore-resets-a-pair.md)
 - [Q13: an export of deltas counted twice if its retry came in the same request](q13-retry-in-one-batch.md)
 - [Q14: with four senders of a series, a graph disagreed with its steps](q14-four-senders.md)
 - [Q15: a restore lost the points of a pair's other half](q15-restore-drops-a-half.md)
 - [Q16: two lines that were cut short could cost a third, and store the inside of its string](q16-backslash-after-an-unclosed-quote.md)
-- [Q17: a preferred half that often missed a scrape made a pair count too many **(open)**](q17-flaky-half-counts-extra.md)
+- [Q17: a preferred half that often missed a scrape made a pair count too many](q17-flaky-half-counts-extra.md)
 - [Q18: making long ranges exact refused dashboards that had been answered](q18-long-dashboards-were-refused.md)
 - [Q19: with three senders or more, a series had a gap that one of them did not have](q19-a-gap-among-three-senders.md)
 - [Q20: curly quotes or brackets around a matcher made a silence mute every alert](q20-quotes-around-a-matcher.md)
@@ -525,7 +525,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q23: a slow pair did not page for a scrape that both halves failed](q23-a-slow-pair-misses-a-page.md)
 - [Q24: a slow pair's failures were judged by the wrong half's interval](q24-a-slow-half-starts-with-a-failure.md)
 - [Q25: an invisible character or a stray quotation mark in a value made a silence mute every alert](q25-an-invisible-character-in-a-matcher.md)
-- [Q26: halves with different intervals paged when only the faster one lost the target **(open)**](q26-halves-with-different-intervals.md)
+- [Q26: halves with different intervals paged when only the faster one lost the target](q26-halves-with-different-intervals.md)
 - [Q27: a half that had missed scrapes was taken for a slower one, which delayed pages](q27-a-flaky-half-was-taken-for-a-slow-one.md)
 - [Q28: series that had ended up to an hour before made a query of pairs exceed its memory](q28-ended-series-took-a-pair-querys-memory.md)
 - [Q29: one short gap of a slow half made a false page last for several of its scrapes](q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md)
@@ -576,7 +576,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
 - [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
 - [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
-- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other](p32-a-pairs-rate-dips.md)
 - [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
 - [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
 - [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
@@ -601,13 +601,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P77: a paused intake kept the others from creating a tenant's series](p77-a-paused-intake-keeps-the-room-for-new-series.md)
 - [P78: a starting node passed for an earlier release, and its old batch reached a later tenant](p78-a-starting-node-passed-for-an-earlier-release.md)
 - [P79: a late answer vouched for a starting node, and its old batch reached a later tenant](p79-a-late-answer-vouched-for-a-starting-node.md)
-- [Q40: a pair's `rate` stretches a burst further than one server's when a half takes over **(open)**](q40-a-pair-stretches-a-burst.md)
+- [Q40: a pair's `rate` stretches a burst further than one server's when a half takes over](q40-a-pair-stretches-a-burst.md)
 - [Q41: a delta that took the place of a deleted one got 400, though it counted](q41-a-delta-after-a-deletion-got-400.md)
 - [Q45: a pair's `rate` could begin at a point that the merge had left out, and leap](q45-a-rate-began-at-a-point-that-was-left-out.md)
 - [Q46: a pair with a wrong clock could show a burst too briefly, or never](q46-a-wrong-clock-hid-a-burst.md)
 - [Q47: an expired point could lead a pair's `rate` in](q47-an-expired-point-led-a-rate-in.md)
 - [Q48: a burst between two close scrapes of a pair was shown for less than an interval](q48-a-burst-between-two-close-scrapes.md)
-- [Q49: a pair shows a burst for longer than one server when a half takes over **(open)**](q49-a-pair-shows-a-burst-for-longer.md)
+- [Q49: a pair shows a burst for longer than one server when a half takes over](q49-a-pair-shows-a-burst-for-longer.md)
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
-- [Q51: a pair can show a burst lower than one server when a half takes over **(open)**](q51-a-pair-shows-a-burst-lower.md)
+- [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)

@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 // The label takes a new value in each window, so each window starts 100 alerts and 200 series.
@@ -48,41 +53,84 @@ func TestAValueInALabelLeavesRoomForSendersAndOtherAlerts(t *testing.T) {
 	})
 }
 
-// 900 recording rules each start a series in every window, until none is stored. Their group is deleted, so the catalog must merge some of their gaps.
-func TestTheGapsOfALargeDeletedGroupOutlastARestartOfEveryNode(t *testing.T) {
-	t.Parallel()
-	const recorders = 900
-	c := start(t, 3)
-	base := c.Nodes[0].URL
-	groups := base + "/prometheus/config/v1/rules/n"
-	put := func(name, rules string) {
-		eventually(t, func(t *assert.CollectT) {
-			require.Equal(t, http.StatusAccepted, call("POST", groups, fmt.Sprintf(`{name: %s, interval: 2s, rules: [%s]}`, name, rules)).status)
-		})
-	}
-	awaitErrors := func(group, text string, count int) {
-		eventually(t, func(t *assert.CollectT) {
-			listed := call("GET", base+"/api/v1/rules?rule_group[]="+group, "").body
-			require.GreaterOrEqual(t, strings.Count(listed, text), count, "%.2000s", listed)
-		})
-	}
-	awaitHeldReader := func(group string) {
-		put(group, fmt.Sprintf(`{alert: Few, expr: 'count(count_over_time(m%039d[1h])) < 1000'}`, 0))
-		awaitErrors(group, "a recording rule that has left its group", 1)
-	}
-	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/default", `{"lateness_seconds": 1, "retry_horizon_seconds": 5, "max_series": 10}`).status)
-	var rules strings.Builder
-	for i := range recorders {
-		fmt.Fprintf(&rules, `{record: m%039d, expr: 'count_values("at", vector(time()))'}, `, i)
-	}
-	put("g", rules.String()+`{alert: Any, expr: 'count({__name__=~"m0.*"}) < 0'}`)
-	awaitErrors("g", `"lastError":"max_series`, recorders+1)
-	require.Equal(t, http.StatusAccepted, call("DELETE", groups+"/g", "").status)
-	awaitHeldReader("before")
+// owingRecorders is a cluster whose group g has 900 recording rules. Each starts a series in every window, so they soon
+// owe one. The group reader has an alert that fires if they record less, and another that reads none of them.
+// Its limit keeps both from being evaluated early.
+type owingRecorders struct {
+	*localcluster.Cluster
+	shell
+}
 
-	c.Stop()
-	for _, n := range c.Nodes {
+func startOwingRecorders(t *testing.T, nodes int) owingRecorders {
+	const recorders = 900
+	c := start(t, nodes)
+	o := owingRecorders{c, shell{node: c.Nodes[0], dir: t.TempDir()}}
+	o.run(t, "tenant set default lateness_seconds=1 retry_horizon_seconds=5 max_series=10", 0)
+	var file strings.Builder
+	file.WriteString("groups:\n- {name: g, interval: 2s, rules: [")
+	for i := range recorders {
+		fmt.Fprintf(&file, `{record: m%039d, expr: 'count_values("at", vector(time()))'}, `, i)
+	}
+	fmt.Fprintf(&file, `]}
+- {name: reader, interval: 2s, limit: 10, rules: [
+    {alert: Short, expr: '(count({__name__=~"m0.*"}) or vector(0)) < %d', for: 4s},
+    {alert: Free, expr: vector(1), for: 8s}]}`, recorders)
+	require.NoError(t, os.WriteFile(filepath.Join(o.dir, "n.yaml"), []byte(file.String()), 0o600))
+	eventually(t, func(t *assert.CollectT) { o.run(t, "rules apply n.yaml", 0) })
+	o.awaitDebt(t)
+	o.run(t, "rules list", 0, "new series of this rule wait for room")
+	return o
+}
+
+func (o owingRecorders) awaitDebt(t *testing.T) {
+	var listed string
+	eventually(t, func(t *assert.CollectT) {
+		listed = o.run(t, "rules list", 0)
+		require.Regexp(t, `Short .* group n/g has yet to write`, listed)
+		require.Regexp(t, `Free +firing [^/]*\n`, listed)
+	})
+	require.NotRegexp(t, `Short +firing`, listed, "a false page")
+}
+
+func TestOwedWindowsAreMadeUpOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	o := startOwingRecorders(t, 1)
+	raised := float64(time.Now().Unix())
+	o.run(t, "tenant set default max_series=0", 0)
+	type group struct {
+		Tidemark struct {
+			Through float64 `json:"evaluated_through"`
+		}
+	}
+	eventually(t, func(t *assert.CollectT) {
+		listed := call("GET", o.node.URL+"/api/v1/rules?rule_group[]=reader", "")
+		groups := decode[struct{ Data struct{ Groups []group } }](t, listed).Data.Groups
+		require.Greater(t, groups[0].Tidemark.Through, raised)
+	})
+	fired := url.QueryEscape(`ALERTS{alertstate="firing"}[1h]`)
+	history := call("GET", o.node.URL+"/api/v1/query?query="+fired, "").body
+	require.Contains(t, history, "Free")
+	require.NotContains(t, history, "Short", "a false page")
+}
+
+func TestTheDebtOfALargeDeletedGroupOutlastsARestartOfEveryNodeUntilItIsSkipped(t *testing.T) {
+	t.Parallel()
+	o := startOwingRecorders(t, 3)
+	o.run(t, "rules delete n g", 0)
+	o.Stop()
+	for _, n := range o.Nodes {
 		require.NoError(t, n.Start())
 	}
-	awaitHeldReader("after")
+	o.awaitDebt(t)
+	o.run(t, "rules skip n other", 1, "no rule groups found")
+	o.run(t, "rules skip n g", 0)
+	eventually(t, func(t *assert.CollectT) { require.Regexp(t, `Short +firing`, o.run(t, "rules list", 0)) })
+}
+
+func TestApplyCanGiveUpOwedWindows(t *testing.T) {
+	t.Parallel()
+	o := startOwingRecorders(t, 1)
+	time.Sleep(4 * time.Second) // The windows that are skipped must outlast the alert's "for".
+	o.run(t, "rules apply --skip-owed n.yaml", 0)
+	eventually(t, func(t *assert.CollectT) { require.Regexp(t, `Short +firing`, o.run(t, "rules list", 0)) })
 }
