@@ -15,7 +15,7 @@ import (
 // the head is lost, or if the log has gone back. This is the one list that is logged before it is the head, so that
 // only one leader's is. It gets a new ID, since objects that this log knows nothing of may have the old one.
 func (c *commit) beginLine() error {
-	wentBackUnawares := c.head != nil && !c.hasOutlived(c.head)
+	wentBackUnawares := c.head != nil && c.lacksUnawares(c.head)
 	if wentBackUnawares {
 		if err := c.noteLoss(); err != nil {
 			return err
@@ -58,11 +58,11 @@ func (c *commit) beginLine() error {
 	return c.writeHead(c.base)
 }
 
-// hasOutlived reports whether the log has been recovered since a head was written.
-func (sh *Shard) hasOutlived(head *SavedList) bool {
+// lacksUnawares reports whether the log lacks one of a head's cuts, and no recovery has said so since.
+func (sh *Shard) lacksUnawares(head *SavedList) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return sh.life > head.Life
+	return sh.life <= head.Life && !sh.cuts.shares(head.cuts, head.cuts.last)
 }
 
 // checkBucketForLine fails unless this is the cluster's bucket, and it works, and the head is still as it was loaded.
@@ -137,6 +137,11 @@ func (c *commit) readSavedLists(names []string) (lists []*block.List, _ error) {
 func (c *commit) renameReplaced(next *block.List, others []*block.List) error {
 	all := c.acquire(c.base)
 	defer all.release()
+	namedFor := next
+	if c.head != nil {
+		// If the head's line goes on after all, it collects these.
+		namedFor = &block.List{ID: c.head.Blocks.ID, Version: c.head.Blocks.Version + 1}
+	}
 	next.Blocks = nil
 	for _, b := range all.blocks {
 		if !slices.ContainsFunc(others, func(l *block.List) bool { return l.HasReplaced(b.Name) }) {
@@ -149,7 +154,7 @@ func (c *commit) renameReplaced(next *block.List, others []*block.List) error {
 			continue
 		}
 		renamed := *b.Meta
-		renamed.Name = next.NewName()
+		renamed.Name = namedFor.NewName()
 		if err := b.bytes.UploadAs(c.ctx, renamed.Name); err != nil {
 			return err
 		}
