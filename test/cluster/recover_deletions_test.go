@@ -218,7 +218,7 @@ func TestARecoveryGoesOnFromTheHeadWithItsDeletionsAndLaterPoints(t *testing.T) 
 			recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=all")
 			require.NotContains(t, deleted.call("GET", "/admin/tenants/b", "").body, `"max_series":4321`, "b is back")
 			writeHosts(t, behind, "after", "cpu.load", 7, time.Now())
-			dropFlags(behind, "--join", "--cluster-id")
+			dropFlags(behind, "--join")
 			for range 2 {
 				require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))
 				for _, id := range []string{"a", "b", "after"} {
