@@ -119,6 +119,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to read OTLP and line protocol?](other-formats.md) | Walk the bytes in place | Generated types |
 | [How does a pair of Prometheus servers count once?](pairs.md) | Store both halves, and merge them as they are read | Electing one; interleaving them |
 | [Which of a pair's points does a query see?](one-whole-half.md) | One whole half for each window | One spliced timeline; always one half; an election |
+| [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
+| [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [How does history come in and leave?](import-and-export.md) | Prometheus's files and remote read, in parts of two hours | Its read-only database; text |
 | [Where does metric metadata live?](metadata.md) | In the tenant's first partition | The catalog; memory; series |
 | [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |

@@ -77,6 +77,12 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 			return
 		}
 		attributeConnection(w, r, route.Scope, caller.Tenant)
+		if isAboutATenantsData(route.Scope) {
+			if err := rest.CheckNarrowing(route, r); err != nil {
+				rest.Fail(w, http.StatusBadRequest, "%v", err)
+				return
+			}
+		}
 		r = authorizer.Bind(r, caller, route.Scope)
 		switch {
 		case rest.MayChange(route.Scope, r):
@@ -89,6 +95,11 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 			route.Serve(guardAnswer(w, r), r, caller.Tenant)
 		}
 	}
+}
+
+// isAboutATenantsData reports whether the routes of a scope show or change what a tenant has stored.
+func isAboutATenantsData(scope rest.Scope) bool {
+	return slices.Contains([]rest.Scope{rest.Read, rest.Rules, rest.Dashboards, rest.Delete}, scope)
 }
 
 // attributeConnection charges a request's connection to its tenant, so that the right client loses connections when

@@ -70,7 +70,7 @@ func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()
 		steps := int64(grid.Count)
-		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && points < room/steps {
+		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.hasCounterSubquery && points < room/steps {
 			room -= points * steps
 			queries = append(queries, batched{expr: q.Expr, span: s, place: i})
 			tasks = append(tasks, tasksOf(q.Expr.plan, grid, s.lookback)...)

@@ -24,6 +24,9 @@ type ExemplarStore interface {
 func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Options) (*List[model.Exemplar], error) {
 	l := &List[model.Exemplar]{}
 	var err error
+	if s.Selectors, err = o.Filter.Narrow(s.Selectors); err != nil {
+		return nil, err
+	}
 	l.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		r.fetched = true
 		if r.tenant == nil || len(s.Selectors) == 0 {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -142,6 +143,9 @@ type Cardinality struct {
 
 // Cardinality counts a tenant's series and labels, with at most rows in each table.
 func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Cardinality, error) {
+	if !o.Filter.IsZero() {
+		return e.filteredCardinality(ctx, tenant, rows, o)
+	}
 	c := &Cardinality{}
 	var err error
 	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
@@ -167,6 +171,63 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 	})
 	if err != nil {
 		return nil, err
+	}
+	return c, nil
+}
+
+// activeFor is how long a series counts as active after its last point.
+const activeFor = 20 * time.Minute
+
+// filteredCardinality counts here, since the nodes' tables are of all the tenant's series. It finds none to be new.
+func (e *Engine) filteredCardinality(ctx context.Context, tenant string, rows int, o Options) (*Cardinality, error) {
+	c := &Cardinality{}
+	active := scan.Task{Kind: scan.Series, MinT: e.cfg.Clock.Now().Add(-activeFor).UnixMilli(), MaxT: math.MaxInt64}
+	var err error
+	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+		results, err := r.fetch(ctx, []scan.Task{active})
+		if err != nil {
+			return err
+		}
+		return r.onCore(ctx, scan.UninterruptedTurns, func(ctx context.Context) error {
+			series, err := r.mergeLists(ctx, results[0], bytes.Compare)
+			if err != nil {
+				return err
+			}
+			counted, err := r.countLabels(ctx, series)
+			c.merge([]shard.Cardinality{counted}, rows)
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// countLabels returns tables in which a label has a row for each of its values, for Cardinality.merge to add up.
+func (r *read) countLabels(ctx context.Context, series [][]byte) (c shard.Cardinality, _ error) {
+	const bytesPerPair, copiesOfItsText = 512, 3
+	pairs := map[labels.Label]int{}
+	for _, l := range series {
+		added := 0
+		for name, value := range model.Labels(l).All() {
+			pair := labels.Label{Name: string(name), Value: string(value)}
+			if pairs[pair]++; pairs[pair] == 1 {
+				added += bytesPerPair + copiesOfItsText*(len(name)+len(value))
+			}
+		}
+		if err := cmp.Or(r.lease.Grow(int64(added)), ctx.Err()); err != nil {
+			return c, err
+		}
+	}
+	c.Series, c.Pairs = len(series), len(pairs)
+	for pair, count := range pairs {
+		if pair.Name == model.MetricName {
+			c.SeriesByMetric = append(c.SeriesByMetric, shard.Count{Name: pair.Value, Count: count})
+		}
+		c.SeriesByPair = append(c.SeriesByPair, shard.Count{Name: pair.Name + "=" + pair.Value, Count: count})
+		c.ValuesByLabel = append(c.ValuesByLabel, shard.Count{Name: pair.Name, Count: 1})
+		c.BytesByLabel = append(c.BytesByLabel, shard.Count{Name: pair.Name, Count: len(pair.Value)})
 	}
 	return c, nil
 }

@@ -172,6 +172,36 @@ func TestTheRateOfDeltasAddsThemUp(t *testing.T) {
 	})
 }
 
+// The deltas are 1 to 11, and come at uneven times. The other series rises by one a second.
+func TestASubqueryOfDeltasIsAddedUp(t *testing.T) {
+	simulate(t, func(w world) {
+		deltas := model.Series{Labels: model.FromStrings("__name__", "n", "host", "d", model.TemporalityLabel, model.Delta)}
+		for v := range int64(11) {
+			deltas.Points = append(deltas.Points, model.Point{T: epoch + (310+2*v*v)*1000, V: float64(v + 1)})
+		}
+		w.Write("t", deltas, scraped("n", "totals", "", 0, 900))
+		for expr, want := range map[string]float64{
+			`increase(n{host="d"}[5m:10s])`:                                   66,
+			`increase(((n{host="d"})[5m:]))`:                                  66,
+			`2 * rate(n{host="d"}[5m:1m]) ^ 2`:                                2 * 0.22 * 0.22,
+			`irate(n{host="d"}[5m:1m])`:                                       11.0 / 38,
+			`increase(sum(n)[5m:10s])`:                                        366,
+			`increase((2 * sum(n{host="d"}) + sum(n{host="d"}) / 2)[5m:10s])`: 165,
+			`increase(label_replace(n{host="d"}, "a", "b", "", "")[5m:10s])`:  66,
+			`increase((n{host="d"} offset 1m)[5m:10s] offset 220s)`:           6,
+			`increase(n{host="d"}[5m:10s] @ 1800000320)`:                      6,
+			`sum(increase(n{host="d"}[5m:1s])) + sum(increase(n{host="totals"}[5m:10s])) + sum(increase(n[5m:10s]))`: 732,
+			`increase(abs(n{host="totals"} and on () n)[5m:10s])`:                                                    300,
+			`increase(count(n)[4m:10s])`: 0,
+		} {
+			w.requireValue(expr, 600, want, 1e-9)
+		}
+		_, err := w.Nodes[0].Instant(w.Context(), "t", `increase(max(n)[5m:])`, time.UnixMilli(epoch+600_000), asRule)
+		require.ErrorIs(w, err, query.ErrExecution)
+		require.ErrorContains(w, err, "sum(increase(x[5m]))")
+	})
+}
+
 // BenchmarkPairs reads an hour of 1,000 counters, from a single sender and from pairs of several kinds.
 func BenchmarkPairs(b *testing.B) {
 	c := querytest.New(b, querytest.Config{Nodes: 1, Partitions: 8})

@@ -3,6 +3,8 @@ package query
 import (
 	"cmp"
 	"context"
+	"regexp"
+	"slices"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -30,9 +32,56 @@ const (
 	bytesPerCharacter = 32
 )
 
-var promQL = parser.NewParser(parser.Options{
-	EnableUnquotedUTF8Names: true, EnableExperimentalFunctions: true, EnableBinopFillModifiers: true,
-})
+var promQL parser.Parser = dialect{Parser: newParser(true), plain: newParser(false)}
+
+func newParser(dottedNames bool) parser.Parser {
+	return parser.NewParser(parser.Options{
+		EnableUnquotedUTF8Names: dottedNames, EnableExperimentalFunctions: true, EnableBinopFillModifiers: true,
+	})
+}
+
+// A dialect parses PromQL in which names may have dots. That would make a name of "bool.5", so text that is valid
+// without such names means what it does in Prometheus.
+type dialect struct {
+	parser.Parser
+	plain parser.Parser
+}
+
+func (d dialect) ParseExpr(text string) (parser.Expr, error) {
+	if expr, err := d.plain.ParseExpr(text); err == nil {
+		return expr, nil
+	}
+	expr, err := d.Parser.ParseExpr(text)
+	if err != nil {
+		return nil, err
+	}
+	if spaced := withSpaceAfterBool(text, expr); spaced != text {
+		return d.Parser.ParseExpr(spaced)
+	}
+	return expr, nil
+}
+
+var boolAndNumber = regexp.MustCompile(`(?i)^bool\.\d`)
+
+// withSpaceAfterBool parts each "bool.5" that follows a comparison. No other keyword can stand where a name can, and
+// have a number after it.
+func withSpaceAfterBool(text string, parsed parser.Expr) string {
+	var cuts []int
+	parser.Inspect(parsed, func(n parser.Node, _ []parser.Node) error {
+		if e, ok := n.(*parser.BinaryExpr); ok && e.Op.IsComparisonOperator() && !e.ReturnBool {
+			if at := int(e.RHS.PositionRange().Start); boolAndNumber.MatchString(text[at:]) {
+				cuts = append(cuts, at+len("bool"))
+			}
+		}
+		return nil
+	})
+	slices.Sort(cuts)
+	spaced := []byte(text)
+	for _, at := range slices.Backward(cuts) {
+		spaced = slices.Insert(spaced, at, ' ')
+	}
+	return string(spaced)
+}
 
 // Parser returns the parser behind Parse, without its limits.
 func Parser() parser.Parser { return promQL }
@@ -182,6 +231,8 @@ func inWord(c byte) bool {
 type Prepared struct {
 	text string
 	plan *plan.Plan // nil if the expression needs the engine
+	// hasCounterSubquery says that it must be rewritten if it meets deltas.
+	hasCounterSubquery bool
 	// points is how many it read when it was last evaluated by itself.
 	points atomic.Int64
 	// wasQuick says that its last evaluation succeeded within scan.FastLaneLimit.
@@ -199,7 +250,7 @@ func Prepare(expr string) (*Prepared, error) {
 
 // PrepareParsed is Prepare for a caller that has what Parse gave for the text. It does not change that.
 func PrepareParsed(text string, parsed parser.Expr) *Prepared {
-	return &Prepared{text: text, plan: plan.New(parsed)}
+	return &Prepared{text: text, plan: plan.New(parsed), hasCounterSubquery: len(counterSubqueries(parsed)) > 0}
 }
 
 // String returns the expression as it was given.

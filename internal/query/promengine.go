@@ -106,19 +106,22 @@ func classifyEngineError(err error) error {
 
 // prepareForEngine has the engine parse the query again.
 func (r *read) prepareForEngine(ctx context.Context, request promengine.Request) (q *promengine.Query, err error) {
-	prepare := func(ctx context.Context) (err error) {
+	err = r.reparsing(ctx, request.Text, func(ctx context.Context) (err error) {
 		q, err = r.promEngine.Prepare(ctx, request)
 		if err != nil {
 			return cmp.Or[error](ctx.Err(), failure{ErrBadQuery, err})
 		}
 		return nil
-	}
-	if isSmall(request.Text) {
-		err = prepare(ctx)
-	} else {
-		err = r.parsing(ctx, []string{request.Text}, prepare)
-	}
+	})
 	return q, err
+}
+
+// reparsing calls a function that parses a text, in turns with other work if that is large.
+func (r *read) reparsing(ctx context.Context, text string, parse func(context.Context) error) error {
+	if isSmall(text) {
+		return parse(ctx)
+	}
+	return r.parsing(ctx, []string{text}, parse)
 }
 
 // fetchSelections gets the data for all the selections with one call to each node.

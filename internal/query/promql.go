@@ -105,6 +105,12 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 			a.selectors = r.selectors
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
+		p := p
+		if p.hasCounterSubquery {
+			if p, err = r.addingUpDeltas(ctx, p, s); err != nil {
+				return err
+			}
+		}
 		if p.plan != nil && p.plan.Fits(s.grid()) {
 			err = r.evaluatePlan(ctx, p, s, a)
 		} else {

@@ -73,6 +73,8 @@ type Options struct {
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration
+	// Filter narrows every selection.
+	Filter Filter
 	// Raw forbids reading downsampled points. Background work never reads them.
 	Raw bool
 	// NoCache has every step computed, and the answer not kept for the next refresh.
@@ -118,6 +120,8 @@ type Coverage struct {
 	Downsampled bool
 	// Estimated says that this was for windows that do not lie on whole hours, whose values are estimates.
 	Estimated bool
+	// ExpiredUntil, unless it is 0, says that the read reached back beyond this time, before which points have expired.
+	ExpiredUntil int64
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string

@@ -172,11 +172,13 @@ func (r *read) probe(ctx context.Context) (err error) {
 // fetch runs the tasks on all of the tenant's partitions. For each task it
 // returns the results of the nodes. It adds their lagging series to the coverage.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
-	results, lagging, err := r.fetchWithLagging(ctx, tasks)
-	if err != nil {
-		return nil, err
-	}
-	return results, r.noteLagging(lagging)
+	return r.options.Filter.fetch(tasks, func(tasks []scan.Task) ([][][]byte, error) {
+		results, lagging, err := r.fetchWithLagging(ctx, tasks)
+		if err != nil {
+			return nil, err
+		}
+		return results, r.noteLagging(lagging)
+	})
 }
 
 // fetchWithLagging also returns the nodes' lagging series, still encoded. With laggingByTask, there are some for each task.
@@ -186,6 +188,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 		r.selectors = append(r.selectors, tasks[i].Matchers)
 		if r.tenant != nil {
 			r.confirmRetention(ctx, tasks[i].MinT)
+			r.noteExpiry(tasks[i].MinT)
 			r.noteRestoredLoss(tasks[i].MinT)
 		}
 	}

@@ -58,3 +58,12 @@ func (r *read) currentRetention(ctx context.Context) time.Duration {
 func (r *read) retentionInForce() time.Duration {
 	return cmp.Or(r.retention, r.tenant.Settings.Retention())
 }
+
+// noteExpiry marks a read from minT on, if its retention cuts that short. A read without a start wants what there is.
+func (r *read) noteExpiry(minT int64) {
+	if retention := r.retentionInForce(); retention != keepAll && minT != math.MinInt64 {
+		if oldest := r.cfg.Clock.Now().Add(-retention).UnixMilli(); minT < oldest {
+			r.coverage.ExpiredUntil = oldest
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (r *read) cacheKey(p *Prepared, s span) (resultcache.Key, bool) {
 	expiring := r.cfg.Clock.Now().Add(expiryMargin - t.Settings.Retention())
 	return resultcache.Key{
 		Tenant: t.ID, Generation: t.Generation, ShardSize: t.Layout.ShardSize(), Revision: t.Revision,
-		Expr: p.text, Step: s.step, Lookback: s.lookback,
+		Expr: p.text, Filter: r.options.Filter.String(), Step: s.step, Lookback: s.lookback,
 	}, minT > expiring.UnixMilli() && !r.mayHaveOldRetention()
 }
 

@@ -38,6 +38,9 @@ func (a api) deleteMatching(q *request) error {
 	if err != nil {
 		return err
 	}
+	if search.Selectors, err = q.filter.Narrow(search.Selectors); err != nil {
+		return err
+	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT})
 	if errors.Is(err, shard.ErrDeletionTooLarge) {
 		q.fail("match[]", "%v", err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,6 +21,11 @@ const estimated = "estimate: a range this long is read from a few points of each
 func disputed(label string) string {
 	return "merged: some series that differ only in " + label + " have different values at one time, and count as one because that is the tenant's ha_replica_label; " +
 		"unless they come from a pair of senders, set it to a label that only those add, and read these series with {" + label + `=~".+"}`
+}
+
+func expired(until int64) string {
+	return "expired: the range begins before " + time.UnixMilli(until).UTC().Format(time.RFC3339) +
+		", and the tenant's retention_days keeps no points that are older"
 }
 
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
@@ -50,6 +56,9 @@ func write(out *stream, r *response) {
 		}
 		if c.DisputedLabel != "" {
 			r.infos = append([]string{disputed(c.DisputedLabel)}, r.infos...)
+		}
+		if c.ExpiredUntil != 0 {
+			r.warnings = append(r.warnings, expired(c.ExpiredUntil))
 		}
 		if !c.Complete {
 			r.warnings = append([]string{r.whyIncomplete()}, r.warnings...)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -60,6 +61,9 @@ func listed[T any](list *query.List[T], err error, encode func(*encoder, T)) (*r
 func (a api) cardinality(q *request) (*response, error) {
 	const defaultRows = 10
 	rows := cmp.Or(q.limit(), defaultRows)
+	if err := q.narrow(a.Engine, rest.Match, given(q.Form, rest.Match)); err != nil {
+		return nil, err
+	}
 	o := q.options()
 	if q.err != nil {
 		return nil, q.err
@@ -68,7 +72,7 @@ func (a api) cardinality(q *request) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &response{coverage: &c.Coverage, data: value(object{
+	tables := object{
 		"headStats": object{
 			"numSeries": c.Series, "numLabelPairs": c.Pairs, "chunkCount": 0, "minTime": 0, "maxTime": 0,
 		},
@@ -76,9 +80,13 @@ func (a api) cardinality(q *request) (*response, error) {
 		"seriesCountByLabelValuePair": table(c.SeriesByPair),
 		"labelValueCountByLabelName":  table(c.ValuesByLabel),
 		"memoryInBytesByLabelName":    table(c.BytesByLabel),
-		"newSeriesCountByMetricName":  table(c.NewSeriesByMetric),
-		"newValueCountByLabelName":    table(c.NewValuesByLabel),
-	})}, nil
+	}
+	// Which series are new is known only of the tenant as a whole.
+	if q.filter.IsZero() {
+		tables["newSeriesCountByMetricName"] = table(c.NewSeriesByMetric)
+		tables["newValueCountByLabelName"] = table(c.NewValuesByLabel)
+	}
+	return &response{coverage: &c.Coverage, data: value(tables)}, nil
 }
 
 func table(counts []shard.Count) []object {

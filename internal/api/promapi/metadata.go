@@ -3,9 +3,11 @@ package promapi
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"strconv"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/query"
@@ -26,6 +28,9 @@ func (a api) metadata(q *request) (*response, error) {
 			q.fail("limit", "%q is not a whole number", text)
 		}
 	}
+	if err := q.narrow(a.Engine, rest.Match, given(q.Form, rest.Match)); err != nil {
+		return nil, err
+	}
 	o := q.options()
 	if q.err != nil {
 		return nil, q.err
@@ -45,6 +50,17 @@ func (a api) metadata(q *request) (*response, error) {
 		Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant),
 	}}
 	all := found.Descriptions
+	if !q.filter.IsZero() {
+		ever := query.Search{MinT: math.MinInt64, MaxT: math.MaxInt64}
+		metrics, err := a.Engine.LabelValues(q.ctx, q.tenant, model.MetricName, ever, o)
+		if err != nil {
+			return nil, err
+		}
+		if !metrics.Complete {
+			r.coverage = &metrics.Coverage
+		}
+		all = slices.DeleteFunc(all, func(d model.Metadata) bool { return !describesAny(d, metrics.Items) })
+	}
 	slices.SortFunc(all, func(a, b model.Metadata) int { return bytes.Compare(a.Metric, b.Metric) })
 	if limit > 0 && len(all) > limit {
 		all = all[:limit]
@@ -52,6 +68,14 @@ func (a api) metadata(q *request) (*response, error) {
 	}
 	r.data = func(e *encoder) { sequence(e, "{", all, (*encoder).description, "}") }
 	return r, nil
+}
+
+// describesAny reports whether one of some sorted metrics is of the family that d describes.
+func describesAny(d model.Metadata, metrics []string) bool {
+	return slices.ContainsFunc([]string{"", "_total", "_count", "_sum", "_bucket", "_info"}, func(suffix string) bool {
+		_, found := slices.BinarySearch(metrics, string(d.Metric)+suffix)
+		return found
+	})
 }
 
 func (e *encoder) description(d model.Metadata) {

@@ -68,9 +68,9 @@ func Routes(cfg Config) []rest.Route {
 		path  string
 		serve func(*request) (*response, error)
 	}{
-		{"query", a.query},
-		{"query_range", a.queryRange},
-		{"query_exemplars", a.exemplars},
+		{"query", withoutMatch(a.query)},
+		{"query_range", withoutMatch(a.queryRange)},
+		{"query_exemplars", withoutMatch(a.exemplars)},
 		{"series", a.series},
 		{"labels", a.labelNames},
 		{"label/{name}/values", a.labelValues},
@@ -82,16 +82,19 @@ func Routes(cfg Config) []rest.Route {
 	} {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			routes = append(routes, rest.Route{
-				Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve),
+				Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve), TakesFilters: true,
 			})
 		}
 	}
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
 		routes = append(routes, rest.Route{
 			Pattern: method + " /api/v1/admin/tsdb/delete_series", Scope: rest.Delete, Serve: a.handler(a.deleteSeries),
+			TakesFilters: true,
 		})
 	}
-	return append(routes, rest.Route{Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(a.remoteRead)})
+	return append(routes, rest.Route{
+		Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(withoutMatch(a.remoteRead)), TakesFilters: true,
+	})
 }
 
 // response is a successful answer.
@@ -119,7 +122,11 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 		defer cancel()
 		q := a.newRequest(ctx, w, r, tenant)
 		partial := q.boolean("partial_response", true)
-		answer, err := serve(q)
+		var answer *response
+		err := q.readFilter(a.Engine)
+		if err == nil {
+			answer, err = serve(q)
+		}
 		switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 		case tooLarge:
 			rest.Fail(w, http.StatusRequestEntityTooLarge, "the request is over %d bytes", maxForm)

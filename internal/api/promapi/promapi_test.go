@@ -34,7 +34,7 @@ type server struct {
 
 func start(t testing.TB) server {
 	s := server{querytest.New(t, querytest.Config{Nodes: 3, Partitions: 2}), http.NewServeMux()}
-	s.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeries = 4 })
+	s.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeries, s.RetentionDays = 4, 36_000 })
 	s.SetWatermark(0, 20_250)
 	s.SetWatermark(1, 21_000)
 	for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Scheduler: scheduler.New(clock.System(), scheduler.Idle(1), nil), Clock: clock.System(), Version: "1.2.3"}) {

@@ -37,6 +37,9 @@ type request struct {
 	ctx    context.Context
 	tenant string
 	err    error
+	// filter narrows every read of the request. It was made of so many filters.
+	filter  query.Filter
+	filters int
 }
 
 func (a api) newRequest(ctx context.Context, w http.ResponseWriter, r *http.Request, tenant string) *request {
@@ -140,7 +143,7 @@ func (q *request) options() query.Options {
 		q.fail("resolution", "%q is not a resolution; give auto or raw", resolution)
 	}
 	return query.Options{
-		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true,
+		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true, Filter: q.filter,
 		Raw: resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
 	}
 }

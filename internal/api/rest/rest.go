@@ -36,6 +36,9 @@ type Route struct {
 	Pattern string
 	Scope   Scope
 	Serve   func(w http.ResponseWriter, r *http.Request, tenant string)
+	// TakesFilters says that the route deals with all the parameters that narrow a request, and TakesMatch that it
+	// honours Match. See CheckNarrowing.
+	TakesFilters, TakesMatch bool
 }
 
 // ReadJSON decodes a small body into v. It refuses a field that v does not have.

@@ -70,7 +70,7 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 		{Pattern: "POST " + root + "/{namespace}", Scope: rest.Rules, Serve: limit(a.put)},
 		{Pattern: "DELETE " + root + "/{namespace}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
-		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules)},
+		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules), TakesMatch: true},
 		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
 }

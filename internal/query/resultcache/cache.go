@@ -33,7 +33,7 @@ type Key struct {
 	// Revision is that of the tenant's settings. The retention alone would not do: points expire while it is lowered, and
 	// stay away when it is raised again.
 	Revision       uint64
-	Expr           string
+	Expr, Filter   string
 	Step, Lookback time.Duration
 }
 
@@ -75,7 +75,7 @@ func (c *Cache) Put(key Key, e *Entry) {
 	if e == nil {
 		return
 	}
-	bytes := e.bytes + int64(len(key.Expr))
+	bytes := e.bytes + int64(len(key.Expr)+len(key.Filter))
 	if c.memory.Take(budget.Holder{Tenant: key.Tenant}, bytes) {
 		c.entries.Add(key, kept{Entry: e, bytes: bytes, expires: c.clock.Mono() + keepFor})
 	}

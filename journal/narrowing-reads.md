@@ -1,0 +1,15 @@
+# How do `extra_label` and `extra_filters[]` narrow a read?
+
+**Problem.** Both were ignored, as were `X-Prom-Label-Policy` and some routes' `match[]`. Somebody who kept their proxy and changed the database behind it lost their access control, with no sign of it.
+
+Several `extra_filters[]` are alternatives, and a node knows only selectors whose matchers must all hold. We reasoned about three ways, and built the last.
+
+| Way | For and against |
+|---|---|
+| Rewrite the query, with `or` between copies of each selector | A range selector cannot stand in an `or`. `info` selects by itself, and listings have no query |
+| Teach the nodes alternatives | A new format. A node of the last release would ignore it, and leak |
+| **Make the alternatives disjoint, and send a task for each** | No format, and one place through which every task passes. Results already merge in any order. The number of tasks can grow as a product, so it is bounded at 100 |
+
+**Invariant.** The answer is the one that there would be if no other series existed. `TestAFilteredQueryIsAnsweredAsIfNoOtherSeriesExisted` compares random, overlapping filters with Prometheus's engine on the series that pass.
+
+Routes refuse these parameters unless they say that they take them, so a new route cannot ignore one. The filters of the URL and of the body must both hold, since a client could otherwise add an alternative to its proxy's.
