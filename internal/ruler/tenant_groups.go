@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -35,6 +36,9 @@ type groupEntry struct {
 	flowKnown sync.Once
 	flow      rules.Flow
 
+	// parsedForLanes has, by revision, a function that returns the parsed group.
+	parsedForLanes sync.Map
+
 	redefinedKnown sync.Once
 	redefined      []rules.ShortOutput
 
@@ -42,12 +46,13 @@ type groupEntry struct {
 	recorders      []rules.Recorder
 
 	mu sync.Mutex
-	// first and next are the most that is known of the group's progress. They never go back:
+	// first and next are the most that is known of the main lane's progress. They never go back:
 	// after a wrong date all the entries are dropped.
 	first, next int64
-	// gaps and added are as of next.
-	gaps  map[rulestate.RuleKey]rulestate.Gap
-	added map[rulestate.RuleKey]int64
+	// The rest is as of next.
+	sideLanes []LaneStatus
+	gaps      map[rulestate.RuleKey]rulestate.Gap
+	added     map[rulestate.RuleKey]int64
 }
 
 // groupsAt returns the tenant's groups as the catalog has them now.
@@ -87,65 +92,21 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 
 // knownFlow has what any of the revisions reads and writes.
 func (e *groupEntry) knownFlow(p Processors) rules.Flow {
-	e.flowKnown.Do(func() {
-		for _, source := range slices.Backward(e.revisions) {
-			if source.Superseded() {
-				e.flow = e.flow.With(flowOf(p, source), source.EndedAt)
-			} else {
-				e.flow = flowOf(p, source)
-			}
-		}
-	})
+	e.flowKnown.Do(func() { e.flow = e.flowAt(never, p) })
 	return e.flow
 }
 
-// knownRedefined has what rules.Group.Redefined says of each superseded revision.
-func (e *groupEntry) knownRedefined(p Processors) []rules.ShortOutput {
-	e.redefinedKnown.Do(func() {
-		if len(e.revisions) == 1 {
-			return
-		}
-		newest, _ := parse(p, e.source) // A revision that is not valid records nothing.
-		for _, source := range e.revisions[:len(e.revisions)-1] {
-			if old, _ := parse(p, source); old != nil && newest != nil {
-				e.redefined = append(e.redefined, old.Redefined(newest, source.EndedAt)...)
-			}
-		}
-	})
-	return e.redefined
-}
-
-// knownRecorders has those of every revision.
-func (e *groupEntry) knownRecorders(p Processors) []rules.Recorder {
-	e.recordersKnown.Do(func() {
-		for _, source := range e.revisions {
-			if g, _ := parse(p, source); g != nil { // A revision that is not valid records nothing.
-				e.recorders = append(e.recorders, g.Recorders(source.Created)...)
-			}
-		}
-	})
-	return e.recorders
-}
-
-// circlesOf returns the circles that a group's recording rules could be in. It parses the groups of its cycle, since flows do not show them.
-func (b *tenantGroups) circlesOf(id uint64, p Processors) *rules.Circles {
-	b.circlesMu.Lock()
-	if b.circles[id] == nil {
-		cycle := b.graph().Cycle(id)
-		find := sync.OnceValue(func() *rules.Circles {
-			var recorders []rules.Recorder
-			for _, member := range cycle {
-				recorders = append(recorders, b.entries[member].knownRecorders(p)...)
-			}
-			return rules.NewCircles(recorders)
-		})
-		for _, member := range cycle {
-			b.circles[member] = find
-		}
+// flowAt has what the revisions read and write that had been made by a time.
+func (e *groupEntry) flowAt(at int64, p Processors) (flow rules.Flow) {
+	ended := e.revisions
+	inForce := func(source *catalog.RuleGroup) bool { return !source.Superseded() || source.EndedAt > at }
+	if i := slices.IndexFunc(e.revisions, inForce); i >= 0 {
+		flow, ended = flowOf(p, e.revisions[i]), e.revisions[:i]
 	}
-	find := b.circles[id]
-	b.circlesMu.Unlock()
-	return find()
+	for _, source := range slices.Backward(ended) {
+		flow = flow.With(flowOf(p, source), source.EndedAt)
+	}
+	return flow
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.
@@ -174,23 +135,28 @@ func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
 	return g.Flow()
 }
 
-// noteProgress takes note of a replica's answer. One about an older revision, whose windows may be further
-// apart, says nothing of the time after that ended, and nothing at all if the catalog has not kept it.
+// noteProgress takes note of a replica's answer.
 func (e *groupEntry) noteProgress(p progress) {
-	if p.Revision < e.revisions.changed() {
-		i := slices.IndexFunc(e.revisions, func(source *catalog.RuleGroup) bool { return source.Revision == p.Revision })
-		if i < 0 {
-			return
-		}
-		p.Next = min(p.Next, e.revisions[i].EndedAt)
+	main, sideLanes := p.split()
+	next := e.revisions.reached(main.Revision, main.Next)
+	if next == 0 {
+		return
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if p.Next > e.next {
-		e.gaps, e.added = p.Gaps, p.Added
+	// Side lanes move while the main lane stands still. An older answer about them is still true, and only delays a
+	// reader.
+	if next > e.next || (next == e.next && len(sideLanes)+len(e.sideLanes) > 0) {
+		e.sideLanes, e.gaps, e.added = sideLanes, p.Gaps, p.Added
 	}
 	e.first = max(e.first, p.First)
-	e.next = max(e.next, p.Next)
+	e.next = max(e.next, next)
+}
+
+func (e *groupEntry) knownSideLanes() []LaneStatus {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.sideLanes
 }
 
 func (e *groupEntry) progress() (first, next int64) {
@@ -209,24 +175,32 @@ func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 	return latest
 }
 
-// unrecorded returns the metrics that a group's dependencies record now, but had not begun to by one of its windows.
-func (b *tenantGroups) unrecorded(id uint64, window int64) []string {
-	return b.graph().Unrecorded(id, window, func(dependency uint64) (int64, map[rulestate.RuleKey]int64) {
-		e := b.entries[dependency]
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return e.first, e.added
+// unrecorded returns the metrics that the group's dependencies were to record, but had not begun to by one of its
+// windows. It leaves out the edits that a punctual window would not have known, so that a late one has the same result.
+func (s *step) unrecorded(window int64) []string {
+	at := max(window, s.source.UpdatedAt) + s.tenant.Settings.Lateness().Milliseconds()
+	return s.tenantGroups.graph().Unrecorded(s.id, window, func(id uint64) rules.Past {
+		return s.tenantGroups.entries[id].past(at, s.cfg.Processors)
 	})
 }
 
-// dependencyGaps returns what is known of the gaps in the groups that feed one.
-func (b *tenantGroups) dependencyGaps(id uint64) (short []rules.ShortOutput) {
-	for _, f := range b.graph().Dependencies(id) {
-		e := b.entries[f.ID]
-		e.mu.Lock()
-		gaps := e.gaps
-		e.mu.Unlock()
-		short = append(short, b.graph().ShortOutputs(f.ID, gaps)...)
+// past describes the group without the changes that were made to it after a time.
+func (e *groupEntry) past(at int64, p Processors) rules.Past {
+	e.mu.Lock()
+	past := rules.Past{First: e.first, Added: e.added}
+	e.mu.Unlock()
+	if max(e.source.UpdatedAt, e.source.EndedAt) <= at {
+		past.Flow = e.knownFlow(p)
+		return past
 	}
-	return short
+	if e.source.CreatedAt > at {
+		return rules.Past{}
+	}
+	past.Flow = e.flowAt(at, p)
+	// A rule with so late a first window has been taken out and added again.
+	past.Added = maps.Clone(past.Added)
+	maps.DeleteFunc(past.Added, func(_ rulestate.RuleKey, first int64) bool {
+		return first > at+past.Flow.Interval.Milliseconds()
+	})
+	return past
 }
