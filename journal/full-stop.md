@@ -45,6 +45,11 @@ So the nodes that open the folders run on a clock that goes on from the end of t
 Two guesses were wrong. A `max_query_seconds` of a microsecond does not set a cheap rule aside, so the recording makes its gap with a costly one.
 And the halves of a pair seemed lost from the two older folders. They were there, behind the gate of cluster version 3.
 
+The recording also tests the way back. This build makes it in a cluster at version 8, and 8159ec6b must then give the same answers.
+Its first catch was the new setting `patience_seconds`: one tenant had set it, and the old release refused to start.
+
+To see whether the barrier between peers is needed, we built the program without it. Once one such node ran beside two old ones, a write to the old ones failed for all of the test's three minutes.
+
 ## b60e70b
 
 Its folders and backups have other formats, and no release has read them. Its own `restore` sends through the public API, which still takes every point, rule and setting.
