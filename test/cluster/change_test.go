@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -40,8 +41,13 @@ func TestASingleNodeGrowsAndIsThenRemoved(t *testing.T) {
 	t.Parallel()
 	c, f := start(t, 1), &feed{tenant: "a"}
 	first := c.Nodes[0]
+	brief, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _ = c.Add(brief) // It restarts the first node, and waits for neither.
+	require.NoError(t, first.WaitReady(patiently(t)))
 	during(t, f, first, func() {
-		for range 3 {
+		require.NoError(t, c.WaitReady(t.Context()))
+		for range 2 {
 			_, err := c.Add(t.Context())
 			require.NoError(t, err)
 		}
@@ -184,6 +190,8 @@ func TestAWipedNodeIsFoundThoughItsSeedsHaveLeft(t *testing.T) {
 	n.Kill()
 	require.NoError(t, n.Wipe())
 	n.Command[slices.Index(n.Command, "--join")+1] = localcluster.FreeAddress()
+	id := savedCatalog(t, c.Nodes[0]).InitialCluster.Cluster.ID
+	n.Command = append(n.Command, "--cluster-id", fmt.Sprintf("%016x", id))
 	require.NoError(t, n.Start())
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", n.URL+"/-/ready", "").status) })
 	require.NoError(t, n.WaitReady(t.Context()))
