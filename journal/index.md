@@ -65,6 +65,7 @@
 - [Who is a node, and where replicas go](membership.md)
 - [Where metric metadata lives](metadata.md)
 - [Calling things what the field calls them](names.md)
+- [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [OTLP and line protocol](other-formats.md)
@@ -104,6 +105,7 @@
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
+- [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
 - [Taking stock](taking-stock.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [Where the last hour lives](the-last-hour.md)
