@@ -61,8 +61,10 @@ type cluster struct {
 	clock       steppedClock
 	machine     watchedMachine
 
-	exemplars  discardExemplars
-	slowPoints atomic.Int64 // how much longer than commitTime an entry of points takes
+	exemplars discardExemplars
+	// lostOutcomes counts down the entries of points that are applied, although their leader cannot say so.
+	lostOutcomes atomic.Int64
+	slowPoints   atomic.Int64 // how much longer than commitTime an entry of points takes
 
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
@@ -246,6 +248,9 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 		c.mu.Unlock()
 		if onApply != nil {
 			onApply(model.Partition(g))
+		}
+		if entry[1] == kindWrite && c.lostOutcomes.Add(-1) >= 0 {
+			result, err = nil, multiraft.ErrUnknownOutcome
 		}
 		done(result, err)
 	})

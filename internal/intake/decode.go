@@ -70,6 +70,6 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	return decode.Rules{
 		MinT: earliest - s.Retention().Milliseconds(), MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
-		Reserve: reserve, Verbatim: r.Verbatim,
+		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -66,6 +68,20 @@ type Request struct {
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
+	// Warning, unless empty, is for the sender's log.
+	Warning string
+}
+
+// count adds the points of a series. A tally counts as what it adds up to.
+func (w *Written) count(s *model.Series) {
+	w.Points += len(s.Points)
+	for _, h := range s.Histograms {
+		if tally.IsNumber(h.Data) {
+			w.Points++
+		} else {
+			w.Histograms++
+		}
+	}
 }
 
 // MetadataStore takes the metric metadata (type, help and unit) that requests carry. It must copy what it keeps.
@@ -85,6 +101,7 @@ type Intake struct {
 	exemplars  ExemplarStore
 	clock      clock.Clock
 	metrics    *metrics
+	version    func() release.Version
 
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]

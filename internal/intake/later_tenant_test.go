@@ -1,7 +1,6 @@
 package intake_test
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -120,15 +119,4 @@ func TestALaterTenantsWritesAreStored(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestBeforeFinalizingADeltaThatDoesNotCountIsRefused(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.unfinalized.Store(true)
-		at := time.Now()
-		c.post("team", deltas(0, 1, at, 1)).is(t, 204, "")
-		r := c.post("team", deltas(0, 1, at, 2))
-		c.expect("team", 1, 1)
-		require.Equal(t, http.StatusBadRequest, r.Code, "a delta that does not count was acknowledged")
-	})
 }

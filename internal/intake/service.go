@@ -16,7 +16,7 @@
 // Invariants:
 //   - A request is acknowledged only once all its valid points are stored. Otherwise it is refused, and the agent
 //     sends all of it again. Storing a point twice is harmless.
-//   - A delta that does not count, because its series has another value for that time, is refused for good.
+//   - A point that does not count, because its series has another value for that time, is refused for good.
 //   - The heartbeat sender learns of every live request before its body is read, and of its outcome before the agent
 //     does.
 //   - A request's memory is counted against the node's for as long as the request lasts.
@@ -101,6 +101,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		version: s.cfg.Replicas.ClusterVersion,
 	}
 }
 

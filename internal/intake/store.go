@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/forward"
@@ -38,16 +39,20 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 		if j.created > 0 {
 			j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)
 		}
-		if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
+		refusal, refused := errors.AsType[*limits.Refusal](err)
+		if err != nil && !(refused && refusal.Final) {
 			return err
 		}
 		leftOut = err
-		return in.confirmSettings(ctx, r, b.BreaksSettings || leftOut != nil)
+		return in.confirmSettings(ctx, r, b.BreaksSettings || (refused && slices.Contains(j.states, omitted)))
 	})
 	if err != nil {
 		return Written{}, err
 	}
-	written := Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, stored}
+	written := Written{
+		Points: b.Points - j.leftOut.Points, Histograms: b.Histograms - j.leftOut.Histograms, Exemplars: stored,
+		Warning: j.warning,
+	}
 	return written, cmp.Or(b.Invalid(), leftOut)
 }
 

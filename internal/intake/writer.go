@@ -143,6 +143,8 @@ type write struct {
 	refusal *limits.Refusal
 	// leftOut counts their points.
 	leftOut Written
+	// warning is as in Written.
+	warning string
 	// created counts the series that were sent with their labels.
 	created int
 }
@@ -202,6 +204,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				return limits.Refuse(limits.Unavailable, time.Second, "some of its points were deleted while this request was held up; send it again if they are to be kept")
 			case forward.Conflict:
 				job.noteConflicts(item)
+			case forward.Repeated:
+				job.noteRepeats(item)
 			case forward.Throttled:
 				throttled = ack.Detail
 				job.outgoing = append(job.outgoing, item)
@@ -226,7 +230,7 @@ func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class) 
 // begin splits the sorted series into batches, and encodes them without labels.
 func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
-	job.refusal = nil
+	job.refusal, job.warning = nil, ""
 	job.leftOut = Written{}
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]
@@ -297,31 +301,6 @@ func (job *write) send(item *forward.Item, series []model.Series, encode encoder
 	job.outgoing = append(job.outgoing, item)
 }
 
-// originsOf returns those of the deltas in an item's batch, which lacks the omitted series.
-func (job *write) originsOf(item *forward.Item) (origins []forward.Origin) {
-	position := 0
-	add := func(s *model.Series, t int64) {
-		if hash := job.origins.Of(s.Labels, t); hash != 0 {
-			origins = append(origins, forward.Origin{Series: position, T: t, Hash: hash})
-		}
-	}
-	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
-		if job.states[i] == omitted {
-			continue
-		}
-		if s := &job.sorted[i]; s.ID.IsDelta() {
-			for _, p := range s.Points {
-				add(s, p.T)
-			}
-			for _, h := range s.Histograms {
-				add(s, h.T)
-			}
-		}
-		position++
-	}
-	return origins
-}
-
 // resolveUnknown deals with the series that leaders did not know. Each one is either sent again with its labels, or,
 // if the tenant's limits or the leader's memory do not allow it, left out.
 func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
@@ -362,15 +341,6 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 	}
 }
 
-// noteConflicts refuses the series whose deltas a leader has found not to count. Sending them again would not help.
-func (job *write) noteConflicts(item *forward.Item) {
-	if positions := job.locate(nil, item); len(positions) > 0 {
-		job.omit(positions, &limits.Refusal{Reason: limits.Conflict, Final: true, Detail: fmt.Sprintf(
-			"series %.300s already has another delta for the same millisecond, so this one does not count; keep the attributes that tell streams apart, "+
-				"or send streams that become one series in one request", job.sorted[positions[0]].Labels.WithoutHalf().String())})
-	}
-}
-
 // locate appends the positions in sorted of the series that an item's ack names. The ack counts positions in the
 // batch, which lacks the omitted series.
 func (job *write) locate(dst []int, item *forward.Item) []int {
@@ -399,14 +369,18 @@ func (job *write) omitted() (patterns watermark.Patterns) {
 	return patterns
 }
 
-// omit leaves series out of the write. If there are several reasons, one that asks for a retry is reported rather than
-// a final one, so that no point is dropped that could still be stored.
+// omit leaves series out of the write.
 func (job *write) omit(positions []int, why *limits.Refusal) {
 	for _, i := range positions {
 		job.states[i] = omitted
-		job.leftOut.Points += len(job.sorted[i].Points)
-		job.leftOut.Histograms += len(job.sorted[i].Histograms)
+		job.leftOut.count(&job.sorted[i])
 	}
+	job.refuse(why)
+}
+
+// refuse notes why some points were left out. If there are several reasons, one that asks for a retry is reported
+// rather than a final one, so that no point is dropped that could still be stored.
+func (job *write) refuse(why *limits.Refusal) {
 	if job.refusal == nil || (job.refusal.Final && !why.Final) {
 		job.refusal = why
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 // Histogram is one native histogram measurement. Only the two ends of the system
-// look inside Data, with AppendHistogram and DecodeHistogram.
+// look inside Data, with AppendHistogram and DecodeHistogram. Between the intake and
+// a shard's reader, Data may be a tally of deltas instead: see package tally.
 type Histogram struct {
 	T    int64
 	Data []byte

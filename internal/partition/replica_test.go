@@ -60,8 +60,8 @@ func (h host) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 	done(h.Apply(uint64(len(h.entries)), entry))
 }
 
-func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchError) {
-	s.ProposeWrite(9, batches, func(result []BatchError, err error) {
+func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchResult) {
+	s.ProposeWrite(9, batches, func(result []BatchResult, err error) {
 		require.NoError(t, err)
 		failed = result
 	})
@@ -85,13 +85,13 @@ func point(shardSize int, name string, labelled bool, at int64) []byte {
 func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s := empty(t)
 	s.tick(1_000_000)
-	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
+	require.Equal(t, []BatchResult{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
 	require.Equal(t, 1, s.Shard().CountSeries(9, 1_000_000)["team"].All)
 
 	s.ProposeForget(2_000_000, func(any, error) {})
-	require.Equal(t, []BatchError{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
+	require.Equal(t, []BatchResult{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
 
-	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []BatchError, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
+	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []BatchResult, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
 }
 
 func TestATenantMayKeepAsMuchAsItLeavesFree(t *testing.T) {
@@ -117,7 +117,7 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	raced, err := s.Apply(9, s.entries[1])
 	require.NoError(t, err)
 	require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, raced, "or when two proposals race")
-	require.Equal(t, []BatchError{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
+	require.Equal(t, []BatchResult{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
 	require.EqualValues(t, 600, s.Shard().Newest("team"))
 	require.False(t, s.Stale("another", 8, 700))
 }
@@ -147,7 +147,7 @@ func TestASnapshotHoldsEverythingAsOfItsCapture(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
 	require.Contains(t, string(restored.Metadata().Snapshot()), oneDescription)
-	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
+	require.Equal(t, []BatchResult{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 

@@ -3,7 +3,6 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -12,8 +11,8 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// A BatchError says that one batch of a write was not stored in full, and that the intake must send it again.
-type BatchError struct {
+// A BatchResult says what was unusual about one batch of a write.
+type BatchResult struct {
 	// Batch is the batch's position in the write.
 	Batch int
 	// Stale says that the batch assumed an old shard size, and that none of it was stored.
@@ -23,13 +22,19 @@ type BatchError struct {
 	// Unknown lists the positions of the series that came without labels and that the shard does not know. The
 	// other series were stored.
 	Unknown []int
+	// Overlapping lists the positions of the series that must be read back to know whether all their points count.
+	// It is the one result in which replicas may differ, and it changes nothing that they store.
+	Overlapping []int
 }
 
+// Failed reports whether the batch was not stored in full, so that the intake must send it again.
+func (b BatchResult) Failed() bool { return b.Stale || b.Deleted || len(b.Unknown) > 0 }
+
 // ProposeWrite proposes one entry that holds the given batches. via identifies the intake that they came through.
-// If done gets no error, each batch without a BatchError is durable.
+// If done gets no error, each batch that has not Failed is durable.
 //
 // The caller must have decoded each batch successfully, because a malformed one halts every replica.
-func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchError, error)) {
+func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchResult, error)) {
 	capacity := 4
 	for _, p := range batches {
 		capacity += binary.MaxVarintLen32 + len(p)
@@ -38,7 +43,7 @@ func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchEr
 	for _, p := range batches {
 		entry = codec.AppendBytes(entry, p)
 	}
-	r.propose(entry, func(result any, err error) { done(resultOf[[]BatchError](result, err)) })
+	r.propose(entry, func(result any, err error) { done(resultOf[[]BatchResult](result, err)) })
 }
 
 // resultOf converts the result of a proposal to the type that Apply returns for it. If there is neither a result
@@ -65,7 +70,7 @@ func (r *Replica) Warm(batches [][]byte) {
 
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
 // encoded by hand: its batches are decoded in place, without allocating.
-func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
+func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
 	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock(), Lasting: r.watermark.Lasts()}
@@ -75,12 +80,15 @@ func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) 
 		}
 		from.Sender = p.Sender
 		if p.Predates(r.deletedTenants[p.Tenant]) {
-			failed = append(failed, BatchError{Batch: i, Deleted: true})
+			results = append(results, BatchResult{Batch: i, Deleted: true})
 		} else if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
-			failed = append(failed, BatchError{Batch: i, Stale: true})
-		} else if unknown := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials); len(unknown) > 0 && !p.Empty() {
-			failed = append(failed, BatchError{Batch: i, Unknown: slices.Clone(unknown)})
+			results = append(results, BatchResult{Batch: i, Stale: true})
+		} else {
+			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
+			if len(unknown)+len(overlapping) > 0 && !p.Empty() {
+				results = append(results, BatchResult{Batch: i, Unknown: unknown, Overlapping: overlapping})
+			}
 		}
 	}
-	return failed, nil
+	return results, nil
 }

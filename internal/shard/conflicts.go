@@ -8,123 +8,176 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
-// Of two values for one series and timestamp the first stays. For a gauge or a counter the second says the same thing
-// again, but a second delta is a change that would be missing from every sum. Append cannot tell, since it must not wait
-// for the disk or the bucket. So deltas are read back once they have been appended.
+// Of two values for one series and timestamp the first stays, and the sender of the second must be told. Append cannot
+// compare them, since it must not wait for the disk. But nearly every point is newer than all that its series has, and
+// so meets none. Append names the series for which it cannot be sure of that, and the leader reads just those back.
 
-// ConflictingDeltas returns the positions of the series in an appended batch that have a delta which does not count,
-// because another value was stored for its time before. No series that has been forgotten may have a point after forgottenMaxT.
-// It may wait for the bucket.
-func (sh *Shard) ConflictingDeltas(ctx context.Context, tenant string, batch []model.Series, forgottenMaxT int64) (positions []int, _ error) {
-	sel := Selection{Tenant: tenant, Partitions: []model.Partition{sh.partition}, MinT: math.MaxInt64, MaxT: math.MinInt64}
-	deltas := map[model.SeriesID]int{}
-	for i := range batch {
-		if minT, maxT := bounds(&batch[i]); batch[i].ID.IsDelta() && minT <= maxT {
-			deltas[batch[i].ID] = i
-			sel.MinT, sel.MaxT = min(sel.MinT, minT), max(sel.MaxT, maxT)
-		}
+// mayOverlap reports whether a point of s may have the time of another, before s is appended to a slot.
+func (sh *Shard) mayOverlap(t *tenant, slot uint32, s *model.Series) bool {
+	if len(s.Points) > 0 && len(s.Histograms) > 0 {
+		return true
 	}
-	if len(deltas) == 0 {
-		return nil, nil
-	}
-	f, err := sh.findDeltas(ctx, sel, deltas, forgottenMaxT)
-	if err != nil {
-		return nil, err
-	}
-	set := &Set{store: sh.store, f: f}
-	defer set.Close()
-	var stored Samples
-	for n := range set.Len() {
-		i, ok := deltas[set.ID(n)]
-		if !ok {
-			continue
+	newest := max(sh.table.Newest(slot), t.forgottenMaxT, sh.evictedMaxT.Load())
+	for _, p := range s.Points {
+		if p.T <= newest {
+			return true
 		}
-		conflict, err := set.hasOtherValue(ctx, n, &batch[i], &stored)
-		if err != nil {
-			return nil, err
-		}
-		if conflict {
-			positions = append(positions, i)
-		}
+		newest = p.T
 	}
-	slices.Sort(positions)
-	return positions, nil
+	for _, h := range s.Histograms {
+		if h.T <= newest {
+			return true
+		}
+		newest = h.T
+	}
+	return false
 }
 
-// findDeltas returns a finder that has at least the given series. Only the index knows their earlier incarnations, and a
-// batch has no labels to look them up by. So if those may matter, it finds all the tenant's deltas.
-func (sh *Shard) findDeltas(ctx context.Context, sel Selection, ids map[model.SeriesID]int, forgottenMaxT int64) (*finder, error) {
-	if sel.MinT > max(forgottenMaxT, sh.evictedMaxT.Load()) {
-		f, err := sh.store.newFinder(sel)
-		if err != nil || f.findKnown(ids) {
-			return f, err
-		}
-		sh.store.release(f)
-	}
-	sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.TemporalityLabel, Value: model.Delta}}
-	return sh.store.findSeries(ctx, sel)
+// Conflicts describes the points of a batch that do not count, because another value was stored for their time before.
+type Conflicts struct {
+	// Series are the rising positions of those that have such points.
+	Series []int
+	// T is the time of one such point in the first of those series.
+	T                  int64
+	Points, Histograms int
+	// Repeats are the rising positions of the series with a delta that has come before, and so counts once.
+	Repeats []int
 }
 
-// findKnown looks series up by their IDs in a finder's only shard, and reports whether all are known. They have no labels.
-func (f *finder) findKnown(ids map[model.SeriesID]int) (all bool) {
-	if len(f.shards) == 0 {
-		return false
+func (c *Conflicts) note(position int, t int64, isNumber bool) {
+	if i, known := slices.BinarySearch(c.Series, position); !known {
+		c.Series = slices.Insert(c.Series, i, position)
+		if i == 0 {
+			c.T = t
+		}
 	}
-	p := &f.shards[0]
-	// A tombstone is matched against labels.
-	if len(p.tombstones) > 0 {
-		return false
+	if isNumber {
+		c.Points++
+	} else {
+		c.Histograms++
 	}
-	f.incarnations, f.series = f.incarnations[:0], f.series[:0]
-	for id := range ids {
-		p.reading(func() {
-			t := p.tenants[f.sel.Tenant]
-			if t == nil {
-				return
+}
+
+// ReadBack compares some series of an appended batch, given by their positions, with what the shard has for them.
+//
+// It waits for the bucket only for deltas, since a delta that does not count is missing from every sum. Other points
+// are compared with what is on this disk, so that late data can be written while the bucket is down.
+func (sh *Shard) ReadBack(ctx context.Context, tenant string, batch []model.Series, positions []int) (Conflicts, error) {
+	var found Conflicts
+	for _, deltas := range []bool{false, true} {
+		search := idSearch{tenant: tenant, deltas: deltas, minT: math.MaxInt64, maxT: math.MinInt64}
+		for _, i := range positions {
+			if batch[i].ID.IsDelta() == deltas {
+				search.add(&batch[i], i)
 			}
-			if slot, ok := p.table.Find(t.number, id, 0); ok {
-				rec := p.table.Get(slot)
-				p.tenant = t.number
-				f.series = append(f.series, int32(len(f.incarnations)))
-				f.incarnations = append(f.incarnations, incarnation{id: id, key: rec.Key, lifetime: rec.Lifetime, slot: slot, inMemory: true, earlier: -1})
-			}
-		})
+		}
+		if err := sh.readBack(ctx, &search, batch, &found); err != nil {
+			return Conflicts{}, err
+		}
 	}
-	return len(f.series) == len(ids)
+	slices.Sort(found.Repeats)
+	found.Repeats = slices.Compact(found.Repeats)
+	return found, nil
 }
 
-var errTooDense = errors.New("too many points to read at once")
-
-// hasOtherValue reports whether series n has another value at the time of some point that was sent. It narrows the
-// set's span. A dense series is read in parts, since no query accounts for this memory.
-func (set *Set) hasOtherValue(ctx context.Context, n int, sent *model.Series, stored *Samples) (bool, error) {
-	const mostBytes = 32 << 20
-	minT, maxT := bounds(sent)
-	if minT > maxT {
-		return false, nil
-	}
-	stored.Room = func(bytes int) error {
-		if bytes > mostBytes && minT < maxT {
-			return errTooDense
-		}
+func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.Series, found *Conflicts) error {
+	if len(search.positions) == 0 {
 		return nil
 	}
-	set.f.sel.MaxT = maxT
-	if err := cmp.Or(ctx.Err(), set.ReadFrom(ctx, n, minT, stored)); !errors.Is(err, errTooDense) {
-		return err == nil && stored.differsFrom(sent), err
+	f, err := sh.findByID(ctx, search)
+	if err != nil {
+		return err
 	}
-	for _, part := range divideAt(sent, minT+(maxT-minT)/2) {
-		if conflict, err := set.hasOtherValue(ctx, n, &part, stored); conflict || err != nil {
-			return conflict, err
+	c := comparison{set: &Set{store: sh.store, f: f}, reader: sh.store.readers.Get().(*reader), found: found}
+	defer c.set.Close()
+	defer sh.store.putReader(c.reader)
+	defer func() { c.reader.points = chunk.Points{} }()
+	for n := range c.set.Len() {
+		if i, ok := search.positions[c.set.ID(n)]; ok {
+			if err := c.compare(ctx, n, i, &batch[i]); err != nil {
+				return err
+			}
 		}
 	}
-	return false, nil
+	return nil
+}
+
+// A comparison reads the series of a set, and notes where they differ from a batch.
+type comparison struct {
+	set    *Set
+	reader *reader
+	found  *Conflicts
+}
+
+// compare takes series n of the set, and what was sent at a position of the batch. A dense series is read in parts,
+// since no query accounts for this memory.
+func (c *comparison) compare(ctx context.Context, n, position int, sent *model.Series) error {
+	minT, maxT := bounds(sent)
+	if minT > maxT {
+		return nil
+	}
+	stored, err := c.read(ctx, n, minT, maxT)
+	if errors.Is(err, errSliceTooLarge) {
+		parts := divideAt(sent, minT+(maxT-minT)/2)
+		if err := c.compare(ctx, n, position, &parts[0]); err != nil {
+			return err
+		}
+		return c.compare(ctx, n, position, &parts[1])
+	}
+	if err != nil {
+		return err
+	}
+	for _, p := range sent.Points {
+		// A point that is missing has been deleted since, or has expired.
+		if first, ok := sampleAt(stored, p.T); ok && !first.standsFor(sample{v: p.V}) {
+			c.found.note(position, p.T, true)
+		}
+	}
+	for _, h := range sent.Histograms {
+		first, ok := sampleAt(stored, h.T)
+		counts, repeated := true, false
+		if tally.Is(first.h) && tally.Is(h.Data) {
+			counts, repeated = tally.Find(h.Data, first.h)
+		} else if ok {
+			counts = first.standsFor(sample{h: h.Data})
+		}
+		if !counts {
+			c.found.note(position, h.T, tally.IsNumber(h.Data))
+		} else if repeated {
+			c.found.Repeats = append(c.found.Repeats, position)
+		}
+	}
+	return nil
+}
+
+// read returns the points of series n in a span. Unlike a query, it leaves tallies as they are.
+func (c *comparison) read(ctx context.Context, n int, minT, maxT int64) (*chunk.Points, error) {
+	r, f := c.reader, c.set.f
+	f.sel.MaxT = maxT
+	minT = max(minT, f.shards[0].minT)
+	r.deleted, r.meter = nil, chunk.Meter{}
+	if minT < maxT {
+		r.meter.Room = limitSlice
+	}
+	r.points.Reset()
+	r.points.Meter = &r.meter
+	r.downsampled.begin(&f.sel, minT, true)
+	if err := cmp.Or(ctx.Err(), r.findTombstones(ctx, c.set, n)); err != nil {
+		return nil, err
+	}
+	if err := r.readSeries(ctx, f, c.set.latest(n), minT); err != nil {
+		return nil, err
+	}
+	r.points.EraseOutside(0, minT, maxT)
+	return &r.points, r.points.NormalizeUnlessStopped(ctx)
 }
 
 // divideAt returns the points until t, and those after it.
@@ -144,25 +197,54 @@ func divideAt(s *model.Series, t int64) (parts [2]model.Series) {
 	return parts
 }
 
-// differsFrom reports whether s has another value at the time of a point that was sent. A stale marker is no change, and
-// may give way.
-func (s *Samples) differsFrom(sent *model.Series) bool {
-	histogramAt := func(t int64) (int, bool) {
-		return slices.BinarySearchFunc(s.Histograms, t, func(h model.Histogram, t int64) int { return cmp.Compare(h.T, t) })
+// A sample is a point's value: a histogram or a tally if h is not nil, and otherwise the number v.
+type sample struct {
+	v float64
+	h []byte
+}
+
+func sampleAt(p *chunk.Points, t int64) (s sample, found bool) {
+	i, found := slices.BinarySearch(p.T, t)
+	if found {
+		s.v = p.V[i]
 	}
-	for _, p := range sent.Points {
-		i, isFloat := slices.BinarySearch(s.T, p.T)
-		_, isHistogram := histogramAt(p.T)
-		if !value.IsStaleNaN(p.V) && (isHistogram || (isFloat && math.Float64bits(s.V[i]) != math.Float64bits(p.V))) {
-			return true
+	if found && len(p.H) > 0 {
+		s.h = p.H[i]
+	}
+	return s, found
+}
+
+// summed returns what a query would see of s.
+func (s sample) summed() sample {
+	if tally.Is(s.h) {
+		if v, h, err := tally.Sum(s.h); err == nil {
+			return sample{v, h}
 		}
 	}
-	for _, h := range sent.Histograms {
-		_, isFloat := slices.BinarySearch(s.T, h.T)
-		i, isHistogram := histogramAt(h.T)
-		if !model.IsStaleHistogram(h.Data) && (isFloat || (isHistogram && !bytes.Equal(s.Histograms[i].Data, h.Data))) {
-			return true
-		}
+	return s
+}
+
+// standsFor reports whether nothing is lost if s is kept in the place of another. A stale marker is no value, and may
+// give way: Prometheus sends one beside a point when a series passes from one target or rule to another.
+func (s sample) standsFor(sent sample) bool {
+	s, sent = s.summed(), sent.summed()
+	if sent.h != nil {
+		return model.IsStaleHistogram(sent.h) || (s.h != nil && sameHistogram(s.h, sent.h))
 	}
-	return false
+	return value.IsStaleNaN(sent.v) || (s.h == nil && sameNumber(s.v, sent.v))
+}
+
+// sameNumber takes every NaN but a stale marker for the same, since languages differ in its bits.
+func sameNumber(stored, sent float64) bool {
+	return stored == sent || (math.IsNaN(stored) && math.IsNaN(sent) && !value.IsStaleNaN(stored))
+}
+
+// sameHistogram passes over empty buckets and the hint of a reset. Prometheus's blocks have others than it sent.
+func sameHistogram(stored, sent []byte) bool {
+	if bytes.Equal(stored, sent) {
+		return true
+	}
+	var a, b histogram.FloatHistogram
+	err := cmp.Or(model.DecodeHistogram(stored, &a), model.DecodeHistogram(sent, &b))
+	return err == nil && a.Compact(0).Equals(b.Compact(0))
 }

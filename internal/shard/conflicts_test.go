@@ -23,29 +23,56 @@ func deltaHistogram(metric string, at int64, count float64) model.Series {
 	return s
 }
 
-func TestADeltaConflictsWithAnotherValueWhereverThatIsStored(t *testing.T) {
+func tallied(metric string, at int64, data []byte) model.Series {
+	s := delta(metric, at, 0)
+	s.Points, s.Histograms = nil, []model.Histogram{{T: at, Data: data}}
+	return s
+}
+
+func appendAndReadBack(t testing.TB, sh *Shard, now int64, batch ...model.Series) Conflicts {
+	_, overlapping := sh.AppendBySerial("t", Origin{At: now}, batch, nil)
+	found, err := sh.ReadBack(t.Context(), "t", batch, overlapping)
+	require.NoError(t, err)
+	return found
+}
+
+func TestPointsThatComeInOrderAreNotReadBack(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	overlaps := func(at int64) bool {
+		_, overlapping := sh.AppendBySerial("t", Origin{At: start}, []model.Series{point("t", at, 1, "__name__", "up")}, nil)
+		return len(overlapping) > 0
+	}
+	require.False(t, overlaps(start))
+	require.False(t, overlaps(start+1))
+	require.True(t, overlaps(start+1))
+	state, _ := snapshotNow(t, sh)
+	sh.Close()
+	sh = openShard(t, New(Config{}), 0, sh.dir, state)
+	require.True(t, overlaps(start+1))
+	require.False(t, overlaps(start+2), "after a restart")
+	sh.Forget(start + 60_000)
+	require.True(t, overlaps(start+2))
+	require.False(t, overlaps(start+3), "of a series that has come back")
+}
+
+func TestAPointConflictsWithAnotherValueWhereverThatIsStored(t *testing.T) {
 	const day, at = 24 * 60 * 60_000, 20_000 * 24 * 60 * 60_000
 	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
 	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
-	now, forgottenMaxT := int64(at), int64(0)
-	conflicts := func(batch ...model.Series) []int {
-		sh.Append("t", Origin{At: now}, batch)
-		positions, err := sh.ConflictingDeltas(t.Context(), "t", batch, forgottenMaxT)
-		require.NoError(t, err)
-		return positions
-	}
+	now := int64(at)
+	conflicts := func(batch ...model.Series) []int { return appendAndReadBack(t, sh, now, batch...).Series }
 	gauge := func(v float64) model.Series { return point("t", at, v, "__name__", "gauge") }
 	first := []model.Series{gauge(1), delta("n", at, 1), deltaHistogram("h", at, 1)}
 	check := func(where string) {
 		require.Empty(t, conflicts(first...), "a retry, %s", where)
-		require.Equal(t, []int{1, 2}, conflicts(gauge(2), delta("n", at, 2), deltaHistogram("h", at, 2)), where)
+		require.Equal(t, []int{0, 1, 2}, conflicts(gauge(2), delta("n", at, 2), deltaHistogram("h", at, 2)), where)
 		require.Equal(t, []int{0, 1}, conflicts(delta("h", at, 1), deltaHistogram("n", at, 1)), "the other kind, %s", where)
 		require.Empty(t, conflicts(delta("n", at, math.Float64frombits(value.StaleNaN)), deltaHistogram("h", at+1, 2)), where)
 	}
 	check("in memory")
 	snapshotNow(t, sh)
 	check("in a file")
-	now, forgottenMaxT = at+day, at+1
+	now += day
 	sh.Forget(now)
 	check("of a series that was forgotten")
 	now += day
@@ -76,8 +103,6 @@ func TestTheDeltasOfADenseSeriesAreReadBack(t *testing.T) {
 	snapshotNow(t, sh)
 	for last, want := range map[float64][]int{1: nil, 2: {0}} {
 		dense.Points = []model.Point{{T: 0, V: 1}, {T: points, V: last}}
-		positions, err := sh.ConflictingDeltas(t.Context(), "t", []model.Series{dense}, math.MinInt64)
-		require.NoError(t, err)
-		require.Equal(t, want, positions)
+		require.Equal(t, want, appendAndReadBack(t, sh, 0, dense).Series)
 	}
 }

@@ -42,8 +42,17 @@ type Selection struct {
 	Reserve func(bytes int) error
 
 	withoutBlocks bool
+	// onlyLocalBlocks passes over the blocks whose points are only in the bucket, or lost.
+	onlyLocalBlocks bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
 	wantsEvicted func(model.SeriesID) bool
+}
+
+func (sel *Selection) skips(b *sealedBlock) bool {
+	if sel.onlyLocalBlocks {
+		return b.LossRecord || !b.bytes.IsLocal()
+	}
+	return sel.withoutBlocks
 }
 
 func (sel *Selection) reserve(bytes int) error {
@@ -231,7 +240,7 @@ func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched ma
 	p.tenant = t.number
 	q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
 	for _, b := range served.blocks {
-		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.withoutBlocks {
+		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.skips(b) {
 			continue
 		}
 		index, err := b.open()

@@ -135,9 +135,9 @@ func (r *reader) decodeHeadsWithin(minT, maxT int64, meter *chunk.Meter) error {
 			d.Next(p)
 			p.EraseOutside(from, minT, maxT)
 			r.deleted.erase(p, from, end.period-1)
-			if minT == maxT && p.Len() > 0 {
-				p.Keep(0, 1) // Any others, however many, are repeats.
-				return nil
+			if minT == maxT {
+				p.Normalize() // However many there are, they make one point.
+				continue
 			}
 			if err := meter.Add(p.Len()-from, p.HistogramBytes(from)); err != nil {
 				return err

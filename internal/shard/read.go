@@ -100,14 +100,17 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	if err == nil {
 		err = p.NormalizeUnlessStopped(ctx)
 	}
+	if err == nil {
+		p.Clip(minT, f.sel.MaxT)
+		if f.sel.Latest && p.Len() > 1 {
+			p.Keep(p.Len()-1, p.Len())
+		}
+		err = p.SumTallies(ctx)
+	}
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
 		p.H = nil
-	}
-	p.Clip(minT, f.sel.MaxT)
-	if f.sel.Latest && p.Len() > 1 {
-		p.Keep(p.Len()-1, p.Len())
 	}
 	into.take(p)
 	*p = chunk.Points{}
@@ -217,7 +220,7 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 		}
 	}
 	r.begin(p.tenant, l.key)
-	if err := r.readBlocks(p.Shard, served, l.lifetime, minT, maxT); err != nil {
+	if err := r.readBlocks(p.Shard, served, &f.sel, l.lifetime, minT); err != nil {
 		return err
 	}
 	if err := r.readChunkFiles(&r.points, files, minT, maxT); err != nil {
@@ -283,14 +286,15 @@ func (r *reader) nextCursor() *table.Cursor {
 }
 
 // readBlocks goes on past a block that is not in the cache, and notes it in r.missed.
-func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lifetime, minT, maxT int64) error {
+func (r *reader) readBlocks(sh *Shard, served *history, sel *Selection, lifetime seriestable.Lifetime, minT int64) error {
+	maxT := sel.MaxT
 	first, last := lifetime.Bounds()
 	for _, b := range served.blocks {
 		if !b.Overlaps(r.tenant, minT, maxT) {
 			continue
 		}
 		cursor := r.nextCursor()
-		if b.MaxT < first || b.MinT > last {
+		if b.MaxT < first || b.MinT > last || sel.skips(b) {
 			continue
 		}
 		from := r.points.Len()

@@ -350,7 +350,8 @@ func TestASerialNumberNamesOneIncarnationOfOneTenantsSeries(t *testing.T) {
 	sh.Append("a", Origin{At: start}, up)
 	serials, _ := sh.Identify("a", up, nil)
 	write := func(tenant string, serial uint64) []int {
-		return sh.AppendBySerial(tenant, Origin{At: start}, []model.Series{{Points: up[0].Points}}, []uint64{serial})
+		unknown, _ := sh.AppendBySerial(tenant, Origin{At: start}, []model.Series{{Points: up[0].Points}}, []uint64{serial})
+		return unknown
 	}
 	require.Empty(t, write("a", serials[0]))
 	require.Equal(t, []int{0}, write("b", serials[0]), "another tenant's")

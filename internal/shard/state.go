@@ -305,6 +305,10 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 		}
 		r.labels = append(r.labels, labels...)
 		ref := index.Ref{Key: rec.Key, Slot: r.table.Add(rec)}
+		r.table.LimitNewest(ref.Slot, t.newest)
+		if forgotten {
+			t.forgottenMaxT = max(t.forgottenMaxT, r.table.Newest(ref.Slot))
+		}
 		r.newSeries = append(r.newSeries, index.Entry{Ref: ref, Labels: r.labels[len(r.labels)-len(labels):]})
 		if len(r.newSeries) == seriesPerLock/2 || i == count-1 {
 			t.index.Add(r.partition, r.newSeries)

@@ -31,15 +31,27 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
 		return
 	}
-	if _, err := h.accept(r, tenant, decoder, decode.Identity); err != nil {
+	written, err := h.accept(r, tenant, decoder, decode.Identity)
+	if err != nil {
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
 		return
 	}
-	reply.send(w, http.StatusOK, object{}, nil) // An empty ExportMetricsServiceResponse.
+	reply.success(w, strings.ToValidUTF8(written.Warning, "?"))
 }
 
 // An otlpReply is in the format of its request.
 type otlpReply struct{ json bool }
+
+// success answers with an ExportMetricsServiceResponse. OTLP gives a warning as a partial success that rejects nothing.
+func (o otlpReply) success(w http.ResponseWriter, warning string) {
+	if warning == "" {
+		o.send(w, http.StatusOK, object{}, nil)
+		return
+	}
+	partial := protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), warning)
+	encoded := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partial)
+	o.send(w, http.StatusOK, object{"partialSuccess": object{"errorMessage": warning}}, encoded)
+}
 
 // failure answers with a google.rpc.Status.
 func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {

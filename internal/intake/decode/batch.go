@@ -25,6 +25,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
 // A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored.
@@ -54,6 +55,8 @@ type Rules struct {
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool
+	// SumsDeltas says that tallies may not be written yet.
+	SumsDeltas bool
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
@@ -63,13 +66,13 @@ type Rules struct {
 type Builder struct {
 	// Series are the valid series so far, without IDs. One may appear more than once.
 	Series []model.Series
-	// Points and Histograms count what Series holds.
+	// Points and Histograms count what Series holds. A tally counts as what it adds up to.
 	Points, Histograms int
 	// Exemplars are those of the valid series, which need have no points.
 	Exemplars []model.Exemplar
 	// Metadata is the request's metric metadata. Unlike the series, it points into the request's body.
 	Metadata []model.Metadata
-	// Origins is empty unless the request has deltas of OTLP.
+	// Origins is empty unless the request has deltas of OTLP, and Rules.SumsDeltas is set.
 	Origins Origins
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
@@ -83,8 +86,7 @@ type Builder struct {
 	histograms []model.Histogram
 	data       []byte // of histograms and exemplars
 
-	// origins is empty, or has that of each of Series until they have their final labels.
-	origins []uint32
+	deltas []pendingDelta
 
 	exemplarPairs  []pair
 	exemplarTooNew bool
@@ -136,14 +138,14 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 		return err
 	}
 	b.nameHalves()
-	b.indexOrigins()
+	b.tallyDeltas()
 	return b.err
 }
 
 // dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,
 // which leaves out the lists of one series' labels. Where the limits allow it, those may be megabytes long.
 func (b *Builder) dropScratch() {
-	b.scratch, b.origins = 0, nil
+	b.scratch, b.deltas = 0, nil
 	if cap(b.open.pairs) > 2*mostKeptPairs {
 		b.open.pairs = nil
 	}
@@ -169,7 +171,8 @@ func (b *Builder) fits(more int) bool {
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return len(b.labels) + len(b.data) + b.scratch + 4*len(b.origins) + bytesPerOrigin*len(b.Origins) +
+	return len(b.labels) + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
+		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
 		len(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{})) +
@@ -196,6 +199,9 @@ func (b *Builder) Cost() int {
 		cost += max(0, len(s.Labels)-usualLabelBytes) / bytesPerPoint
 		for _, h := range s.Histograms {
 			cost += max(1, len(h.Data)/bytesPerPoint)
+			if tally.IsNumber(h.Data) {
+				cost-- // It is among b.Points.
+			}
 		}
 	}
 	for _, e := range b.Exemplars {

@@ -1,25 +1,22 @@
 package decode
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-// resourceMetricsOnce skips a message that repeats an earlier one to the byte. That is an export and its retry, which a
-// Collector has put into one batch, and their deltas must not be added up.
+// resourceMetricsOnce skips a message that repeats an earlier one to the byte, if it is the export of one process. That
+// is an export and its retry, which a Collector has put into one batch. Other messages may well be alike, as those are
+// that a Collector makes for two clients of StatsD, and their deltas add up.
 func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 	if len(d.exports) > 0 && d.exports[xxh3.Hash128(message)] {
 		return nil
 	}
-	if err := d.resourceMetrics(message); err != nil || !d.hasDeltas {
+	if err := d.resourceMetrics(message); err != nil || !d.hasDeltas || !d.resource.namesOneProcess() {
 		return err
 	}
 	const bytesPerExport = 48
@@ -33,11 +30,9 @@ func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 	return nil
 }
 
-// Origins tells a delta from an equal one of another stream, by a hash of its start time and of its time in nanoseconds.
-// A retry has the same.
-type Origins map[deltaKey]uint32
-
-const bytesPerOrigin = 64
+func (a *attributes) namesOneProcess() bool {
+	return a.get("telemetry.sdk.name") != nil || a.get("service.instance.id") != nil
+}
 
 // A deltaKey names a series and a millisecond.
 type deltaKey struct {
@@ -45,129 +40,126 @@ type deltaKey struct {
 	t      int64
 }
 
-// Of returns the origin of a series' delta at t. It is 0 if that is not known, or if the delta changes nothing.
-func (o Origins) Of(l model.Labels, t int64) uint32 { return o[deltaKey{xxh3.Hash128(l), t}] }
-
-// keyOf takes a series that has one point or one histogram.
-func keyOf(s model.Series) deltaKey {
-	if len(s.Points) > 0 {
-		return deltaKey{xxh3.Hash128(s.Labels), s.Points[0].T}
-	}
-	return deltaKey{xxh3.Hash128(s.Labels), s.Histograms[0].T}
+// A pendingDelta is one of a Builder's series that has yet to become a tally. It has one point or one histogram.
+type pendingDelta struct {
+	series int
+	origin tally.Origin
 }
 
-// end closes a series of the current point, and notes its origin.
+// end closes a series of the current point, and notes its origin if it is a delta.
 func (d *otlpDecoder) end() {
 	b := d.b
 	n := len(b.Series)
 	b.End()
-	if !d.delta || len(b.Series) == n {
+	if d.delta && len(b.Series) > n {
+		b.deltas = append(b.deltas, pendingDelta{n, d.origin})
+	}
+}
+
+// tallyDeltas makes one tally of the deltas that have the same labels and millisecond.
+func (b *Builder) tallyDeltas() {
+	if len(b.deltas) == 0 {
 		return
 	}
-	b.origins = append(b.origins, make([]uint32, n+1-len(b.origins))...)
-	if s := b.Series[n]; !isStale(s) && !isZero(s) {
-		b.origins[n] = uint32(xxh3.Hash(d.nanoseconds[:]))
-	}
-}
-
-func isZero(s model.Series) bool {
-	if len(s.Points) > 0 {
-		return s.Points[0].V == 0
-	}
-	return model.HistogramCount(s.Histograms[0].Data) == 0
-}
-
-// indexOrigins fills Origins, in the room that addUpDeltas has asked for.
-func (b *Builder) indexOrigins() {
-	if len(b.origins) == 0 {
+	const bytesPerDelta = 160
+	if b.scratch += bytesPerDelta * len(b.deltas); !b.fits(0) {
 		return
 	}
-	b.Origins = Origins{}
-	for i, origin := range b.origins {
-		if origin != 0 {
-			b.Origins[keyOf(b.Series[i])] = origin
-		}
-	}
-}
-
-// addUpDeltas makes one point of the deltas that have the same labels and millisecond, as those of streams do that
-// differ only in what is not stored. A shard would keep just the first. A retry gives the same sums, so it is harmless.
-//
-// Each of b's series must have one point or one histogram, as those of OTLP do.
-func (b *Builder) addUpDeltas() error {
-	const bytesPerKey = 80
-	if !b.fits(bytesPerKey * len(b.Series)) {
-		return b.err
-	}
-	first := map[deltaKey]int{}
-	kept := b.Series[:0]
-	origins := make([]uint32, len(b.Series)) // beside kept
-	for n, s := range b.Series {
-		if string(s.Labels.Get(model.TemporalityLabel)) != model.Delta {
-			kept = append(kept, s)
-			continue
-		}
-		k := keyOf(s)
-		i, seen := first[k]
-		if !seen {
-			i = len(kept)
-			first[k] = i
-			kept = append(kept, s)
-		} else if err := b.addDelta(&kept[i], s); err != nil {
-			b.Reject("series %.300s: %v", s.Labels.String(), err)
-		}
+	for _, group := range b.groupDeltas() {
+		sum := b.tallyOf(group)
 		if b.err != nil {
-			return b.err
+			return
 		}
-		if n < len(b.origins) {
-			origins[i] += b.origins[n] // A sum does not depend on the order of the streams.
+		s := &b.Series[group[0].series]
+		if b.rules.SumsDeltas {
+			b.noteOrigins(group)
+		}
+		t := timeOf(s)
+		for _, d := range group {
+			part := &b.Series[d.series]
+			b.Points, b.Histograms = b.Points-len(part.Points), b.Histograms-len(part.Histograms)
+			part.Points, part.Histograms = nil, nil
+		}
+		if tally.IsNumber(sum) {
+			b.Points++
+		} else {
+			b.Histograms++
+		}
+		b.histograms = append(b.histograms, model.Histogram{T: t, Data: sum})
+		s.Histograms = slices.Clip(b.histograms[len(b.histograms)-1:])
+		if b.rules.SumsDeltas {
+			b.replaceBySum(s)
 		}
 	}
-	b.Series, b.origins = kept, origins[:len(kept)]
-	return nil
+	b.Series = slices.DeleteFunc(b.Series, func(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 })
 }
 
-// addDelta adds s to sum. A stream that has ended does not end a series to which another still adds.
-func (b *Builder) addDelta(sum *model.Series, s model.Series) (err error) {
-	switch {
-	case isStale(s):
-	case isStale(*sum):
-		*sum, s = s, *sum
-	case len(s.Points) != len(sum.Points):
-		err = errors.New("it has both a number and a histogram at one time; give the two metrics different names")
-	case len(s.Points) > 0:
-		sum.Points[0].V += s.Points[0].V
-	default:
-		err = b.addHistogram(&sum.Histograms[0], s.Histograms[0])
-	}
-	b.Points -= len(s.Points)
-	b.Histograms -= len(s.Histograms)
-	return err
-}
-
-func isStale(s model.Series) bool {
+func timeOf(s *model.Series) int64 {
 	if len(s.Points) > 0 {
-		return value.IsStaleNaN(s.Points[0].V)
+		return s.Points[0].T
 	}
-	return model.IsStaleHistogram(s.Histograms[0].Data)
+	return s.Histograms[0].T
 }
 
-func (b *Builder) addHistogram(sum *model.Histogram, more model.Histogram) error {
-	var total, other histogram.FloatHistogram
-	if err := cmp.Or(model.DecodeHistogram(sum.Data, &total), model.DecodeHistogram(more.Data, &other)); err != nil {
-		return err
+// groupDeltas returns the deltas of each series and millisecond, in the order of the request.
+func (b *Builder) groupDeltas() (groups [][]pendingDelta) {
+	positions := map[deltaKey]int{}
+	for i, d := range b.deltas {
+		s := &b.Series[d.series]
+		key := deltaKey{xxh3.Hash128(s.Labels), timeOf(s)}
+		if at, seen := positions[key]; seen {
+			groups[at] = append(groups[at], d)
+		} else {
+			positions[key] = len(groups)
+			groups = append(groups, b.deltas[i:i+1:i+1])
+		}
 	}
-	if _, _, _, err := total.Add(&other); err != nil {
-		return err
+	return groups
+}
+
+// tallyOf returns the tally of one group of deltas. Equal ones are numbered, so that each counts.
+func (b *Builder) tallyOf(group []pendingDelta) []byte {
+	first := b.appendTally(group[0])
+	if len(group) == 1 || b.err != nil {
+		return first
 	}
-	total.Compact(2)
-	if err := checkSize(len(total.PositiveBuckets) + len(total.NegativeBuckets)); err != nil {
-		return fmt.Errorf("the sum of its histograms of one time cannot be stored: %w", err)
+	parts := [][]byte{first}
+	copies := map[xxh3.Uint128]uint64{xxh3.Hash128(first): 1}
+	size := len(first)
+	for _, d := range group[1:] {
+		part := b.appendTally(d)
+		hash := xxh3.Hash128(part)
+		if d.origin.Copy = copies[hash]; d.origin.Copy > 0 {
+			part = b.appendTally(d)
+		}
+		copies[hash]++
+		parts, size = append(parts, part), size+len(part)
 	}
-	// Each sum takes new room, which bounds the work that a request of many large ones can cause.
-	if start := len(b.data); b.fits(len(sum.Data) + len(more.Data)) {
-		b.data = model.AppendHistogram(b.data, &total)
-		sum.Data = slices.Clip(b.data[start:])
+	if !b.fits(3 * size) {
+		return nil
 	}
-	return nil
+	sum := tally.Join(parts)
+	if allCount, _ := tally.Find(tally.Concat(parts), sum); !allCount {
+		why := "it has both a number and a histogram at one time; give the two metrics different names"
+		if len(sum) >= tally.FullBytes {
+			why = "it has too many deltas in one millisecond; keep the attributes that tell their streams apart"
+		}
+		b.Reject("series %.300s: %s", b.Series[group[0].series].Labels.WithoutHalf().String(), why)
+	}
+	b.data = append(b.data, sum...)
+	return slices.Clip(b.data[len(b.data)-len(sum):])
+}
+
+// appendTally adds the tally of one delta to the arena, and returns it. It returns nil if there is no room.
+func (b *Builder) appendTally(d pendingDelta) []byte {
+	if !b.fits(0) {
+		return nil
+	}
+	start := len(b.data)
+	if s := &b.Series[d.series]; len(s.Points) > 0 {
+		b.data = tally.AppendNumber(b.data, s.Points[0].V, d.origin)
+	} else {
+		b.data = tally.AppendHistogram(b.data, s.Histograms[0].Data, d.origin)
+	}
+	return slices.Clip(b.data[start:])
 }

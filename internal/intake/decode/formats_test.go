@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
 var formatRules = Rules{MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300}
@@ -52,6 +53,14 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 			fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(p.V, p.V), p.T)
 		}
 		for _, stored := range s.Histograms {
+			if tally.Is(stored.Data) {
+				v, h, err := tally.Sum(stored.Data)
+				require.NoError(t, err)
+				if stored.Data = h; h == nil {
+					fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(v, v), stored.T)
+					continue
+				}
+			}
 			var h histogram.FloatHistogram
 			require.NoError(t, model.DecodeHistogram(stored.Data, &h))
 			require.NoError(t, h.Validate())

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
 var temporalityLabel, deltaTemporality = []byte(model.TemporalityLabel), []byte(model.Delta)
@@ -22,15 +23,15 @@ type pointLayout struct{ attributes, flags, exemplars uint64 }
 func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f fields) error) error {
 	const noRecordedValue = 1
 	d.point.reset()
-	d.t, d.stale, d.nanoseconds = 0, false, [16]byte{}
+	d.t, d.stale, d.origin = 0, false, tally.Origin{}
 	d.exemplars = d.exemplars[:0]
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
 		case 2<<3 | wireFixed64:
-			binary.LittleEndian.PutUint64(d.nanoseconds[:8], f.number)
+			d.origin.Start = f.number
 		case 3<<3 | wireFixed64:
-			binary.LittleEndian.PutUint64(d.nanoseconds[8:], f.number)
+			d.origin.Time = f.number
 			d.t = int64(f.number / 1e6)
 		case layout.attributes<<3 | wireBytes:
 			f.check(d.point.add(f.bytes, d.b))

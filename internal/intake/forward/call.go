@@ -220,6 +220,7 @@ func (fw *Forwarder) finishCall(ctx context.Context, c *call, response []byte, e
 	}
 	for _, item := range c.items {
 		if item != nil {
+			item.inDoubt = true
 			fw.retry(item, cause)
 		}
 	}
@@ -234,6 +235,7 @@ func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
 		}
 		item := c.items[i]
 		c.items[i] = nil
+		item.inDoubt = item.inDoubt || ack.Outcome.mayFollowStoring()
 		switch ack.Outcome {
 		case notLeader:
 			if ack.leader != c.node {

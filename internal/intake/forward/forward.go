@@ -128,7 +128,11 @@ type Item struct {
 	age     time.Duration
 	// overtaken counts the acks that have said so.
 	overtaken int
+	inDoubt   bool
 }
+
+// MayBeStoredTwice reports whether an earlier try may have stored the batch too.
+func (item *Item) MayBeStoredTwice() bool { return item.inDoubt }
 
 // A Request tracks the batches of one write. The caller opens it, calls Send and Wait in turn until Wait returns
 // nothing, and closes it. It is used by one goroutine, and may be opened again if Close says so.

@@ -56,7 +56,7 @@ type AppendHandler struct {
 	cfg AppendHandlerConfig
 	// creation counts the series that proposed entries are about to create.
 	creation *scheduler.Queue
-	// readingBack counts the batches whose deltas are being read back.
+	// readingBack counts the batches that are being read back.
 	readingBack *scheduler.Queue
 	origins     originMemory
 	scratch     sync.Pool
@@ -190,9 +190,10 @@ type admittedBatch struct {
 	reserved int64
 	// endCreation gives back the room for creating those, and may be called again. It is nil if there are none.
 	endCreation func()
-	// deltas is a copy of the batch, if it must be read back.
-	deltas  []byte
-	origins []Origin
+	class       Class
+	// overlapping is set once it is applied, as in partition.BatchResult.
+	overlapping []int
+	origins     []Origin
 	// lastDeletion is its tenant's, from before the batch was proposed.
 	lastDeletion uint64
 }
@@ -260,7 +261,8 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		}
 		data := m.batches[i]
 		t, ack := h.admit(replica, m.class, data, s)
-		t.position, t.origins = i, m.origins[i]
+		t.position, t.class = i, m.class
+		t.takeOrigins(m.origins[i], replica)
 		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])
 		if ack != nil {
 			r.add(i, *ack)
@@ -335,17 +337,17 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 	}
 	h.entries.Inc()
 	h.bytes.Add(float64(size))
-	replica.ProposeWrite(r.via, batches, func(short []partition.BatchError, err error) {
+	replica.ProposeWrite(r.via, batches, func(results []partition.BatchResult, err error) {
 		// This is the loop that drives all of the node's Raft groups. It must not queue for a lock behind a rush of writes.
-		unread := r.complete(accepted, ackFor(err), short)
+		unread := r.complete(accepted, ackFor(err), results)
 		for _, t := range unread {
 			go h.completeByReadingBack(ctx, replica, t, r)
 		}
-		if len(unread) > 0 {
-			accepted = slices.DeleteFunc(accepted, func(t admittedBatch) bool {
-				return slices.ContainsFunc(unread, func(u admittedBatch) bool { return u.position == t.position })
-			})
-		}
+		// Both lists are in the order of the message.
+		accepted = slices.DeleteFunc(accepted, func(t admittedBatch) bool {
+			_, found := slices.BinarySearchFunc(unread, t, func(a, b admittedBatch) int { return a.position - b.position })
+			return found
+		})
 		go h.release(accepted)
 	})
 }
@@ -394,9 +396,6 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	}
 	if class == Live {
 		h.countLate(replica, p)
-	}
-	if h.mustReadBack(class, p) {
-		t.deltas, t.lastDeletion = slices.Clone(data), replica.LastDeletion(p.Tenant)
 	}
 	return t, nil
 }
@@ -458,26 +457,20 @@ func (r *reply) expect() {
 	r.waiting++
 }
 
-// complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches in short,
-// which were committed but could not be applied in full: a series was forgotten, or the tenant resharded or deleted, after they
+// complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches that were
+// committed but could not be applied in full: a series was forgotten, or the tenant resharded or deleted, after they
 // were checked. It returns the stored batches that have no ack until they are read back, each of which is expected.
-func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.BatchError) (unread []admittedBatch) {
+func (r *reply) complete(accepted []admittedBatch, usual Ack, results []partition.BatchResult) (unread []admittedBatch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.sentAhead == len(r.response)
 	for i, t := range accepted {
 		ack := usual
-		if usual.Outcome == Stored && len(short) > 0 && short[0].Batch == i {
-			ack = Ack{Outcome: UnknownSeries, Series: short[0].Unknown}
-			if short[0].Stale {
-				ack.Outcome = StaleLayout
-			}
-			if short[0].Deleted {
-				ack = *deleted()
-			}
-			short = short[1:]
+		if usual.Outcome == Stored && len(results) > 0 && results[0].Batch == i {
+			ack, t.overlapping = ackOf(results[0]), results[0].Overlapping
+			results = results[1:]
 		}
-		if ack.Outcome == Stored && t.deltas != nil {
+		if ack.Outcome == Stored && t.mustReadBack() {
 			unread = append(unread, t)
 			continue
 		}
@@ -488,6 +481,18 @@ func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.
 		r.changed.Send()
 	}
 	return unread
+}
+
+func ackOf(result partition.BatchResult) Ack {
+	switch {
+	case result.Deleted:
+		return *deleted()
+	case result.Stale:
+		return Ack{Outcome: StaleLayout}
+	case len(result.Unknown) > 0:
+		return Ack{Outcome: UnknownSeries, Series: result.Unknown}
+	}
+	return Ack{Outcome: Stored}
 }
 
 // ackFor gives the ack for all the batches of an entry. They are of many tenants, so it never tells a sender to give up.

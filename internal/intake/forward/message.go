@@ -47,7 +47,7 @@ func (c Class) connClass() rpc.Class {
 // An Outcome says what became of a batch.
 type Outcome byte
 
-// The numOutcomes. Only after Stored or Conflict is all of a batch in the log.
+// The outcomes. Only after Stored, Conflict or Repeated is all of a batch in the log.
 const (
 	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
@@ -70,25 +70,49 @@ const (
 	// Outdated says that the batch's tenant has been deleted, or that its labels were read by settings which have changed.
 	// It must not be sent again.
 	Outdated
-	// Conflict says that the batch is stored, but that some series have a delta which does not count, because they had
+	// Conflict says that the batch is stored, but that some series have a point which does not count, because they had
 	// another value for its time.
 	Conflict
 	// Overtaken says that the batch has a point which a deletion names, and that its request may have reached the intake
 	// before that deletion was called. Only a batch with an age gets this answer.
 	Overtaken
+	// Repeated says that the batch is stored, and that some series had one of its deltas already, although the leader
+	// expects no retry. Only a batch with tallies gets this answer.
+	Repeated
 
 	numOutcomes
 )
 
+// mayFollowStoring reports whether a batch that is sent again after this outcome may be in the log already.
+func (o Outcome) mayFollowStoring() bool { return o == notLeader || o == unavailable || o == Throttled }
+
 // An Ack is a leader's answer about one batch.
 type Ack struct {
 	Outcome Outcome
-	// Series are the positions, rising, of the series that UnknownSeries, NoMemory or Conflict is about.
+	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict or Repeated is about.
 	Series []int
-	// Detail explains NoMemory, Throttled, Malformed and Outdated.
+	// Detail explains NoMemory, Throttled, Malformed and Outdated. For a Conflict, see Loss.
 	Detail string
 
 	leader rpc.NodeID // for notLeader; 0 if unknown
+}
+
+// A Loss describes the points of a batch that do not count.
+type Loss struct {
+	// T is the time of one of them, in the first series that the ack names.
+	T                  int64
+	Points, Histograms int
+}
+
+func (l Loss) encode() string {
+	return string(codec.AppendVarints(nil, l.T, int64(l.Points), int64(l.Histograms)))
+}
+
+// Loss returns that of a Conflict, if the leader has said it.
+func (a *Ack) Loss() (_ Loss, ok bool) {
+	r := codec.NewReader([]byte(a.Detail))
+	loss := Loss{T: r.Varint(), Points: int(r.Varint()), Histograms: int(r.Varint())}
+	return loss, r.Finish() == nil
 }
 
 // appendMessage writes items, of which those for one partition must be next to each other.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sort"
+
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
 // Points are points of one series, as columns.
@@ -11,7 +13,7 @@ type Points struct {
 	T []int64
 	V []float64
 	// H is empty while there are only floats. Otherwise it is as long as T, and is
-	// not nil where the point is a histogram. The bytes are never changed or reused.
+	// not nil where the point is a histogram or a tally. The bytes are never changed or reused.
 	H [][]byte
 	// Meter, if set, is told by readers of what they decode into the points.
 	Meter *Meter
@@ -120,7 +122,7 @@ func (p *Points) HistogramBytes(from int) (bytes int) {
 }
 
 // Normalize puts the points in order of time. Of those with one timestamp it keeps
-// the one that was added first.
+// the one that was added first. If that is a tally, it joins the tallies that follow it.
 func (p *Points) Normalize() {
 	_ = p.NormalizeUnlessStopped(context.Background()) // That context never ends.
 }
@@ -145,14 +147,48 @@ func (p *Points) NormalizeUnlessStopped(ctx context.Context) error {
 			return t.err
 		}
 	}
-	n := from + 1
-	for i := n; i < len(p.T); i++ {
-		if p.T[i] != p.T[n-1] {
-			p.swap(n, i)
-			n++
+	n := from
+	for i := from; i < len(p.T); n++ {
+		end := i + 1
+		for end < len(p.T) && p.T[end] == p.T[i] {
+			end++
 		}
+		if len(p.H) > 0 {
+			joinTallies(p.H[i:end])
+		}
+		p.swap(n, i)
+		i = end
 	}
 	p.Keep(0, n)
+	return nil
+}
+
+// joinTallies takes the points of one timestamp, and leaves the one that stays at the front. It stops at a point that
+// is no tally. That one would displace the tallies after it if only the later points were merged, so they must not count.
+func joinTallies(points [][]byte) {
+	n := 0
+	for n < len(points) && tally.Is(points[n]) {
+		n++
+	}
+	if n > 1 {
+		points[0] = tally.Join(points[:n])
+	}
+}
+
+// SumTallies replaces each tally by its sum.
+func (p *Points) SumTallies(ctx context.Context) (err error) {
+	const quickBytes = 1 << 10
+	for i, data := range p.H {
+		if !tally.Is(data) {
+			continue
+		}
+		if len(data) > quickBytes && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if p.V[i], p.H[i], err = tally.Sum(data); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

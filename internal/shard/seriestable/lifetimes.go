@@ -5,13 +5,33 @@ import "math"
 // slotsPerGroup is how many neighbouring slots share one bound on the ends of their series' lifetimes.
 const slotsPerGroup = 64
 
-// Extend makes a series' lifetime cover another. It is the only way in which a record's may grow.
-func (r *Table) Extend(slot uint32, l Lifetime) {
-	rec := &r.records[slot]
+// Extend makes a series' lifetime cover two timestamps. It is the only way in which a record's may grow.
+func (r *Table) Extend(slot uint32, minT, maxT int64) {
+	rec, l := &r.records[slot], Between(minT, maxT)
 	if l.Last > rec.Lifetime.Last {
 		r.noteEnd(slot, l.Last)
+		r.newest[slot] = uint16(maxT)
+	} else if l.Last == rec.Lifetime.Last {
+		r.newest[slot] = max(r.newest[slot], uint16(maxT))
 	}
 	rec.Lifetime = rec.Lifetime.Union(l)
+}
+
+// Newest returns a timestamp that no point of a series is after. It is exact once the series has been extended beyond
+// the lifetime with which it was added.
+func (r *Table) Newest(slot uint32) int64 {
+	last := r.records[slot].Lifetime.Last
+	if last == math.MaxInt32 {
+		return math.MaxInt64
+	}
+	return int64(last)<<tickBits | int64(r.newest[slot])
+}
+
+// LimitNewest says that no point of a series is after t.
+func (r *Table) LimitNewest(slot uint32, t int64) {
+	if tick(t) == r.records[slot].Lifetime.Last {
+		r.newest[slot] = min(r.newest[slot], uint16(t))
+	}
 }
 
 func (r *Table) noteEnd(slot uint32, last int32) {

@@ -142,6 +142,8 @@ type Table struct {
 	firstFree int // no slot before it is free
 	// groupEnds has, for each group of slots, a time that is no earlier than the end of any lifetime in it.
 	groupEnds []int32
+	// newest has, for each slot, the bits that its lifetime leaves out of its newest timestamp.
+	newest []uint16
 }
 
 // New returns an empty Table.
@@ -187,6 +189,7 @@ func (r *Table) Prefetch(slots []uint32) {
 	for _, slot := range slots {
 		if int(slot) < len(r.records) {
 			read += uint32(r.records[slot].ID.Hi) + r.records[slot].At // Its ends may lie in two cache lines.
+			read += uint32(r.newest[slot])
 		}
 	}
 	runtime.KeepAlive(read)
@@ -200,6 +203,8 @@ func (r *Table) Add(rec Record) uint32 {
 	}
 	r.records = slab.Grow(r.pool, r.records, slot+1)
 	r.records[slot] = rec
+	r.newest = slab.Grow(r.pool, r.newest, slot+1)
+	r.newest[slot] = math.MaxUint16
 	r.noteEnd(uint32(slot), rec.Lifetime.Last)
 	hash := r.hash(rec.ID)
 	r.unlistForgotten(hash)
@@ -260,6 +265,8 @@ func (r *Table) Shrink() {
 	}
 	slab.Release(r.records, end, len(r.records))
 	r.records = r.records[:end]
+	slab.Release(r.newest, end, len(r.newest))
+	r.newest = r.newest[:end]
 	r.firstFree = min(r.firstFree, end)
 	r.byID.Shrink(r.pool)
 	r.IndexSerials()
@@ -267,14 +274,16 @@ func (r *Table) Shrink() {
 
 // Bytes is the series table's memory.
 func (r *Table) Bytes() int64 {
-	return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() + int64(len(r.runs))*runBytes
+	return slab.Bytes(r.records[:r.count]) + slab.Bytes(r.newest[:r.count]) +
+		r.byID.Bytes() + int64(len(r.runs))*runBytes
 }
 
 // Free empties the series table.
 func (r *Table) Free() {
 	slab.Free(r.pool, r.records)
 	r.byID.Free(r.pool)
-	r.records = nil
+	slab.Free(r.pool, r.newest)
+	r.records, r.newest = nil, nil
 	r.runs = nil
 	r.groupEnds = nil
 	r.count = 0

@@ -217,9 +217,9 @@ func (l *life) forward(t *tenant.Tenant, via uint32, sender model.SenderTag, s s
 				continue
 			}
 			l.send(r.life, func() {
-				r.machine.ProposeWrite(via, [][]byte{data}, func(short []partition.BatchError, err error) {
+				r.machine.ProposeWrite(via, [][]byte{data}, func(short []partition.BatchResult, err error) {
 					r.send(l, func() {
-						if len(short) > 0 {
+						if slices.ContainsFunc(short, partition.BatchResult.Failed) {
 							w.Reached["write_met_fence"]++
 							conclude(errFenced)
 						} else if err == nil {

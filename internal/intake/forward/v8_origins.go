@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 )
 
@@ -68,6 +69,22 @@ const leastRemembered = 200_000
 type originMemory struct {
 	mu           sync.Mutex
 	newer, older map[uint64]uint32
+}
+
+// takeOrigins must be called before the batch is proposed.
+func (t *admittedBatch) takeOrigins(origins []Origin, replica *partition.Replica) {
+	if len(origins) > 0 {
+		t.origins, t.lastDeletion = origins, replica.LastDeletion(t.holder.Tenant)
+	}
+}
+
+// check is addConflicts, unless a deletion has been applied meanwhile. There is then no telling on which side of it the
+// batch lies, so only its values count.
+func (m *originMemory) check(conflicts []int, replica *partition.Replica, p *batch.Batch, t *admittedBatch) []int {
+	if len(t.origins) == 0 || replica.LastDeletion(p.Tenant) != t.lastDeletion {
+		return conflicts
+	}
+	return m.addConflicts(conflicts, p, t.origins, t.lastDeletion)
 }
 
 // addConflicts is given the rising positions of the series in a stored batch that have another value at some time. It

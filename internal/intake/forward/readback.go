@@ -1,0 +1,67 @@
+package forward
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/scheduler"
+)
+
+// mustReadBack reports whether a stored batch may have a point that does not count, of which its sender must be told.
+// Rules are not told. They record a window again after a failover, and the first result is as good as the second.
+func (t *admittedBatch) mustReadBack() bool {
+	return t.class != Derived && len(t.overlapping)+len(t.origins) > 0
+}
+
+// completeByReadingBack acks such a batch. It holds its memory until then, which bounds how many can wait.
+func (h *AppendHandler) completeByReadingBack(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
+	if t.newSeries > 0 {
+		t.endCreation()
+	}
+	ack := h.readBack(ctx, replica, t)
+	h.releaseMemory(t)
+	r.complete([]admittedBatch{{position: t.position}}, ack, nil)
+}
+
+// readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
+// requests was first, and every later leader finds the same.
+func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t admittedBatch) Ack {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	permit, err := h.readingBack.Acquire(ctx, scheduler.Claim{
+		Flow: t.claim().Flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
+	})
+	if err != nil {
+		return *throttled(t.holder.Tenant, replica)
+	}
+	defer permit.Release()
+	var p batch.Batch
+	if err := p.Decode(t.data); err != nil {
+		return Ack{Outcome: Malformed, Detail: err.Error()}
+	}
+	found, err := replica.Shard().ReadBack(ctx, p.Tenant, p.Series, t.overlapping)
+	if err != nil {
+		// This is not called unavailable, because that would hold up the other tenants' batches.
+		return Ack{Outcome: Throttled, Detail: fmt.Sprintf(
+			"partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), err)}
+	}
+	loss := Loss{T: found.T, Points: found.Points, Histograms: found.Histograms}
+	conflicts := h.origins.check(found.Series, replica, &p, &t)
+	switch {
+	case len(conflicts) > len(found.Series):
+		return Ack{Outcome: Conflict, Series: conflicts}
+	case len(conflicts) > 0:
+		return Ack{Outcome: Conflict, Series: conflicts, Detail: loss.encode()}
+	case len(found.Repeats) > 0 && t.class == Live && !h.expectsRetries(replica, p.Tenant):
+		return Ack{Outcome: Repeated, Series: found.Repeats}
+	}
+	return Ack{Outcome: Stored}
+}
+
+// expectsRetries reports whether the partition knows of a failure, at any intake, that a tenant's senders may have met.
+func (h *AppendHandler) expectsRetries(replica *partition.Replica, id string) bool {
+	t, ok := h.cfg.Tenant(id)
+	return !ok || len(replica.Watermark().Explain(t)) > 0
+}

@@ -1,0 +1,101 @@
+package tally
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+var stale = AppendNumber(nil, math.Float64frombits(value.StaleNaN), Origin{})
+
+func number(v float64, start uint64) []byte {
+	return AppendNumber(nil, v, Origin{Start: start, Time: 1e9})
+}
+
+func observations(count float64, start uint64) []byte {
+	h := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Count: count, ZeroCount: count}
+	return AppendHistogram(nil, model.AppendHistogram(nil, h), Origin{Start: start, Time: 1e9})
+}
+
+func join(tallies ...[]byte) []byte { return Join(tallies) }
+
+func TestDeltasAddUpUnlessTheyAreTheSame(t *testing.T) {
+	first := Origin{Start: 5, Time: 1e9}
+	for name, c := range map[string]struct {
+		second []byte
+		want   float64
+	}{
+		"a retry":            {AppendNumber(nil, 3, first), 3},
+		"another value":      {AppendNumber(nil, 0.5, first), 3.5},
+		"another start":      {AppendNumber(nil, 3, Origin{Start: 6, Time: 1e9}), 6},
+		"no start":           {AppendNumber(nil, 3, Origin{Time: 1e9}), 6},
+		"a nanosecond later": {AppendNumber(nil, 3, Origin{Start: 6, Time: 1e9 + 1}), 6},
+		"a second copy":      {AppendNumber(nil, 3, Origin{Start: 5, Time: 1e9, Copy: 1}), 6},
+		"a stale marker":     {stale, 3},
+		"a histogram":        {observations(1, 1), 3},
+	} {
+		v, h, err := Sum(join(AppendNumber(nil, 3, first), c.second))
+		require.NoError(t, err)
+		require.Nil(t, h, name)
+		require.Equal(t, c.want, v, name)
+	}
+}
+
+func TestHistogramsAddUpBesideAStreamThatHasEnded(t *testing.T) {
+	require.True(t, IsStale(join(stale, stale)))
+	stored := join(stale, observations(2, 1), number(1, 1), observations(2, 2), observations(2, 1))
+	_, h, err := Sum(stored)
+	require.NoError(t, err)
+	require.Equal(t, 4.0, model.HistogramCount(h))
+
+	find := func(sent []byte) [2]bool {
+		counts, repeated := Find(sent, stored)
+		return [2]bool{counts, repeated}
+	}
+	require.Equal(t, [2]bool{true, true}, find(observations(2, 1)))
+	require.Equal(t, [2]bool{true, false}, find(observations(2, 2)))
+	require.Equal(t, [2]bool{false, false}, find(number(1, 1)))
+	require.Equal(t, [2]bool{true, false}, find(number(0, 1)))
+}
+
+func TestTheOrderOfMergingChangesNothingThatCounts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	all := make([][]byte, FullBytes/4)
+	for i := range all {
+		all[i] = number(1, random.Uint64N(uint64(len(all))))
+	}
+	whole := Join(all)
+	require.InDelta(t, FullBytes, len(whole), 20, "the tally is full")
+	want, _, _ := Sum(whole)
+	for range 4 {
+		at := random.IntN(len(all))
+		merged := join(Join(all[:at]), Join(all[at:]))
+		got, _, _ := Sum(merged)
+		require.Equal(t, want, got)
+		counts, _ := Find(whole, merged)
+		require.True(t, counts)
+	}
+	counts, _ := Find(Concat(all), whole)
+	require.False(t, counts, "the senders of the rest are told")
+}
+
+func FuzzTally(f *testing.F) {
+	f.Add(join(number(1, 1), number(0.5, 2), stale)[1:])
+	f.Add(join(observations(1, 1), observations(2, 2))[1:])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		joined := join(slices.Concat([]byte{marker}, encoded))
+		require.Len(t, join(joined, joined), len(joined))
+		if IsNumber(joined) {
+			_, h, err := Sum(joined)
+			require.NoError(t, err)
+			require.Nil(t, h)
+		}
+	})
+}
