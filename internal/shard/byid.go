@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 
