@@ -92,6 +92,13 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
 		delete(o, "retention_days")
 	}
+	// The tenant may be older than these labels, and its senders must go on with the series that are restored.
+	if here.OTLPScopeLabels != t.Settings.OTLPScopeLabels || o["otlp_scope_labels"] != nil {
+		o["otlp_scope_labels"] = json.RawMessage(fmt.Sprint(t.Settings.OTLPScopeLabels))
+	}
+	if here.InfluxBucketLabel != t.Settings.InfluxBucketLabel || o["influx_bucket_label"] != nil {
+		o["influx_bucket_label"] = json.RawMessage(fmt.Sprint(t.Settings.InfluxBucketLabel))
+	}
 	r.note(func() { r.configured[t.ID] = true })
 	now, err := r.configure(ctx, t.ID, o)
 	if client.StatusOf(err) == http.StatusBadRequest && o["partitions"] != nil {

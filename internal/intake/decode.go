@@ -70,6 +70,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	return decode.Rules{
 		MinT: earliest - s.Retention().Milliseconds(), MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
+		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
 	}
 }

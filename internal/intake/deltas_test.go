@@ -112,3 +112,14 @@ func TestARetryAcrossTheFinalizationCountsOnce(t *testing.T) {
 		c.expect("team", 2, 1)
 	})
 }
+
+// The Python SDK gives up at once if it would have to wait beyond the tenth second of its export.
+func TestAnSDKIsAskedToRetryWhileItStillCan(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 1 })
+		at := time.Now()
+		require.Equal(t, "10", c.post("team", hosts("up", 0, 2, at, 1)).is(t, 503, "max_series").Header().Get("Retry-After"))
+		refused := c.export("team", otlpDelta{"a", 1, at.UnixNano(), 1}).is(t, 503, "max_series")
+		require.Equal(t, "3", refused.Header().Get("Retry-After"))
+	})
+}

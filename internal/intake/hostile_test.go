@@ -130,7 +130,7 @@ func TestAWriteIsAnsweredWithinNineSecondsOfItsArrival(t *testing.T) {
 					c.stalled[p] = true
 				}
 			})
-			lines, err := decode.LineProtocol("")
+			lines, err := decode.LineProtocol("", "")
 			require.NoError(t, err)
 			began := time.Now()
 			_, err = c.intake.Accept(t.Context(), intake.Request{

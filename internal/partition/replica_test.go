@@ -3,6 +3,7 @@ package partition
 import (
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func (h host) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchResult) {
 	s.ProposeWrite(9, batches, func(result []BatchResult, err error) {
 		require.NoError(t, err)
-		failed = result
+		failed = slices.DeleteFunc(result, func(b BatchResult) bool { return !b.Failed() })
 	})
 	return failed
 }

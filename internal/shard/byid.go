@@ -147,7 +147,7 @@ func (all seriesEnds) mayReach(s model.Series) bool {
 }
 
 func (fs *forgottenSeries) list(sh *Shard, s *idSearch) (seriesEnds, error) {
-	// The days are a little short, so that times before 1970 are rounded down too.
+	// A day is 19 hours here, since a shift rounds the times before 1970 down too.
 	const dayBits, mostLists = 26, 8
 	key := forgottenKey{s.minT >> dayBits, s.maxT >> dayBits, s.deltas}
 	fs.mu.Lock()

@@ -51,6 +51,9 @@ type Settings struct {
 	MaxLabelBytes         int      `json:"max_label_bytes"`
 	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
 	HAReplicaLabel string `json:"ha_replica_label"`
+	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
+	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
+	InfluxBucketLabel bool `json:"influx_bucket_label"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -96,9 +99,11 @@ func Defaults() Settings {
 		RejectedMetrics:       []string{},
 		MaxNewSeriesPerSecond: 20_000,
 		MaxPointsPerSecond:    500_000,
-		MaxLabelsPerSeries:    64,
+		MaxLabelsPerSeries:    128,
 		MaxLabelBytes:         4096,
 		HAReplicaLabel:        defaultReplicaLabel,
+		OTLPScopeLabels:       true,
+		InfluxBucketLabel:     true,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		RetentionDays:         15,

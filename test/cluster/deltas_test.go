@@ -40,6 +40,20 @@ func deltaExport(r *rand.Rand, at time.Time) string {
 		strings.Join(sums, ","), strings.Join(histograms, ","))
 }
 
+func exportOf(metric string) string {
+	return `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [` + metric + `]}]}]}`
+}
+
+// order is a delta of 1, from a worker that is known only by its start time.
+func order(worker int, at time.Time) string {
+	return exportOf(fmt.Sprintf(`{"name": "orders", "sum": {"aggregationTemporality": 1,
+		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": 1}]}}`, worker, at.UnixNano()))
+}
+
+func stock(v int, at time.Time) string {
+	return exportOf(fmt.Sprintf(`{"name": "stock", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}`, at.UnixNano(), v))
+}
+
 func TestARetryOfDeltasIsNeverTakenForAConflict(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3, "--block-duration", "1s"), rand.New(rand.NewPCG(1, 2))
@@ -56,7 +70,8 @@ func TestARetryOfDeltasIsNeverTakenForAConflict(t *testing.T) {
 		})
 		return a
 	}
-	var exports []string
+	var exports, firstOrders []string
+	orders := 0
 	var times []time.Time
 	check := func(when string) {
 		now := time.Now()
@@ -69,8 +84,18 @@ func TestARetryOfDeltasIsNeverTakenForAConflict(t *testing.T) {
 		for i, body := range exports {
 			a := send(body)
 			require.Equal(t, http.StatusOK, a.status, "%s: %s", when, a.body)
-			require.Contains(t, send(deltaExport(r, times[i])).body, "already has another delta", when)
+			require.Equal(t, http.StatusOK, send(deltaExport(r, times[i])).status, when)
+			// Another worker counts an order in the same millisecond, and the first retries its own.
+			orders++
+			if i == len(firstOrders) {
+				firstOrders = append(firstOrders, order(orders, times[i]))
+			}
+			for _, body := range []string{order(orders, times[i]), firstOrders[i], stock(1, times[i])} {
+				require.Equal(t, http.StatusOK, send(body).status, when)
+			}
+			require.Contains(t, send(stock(2, times[i])).body, "already has another value", when)
 		}
+		require.Equal(t, float64(orders), instantValue(t, n.URL, "increase(orders[5d] offset -1h)"), when)
 	}
 	configure(`{"partitions": 2}`)
 	check("at first")

@@ -45,7 +45,8 @@ func TestSendersOfOtherSystemsChangeOnlyTheHostName(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, call("POST", node.URL+"/write"+parameters+"wrong", line).status)
 	require.Equal(t, http.StatusUnauthorized, call("GET", node.URL+"/api/v1/labels"+parameters+adminToken, "").status)
 	require.Equal(t, http.StatusNoContent, call("POST", node.URL+"/write"+parameters+adminToken, line).status)
-	require.Contains(t, call("POST", node.URL+"/write"+parameters+adminToken, `sent text="a"`).body, `{"error":"partial write: series sent_text`)
+	require.Contains(t, call("POST", node.URL+"/write"+parameters+adminToken, `sent text="a"`).body, `{"error":"partial write: the request has only strings`)
+	sh.run(t, `query sent_influx`, 0, `influx_bucket="telegraf"`)
 
 	sh.run(t, `query count({__name__=~"sent_.*"})`, 0, "{}  4")
 }

@@ -260,8 +260,12 @@ func TestTheInfluxDBClient(t *testing.T) {
 	client := influxdb.NewClient(node, token)
 	defer client.Close()
 	var refusal *influxhttp.Error
-	require.ErrorAs(t, client.WriteAPIBlocking("org", "bucket").WriteRecord(ctx, `system uptime=5i,uptime_format="5 s"`), &refusal)
+	write := func(bucket, line string) error { return client.WriteAPIBlocking("org", bucket).WriteRecord(ctx, line) }
+	require.ErrorAs(t, write("prod", `system uptime_format="5 s"`), &refusal)
 	require.Equal(t, "400 invalid", fmt.Sprint(refusal.StatusCode, " ", refusal.Code))
-	require.Contains(t, refusal.Message, "system_uptime_format{}: its value is a string")
-	r.awaits("system_uptime", "5")
+	require.Contains(t, refusal.Message, `only strings, such as "system_uptime_format"`)
+	require.NoError(t, write("prod", fmt.Sprint(`system uptime=5i,uptime_format="5 s" `, at.UnixNano())))
+	require.NoError(t, write("staging", fmt.Sprint(`system uptime=7i `, at.UnixNano())))
+	r.awaits(`system_uptime{influx_bucket="prod"}`, "5")
+	r.awaits(`system_uptime{influx_bucket="staging"}`, "7")
 }

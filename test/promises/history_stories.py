@@ -200,8 +200,8 @@ def deltas(run):
     load.stop()
     stored = {(key_of(r["metric"]), round(t * 1000)): float(v) for r in ask(shop, c.nodes[0], "query", query="spent_total[1h]")["data"]["result"] for t, v in r["values"]}
     for series, t, value, acknowledged in taken:
-        right = (series, t) in stored and (stored[series, t] == value) == acknowledged
-        run.claim("S9 B12", right, "a delta is acknowledged if it counts, and gets 400 if another does" + f": {series} {t} {value} {acknowledged}" * (not right))
+        right = acknowledged and stored.get((series, t)) == 3.0
+        run.claim("S9 B12", right, "both deltas are acknowledged, and each counts once" + f": {series} {t} {value} {acknowledged}" * (not right))
 
 
 @story

@@ -1,7 +1,9 @@
 package writeapi
 
 import (
+	"cmp"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
@@ -12,14 +14,23 @@ import (
 // influxVersion is the release of InfluxDB 1 whose answers these are. Some clients refuse a server that names none.
 const influxVersion = "1.8.10"
 
-// acceptLines takes the tenant as every other route does, and passes over the database, org and bucket that clients
-// insist on.
+// acceptLines takes the tenant as every other route does, and passes over the org that clients insist on.
 func (h handlers) acceptLines(r *http.Request, tenant string) error {
-	decoder, err := decode.LineProtocol(r.URL.Query().Get("precision"))
+	query := r.URL.Query()
+	decoder, err := decode.LineProtocol(query.Get("precision"), bucketOf(query))
 	if err == nil {
 		_, err = h.accept(r, tenant, decoder, decode.Identity)
 	}
 	return err
+}
+
+// bucketOf names a database and retention policy of InfluxDB 1 as InfluxDB 2 does, so a sender may change its API.
+func bucketOf(query url.Values) string {
+	bucket := cmp.Or(query.Get("bucket"), query.Get("db"))
+	if policy := query.Get("rp"); policy != "" {
+		bucket += "/" + policy
+	}
+	return strings.TrimSuffix(bucket, "/autogen")
 }
 
 func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string) {

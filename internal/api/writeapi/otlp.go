@@ -1,15 +1,18 @@
 package writeapi
 
 import (
+	"errors"
 	"fmt"
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
 // The codes of google.rpc.Status that OTLP's failures carry.
@@ -31,12 +34,27 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
 		return
 	}
+	began := time.Now()
 	written, err := h.accept(r, tenant, decoder, decode.Identity)
 	if err != nil {
+		err = withinExportTimeout(err, time.Since(began))
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
 		return
 	}
 	reply.success(w, strings.ToValidUTF8(written.Warning, "?"))
+}
+
+// withinExportTimeout shortens the Retry-After of a refusal. An SDK gives an export ten seconds, retries included, and
+// drops it at once if it is told to wait for longer than it has left. A Collector backs off by itself.
+func withinExportTimeout(err error, took time.Duration) error {
+	const lastTry, longestPause = 9 * time.Second, 3 * time.Second
+	refusal, ok := errors.AsType[*limits.Refusal](err)
+	if !ok || refusal.Final {
+		return err
+	}
+	sooner := *refusal
+	sooner.RetryAfter = min(refusal.RetryAfter, longestPause, (lastTry - took).Truncate(time.Second))
+	return &sooner
 }
 
 // An otlpReply is in the format of its request.

@@ -308,7 +308,7 @@ func (s *state) configure(c Configure) error {
 		record = TenantRecord{Spans: predecessor.Spans, ShardSize: predecessor.ShardSize, Generation: predecessor.Version}
 	}
 	record.Overrides = record.Overrides.Merge(c.Overrides)
-	settings, err := s.settings(record.Overrides)
+	settings, err := s.settings(record)
 	if err != nil {
 		return invalid("%v", err)
 	}

@@ -159,8 +159,10 @@ func (c *Catalog) Overrides(id string) tenant.Overrides {
 
 // Template returns the settings of a tenant that has none of its own.
 func (c *Catalog) Template() tenant.Settings {
-	settings, _ := tenant.Defaults().With(c.Overrides(tenant.Template)) // Checked when they were set.
-	return settings
+	return read(c, func(s *state) tenant.Settings {
+		settings, _ := s.settings(TenantRecord{}) // Checked when they were set.
+		return settings
+	})
 }
 
 // RuleGroups returns a tenant's groups, sorted by namespace and name.

@@ -100,7 +100,12 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
-func (c *Catalog) Apply(ctx context.Context, change Change) error {
+func (c *Catalog) Apply(ctx context.Context, change Change) (err error) {
+	if change.Configure != nil && c.Versions().Current.WritesV8() {
+		if change.Configure, err = change.Configure.withoutNamingSettings(); err != nil {
+			return err
+		}
+	}
 	by := tenant.CallerOf(ctx)
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {

@@ -66,6 +66,8 @@ type TenantRecord struct {
 	Generation     uint64  `json:"generation,omitempty"`
 	StoredBytes    int64   `json:"stored_bytes,omitempty"`
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
+	// KeepsSeriesNames says that the tenant is older than cluster version 9. See names.go.
+	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -228,12 +230,12 @@ func (s *state) indexMembers() {
 	slices.SortFunc(s.members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.ID, b.ID)) })
 }
 
-func (s *state) settings(own tenant.Overrides) (tenant.Settings, error) {
-	return tenant.Defaults().With(s.Template.Merge(own))
+func (s *state) settings(r TenantRecord) (tenant.Settings, error) {
+	return s.defaults(r).With(s.Template.Merge(r.Overrides))
 }
 
 func (s *state) setTenant(id string, r TenantRecord) error {
-	settings, err := s.settings(r.Overrides)
+	settings, err := s.settings(r)
 	if err != nil {
 		return err
 	}

@@ -66,5 +66,8 @@ func (s *state) advanceVersion() {
 			return
 		}
 	}
+	if s.Versions.Current.WritesV8() && !s.Versions.Target.WritesV8() {
+		s.keepSeriesNames()
+	}
 	s.Versions.Current = s.Versions.Target
 }

@@ -52,6 +52,8 @@ type Rules struct {
 	MaxLabels, MaxLabelBytes int
 	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
 	ReplicaLabel string
+	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
+	ScopeLabels, BucketLabel bool
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool

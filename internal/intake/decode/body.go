@@ -13,7 +13,9 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 )
 
 const (
@@ -31,6 +33,8 @@ const (
 	// The densest snappy element copies 64 bytes with 3.
 	maxSnappyRatio = 22
 	maxZstdBlock   = 128 << 10
+	maxSnappyBlock = 64 << 10
+	maxLZ4Block    = 8 << 20
 )
 
 // ErrInterrupted is wrapped by errors that are the connection's fault, not the request's.
@@ -45,6 +49,9 @@ const (
 	Snappy
 	Gzip
 	Zstd
+	Zlib
+	FramedSnappy
+	LZ4
 )
 
 // ParseEncoding reads a Content-Encoding header, whose absence means usual.
@@ -56,12 +63,19 @@ func ParseEncoding(header string, usual Encoding) (Encoding, error) {
 		return Identity, nil
 	case "snappy":
 		return Snappy, nil
-	case "gzip":
+	case "gzip", "x-gzip":
 		return Gzip, nil
 	case "zstd":
 		return Zstd, nil
+	case "deflate", "zlib":
+		return Zlib, nil
+	case "x-snappy-framed":
+		return FramedSnappy, nil
+	case "lz4":
+		return LZ4, nil
 	}
-	return 0, fmt.Errorf("%w: Content-Encoding is %s; use snappy, gzip, zstd or identity", ErrUnsupported, quote([]byte(header)))
+	return 0, fmt.Errorf("%w: Content-Encoding is %s; use snappy, gzip, zstd, deflate, lz4, x-snappy-framed or identity",
+		ErrUnsupported, quote([]byte(header)))
 }
 
 // A buffer grows for the bytes that come, never for those that a header announces.
@@ -125,10 +139,18 @@ func (b *Body) Receive(r io.Reader, reserve Reserve) error {
 // Bytes returns what has been received, which is valid until the next Receive.
 func (b *Body) Bytes() []byte { return b.bytes }
 
+// actual returns the encoding of a body that is said to have e. Until 2025, the Collector called framed snappy "snappy".
+func (b *Body) actual(e Encoding) Encoding {
+	if e == Snappy && bytes.HasPrefix(b.bytes, []byte("\xff\x06\x00\x00sNaPpY")) {
+		return FramedSnappy
+	}
+	return e
+}
+
 // Expected guesses the body's size once decompressed.
 func (b *Body) Expected(e Encoding) int {
 	const usualRatio = 8
-	switch e {
+	switch b.actual(e) {
 	case Identity:
 		return len(b.bytes)
 	case Snappy:
@@ -150,7 +172,7 @@ type Decompressor struct {
 func (f *Decompressor) Decompress(body *Body, e Encoding, reserve Reserve) (plain []byte, err error) {
 	f.reset(reserve)
 	f.source.Reset(body.bytes)
-	switch e {
+	switch e = body.actual(e); e {
 	case Identity:
 		return body.bytes, nil
 	case Snappy:
@@ -159,9 +181,18 @@ func (f *Decompressor) Decompress(body *Body, e Encoding, reserve Reserve) (plai
 		err = f.gunzip()
 	case Zstd:
 		err = f.unzstd(body)
+	case Zlib:
+		err = f.unzlib()
+	case FramedSnappy:
+		err = f.readBlocks(snappy.NewReader(&f.source), maxSnappyBlock)
+	case LZ4:
+		err = f.readBlocks(lz4.NewReader(&f.source), maxLZ4Block)
 	}
 	if err != nil {
-		name := [...]string{Snappy: "snappy (block format)", Gzip: "gzip", Zstd: "zstd"}[e]
+		name := [...]string{
+			Snappy: "snappy (block format)", Gzip: "gzip", Zstd: "zstd",
+			Zlib: "deflate (zlib format)", FramedSnappy: "snappy (framed format)", LZ4: "lz4",
+		}[e]
 		return nil, cmp.Or(f.full, fmt.Errorf("the body is not valid %s: %w", name, err))
 	}
 	return f.bytes, nil
@@ -188,6 +219,21 @@ func (f *Decompressor) gunzip() error {
 		return err
 	}
 	return f.readAll(f.gzip)
+}
+
+func (f *Decompressor) unzlib() error {
+	r, err := zlib.NewReader(&f.source)
+	if err != nil {
+		return err
+	}
+	return f.readAll(r)
+}
+
+// readBlocks reads a stream whose reader holds one block as it was sent, and one decompressed.
+func (f *Decompressor) readBlocks(r io.Reader, blockBytes int) error {
+	reserve := f.reserve
+	f.reserve = func(bytes int) error { return reserve(bytes + 2*blockBytes) }
+	return f.readAll(r)
 }
 
 // unzstd decodes into the buffer, and starts again with twice the room if that is too small.

@@ -13,7 +13,9 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 	"github.com/stretchr/testify/require"
 )
 
@@ -50,6 +52,12 @@ func compress(t testing.TB, e Encoding, plain []byte) []byte {
 		return snappy.Encode(nil, plain)
 	case Gzip:
 		w, _ = gzip.NewWriterLevel(&out, gzip.BestSpeed)
+	case Zlib:
+		w = zlib.NewWriter(&out)
+	case FramedSnappy:
+		w = snappy.NewBufferedWriter(&out)
+	case LZ4:
+		w = lz4.NewWriter(&out)
 	case Zstd:
 		w, _ = zstd.NewWriter(&out, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	}
@@ -61,7 +69,7 @@ func compress(t testing.TB, e Encoding, plain []byte) []byte {
 func TestEncodings(t *testing.T) {
 	var b reader
 	text := bytes.Repeat([]byte("cpu.load host=a "), 5000)
-	for _, name := range []string{"identity", "snappy", "GZIP", "zstd"} {
+	for _, name := range []string{"identity", "snappy", "GZIP", "zstd", "deflate", "zlib", "x-snappy-framed", "lz4"} {
 		e, err := ParseEncoding(name, Snappy)
 		require.NoError(t, err)
 		packed := compress(t, e, text)
@@ -141,4 +149,11 @@ func TestZstdOfUnknownSizeIsReadWhole(t *testing.T) {
 		require.NoError(t, err, size)
 		require.True(t, bytes.Equal(text[:size], plain), size)
 	}
+}
+
+func TestFramedSnappyMayBeCalledSnappy(t *testing.T) {
+	var b reader
+	plain, err := b.read(bytes.NewReader(compress(t, FramedSnappy, []byte("cpu load=1"))), Snappy, anyRoom)
+	require.NoError(t, err)
+	require.Equal(t, "cpu load=1", string(plain))
 }

@@ -23,10 +23,10 @@ import (
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-var formatRules = Rules{MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300}
+var formatRules = Rules{MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300, ScopeLabels: true, BucketLabel: true}
 
 func lineProtocol(t testing.TB, precision string) Decoder {
-	decode, err := LineProtocol(precision)
+	decode, err := LineProtocol(precision, "")
 	require.NoError(t, err)
 	return decode
 }
@@ -79,12 +79,16 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 func TestFormats(t *testing.T) {
 	datadriven.Walk(t, "testdata/formats", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			body := []byte(strings.NewReplacer("<BOM>", "\ufeff", "<LONG>", strings.Repeat("é", 200)).Replace(d.Input))
 			if d.Cmd == "otlp" {
-				return show(t, OTLPJSON, []byte(d.Input))
+				return strings.ReplaceAll(show(t, OTLPJSON, body), strings.Repeat("é", 50), "<50>")
 			}
-			var precision string
+			var precision, bucket string
 			d.MaybeScanArgs(t, "precision", &precision)
-			return show(t, lineProtocol(t, precision), []byte(d.Input))
+			d.MaybeScanArgs(t, "bucket", &bucket)
+			lines, err := LineProtocol(precision, bucket)
+			require.NoError(t, err)
+			return show(t, lines, body)
 		})
 	})
 }

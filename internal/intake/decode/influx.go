@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
@@ -16,7 +17,8 @@ import (
 
 // LineProtocol returns the Decoder of InfluxDB's line protocol, for timestamps of the given precision.
 // Each field is a series named measurement_field. A line without a timestamp gets Rules.Now.
-func LineProtocol(precision string) (Decoder, error) {
+// bucket is the request's, or empty.
+func LineProtocol(precision, bucket string) (Decoder, error) {
 	var nanoseconds int64
 	switch precision {
 	case "", "ns", "n":
@@ -36,7 +38,14 @@ func LineProtocol(precision string) (Decoder, error) {
 	}
 	return func(body []byte, b *Builder) error {
 		l := line{unit: nanoseconds}
-		l.readAll(body, b)
+		if b.rules.BucketLabel {
+			l.bucket = []byte(bucket)
+		}
+		l.readAll(bytes.TrimPrefix(body, byteOrderMark), b)
+		if l.firstString != "" && !l.hasNumbers && b.bad == 0 {
+			b.Reject("the request has only strings, such as %s, and only numbers and booleans are stored; "+
+				"send numbers without quotes, and text as a tag", l.firstString)
+		}
 		return nil
 	}, nil
 }
@@ -117,7 +126,11 @@ func entrySize(text []byte) int {
 
 // A line is held whole before any of it is stored, since its timestamp comes last.
 type line struct {
-	unit int64 // of timestamps, in nanoseconds
+	unit   int64 // of timestamps, in nanoseconds
+	bucket []byte
+	// These are about all the lines so far. firstString names a field.
+	firstString string
+	hasNumbers  bool
 
 	text   []byte // what tags and fields point into: the decoder reuses its own memory
 	tags   []pair
@@ -147,7 +160,7 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 	if err != nil {
 		return err
 	}
-	measurement = l.keep(measurement)
+	measurement = l.keep(bytes.TrimPrefix(measurement, byteOrderMark)) // Files that were joined have one each.
 	for {
 		name, value, err := in.NextTag()
 		if err != nil {
@@ -208,20 +221,34 @@ func (l *line) stamp(digits []byte, now int64) error {
 	return nil
 }
 
+// spell passes over strings. Telegraf has some in every request, and a 400 for those would hide the errors that matter.
 func (l *line) spell(b *Builder) {
+	hasBucket := slices.ContainsFunc(l.tags, func(tag pair) bool { return bytes.Equal(tag.name, bucketLabel) })
 	for i := 0; i < len(l.fields) && b.err == nil; i++ {
 		f := l.fields[i]
+		if f.isText {
+			if l.firstString == "" {
+				l.firstString = quote(f.name)
+			}
+			continue
+		}
+		l.hasNumbers = true
 		b.Label(metricName, f.name)
 		for _, tag := range l.tags {
 			b.Label(tag.name, tag.value)
 		}
-		if f.isText {
-			b.Drop("its value is a string, and only numbers and booleans are stored; leave the field out, or send it as a tag")
-			continue
+		if !hasBucket {
+			b.Label(bucketLabel, l.bucket)
 		}
 		b.Point(l.t, f.value)
 		b.End()
 	}
 }
 
-var metricName = []byte(model.MetricName)
+var (
+	metricName = []byte(model.MetricName)
+	// Telegraf's own plugins have tags called bucket and db.
+	bucketLabel = []byte("influx_bucket")
+	// Windows begins a text file with a byteOrderMark.
+	byteOrderMark = []byte("\ufeff")
+)

@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"strconv"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -142,6 +144,25 @@ func (a *attributes) get(name string) []byte {
 		return a.pairs[i].value
 	}
 	return nil
+}
+
+// has needs a to be sorted.
+func (a *attributes) has(name []byte) bool {
+	_, found := slices.BinarySearchFunc(a.pairs, name, func(p pair, name []byte) int { return bytes.Compare(p.name, name) })
+	return found
+}
+
+// shorten replaces each value that is over a limit by its beginning and a hash, which keeps different values apart. SDKs
+// add a resource's attributes unasked, and a long command line must not cost a process all of its points.
+func (a *attributes) shorten(limit int) {
+	const keptBytes = 256
+	for i, p := range a.pairs {
+		if limit > 0 && len(p.value) > limit {
+			mark := fmt.Appendf(nil, "...%016x", xxh3.Hash(p.value))
+			beginning := p.value[:max(0, min(keptBytes, limit)-len(mark))]
+			a.pairs[i].value = append(bytes.ToValidUTF8(beginning, nil), mark...)
+		}
+	}
 }
 
 // nameTarget gives a resource the job and instance that Prometheus would, unless it has its own, and sorts it.

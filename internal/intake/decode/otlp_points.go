@@ -58,6 +58,13 @@ func (d *otlpDecoder) open(suffix string) bool {
 		d.b.Label(temporalityLabel, deltaTemporality)
 	}
 	d.point.spellOver(&d.resource, d.b)
+	// If they are too many, all are passed on, so that the series is dropped and the work is counted.
+	tooMany := len(d.scope.pairs) > d.b.mostLabels()
+	for _, p := range d.scope.pairs {
+		if tooMany || !(d.point.has(p.name) || d.resource.has(p.name)) {
+			d.b.Label(p.name, p.value)
+		}
+	}
 	if d.refusal != "" {
 		d.b.Drop("%s", d.refusal)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheHalvesOfAPairAreNamedAndGoToOnePartition(t *testing.T) {
-	decoder, err := LineProtocol("ms")
+	decoder, err := LineProtocol("ms", "")
 	require.NoError(t, err)
 	var b Builder
 	const lines = "m,a=1,r=one,z=2 v=1 5\nm,a=1,r=two,z=2 v=1 5\nm,a=1,z=2 v=1 5\nm,a=r,__replica__=x v=1 5\n"

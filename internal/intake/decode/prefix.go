@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zlib"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -63,7 +64,7 @@ func NamesTarget(start []byte, e Encoding, reserve Reserve) bool {
 	return false
 }
 
-// decompressPrefix gives nothing for zstd, whose blocks can be read only whole.
+// decompressPrefix gives nothing for the encodings whose blocks can be read only whole.
 func decompressPrefix(sent []byte, e Encoding) []byte {
 	switch e {
 	case Identity:
@@ -71,12 +72,19 @@ func decompressPrefix(sent []byte, e Encoding) []byte {
 	case Snappy:
 		return unsnappyPrefix(sent)
 	case Gzip:
-		if r, err := gzip.NewReader(bytes.NewReader(sent)); err == nil {
-			plain, _ := io.ReadAll(io.LimitReader(r, maxPrefixBytes)) // It is bound to end with an error.
-			return plain
-		}
+		return readPrefix(gzip.NewReader(bytes.NewReader(sent)))
+	case Zlib:
+		return readPrefix(zlib.NewReader(bytes.NewReader(sent)))
 	}
 	return nil
+}
+
+func readPrefix(r io.Reader, err error) []byte {
+	if err != nil {
+		return nil
+	}
+	plain, _ := io.ReadAll(io.LimitReader(r, maxPrefixBytes)) // It is bound to end with an error.
+	return plain
 }
 
 // unsnappyPrefix decodes a snappy block up to where it is cut or damaged. The library does not say how far it got.

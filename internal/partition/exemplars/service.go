@@ -122,6 +122,9 @@ func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequ
 	if err := proto.Unmarshal(request.Entry, &entry); err != nil {
 		return nil, err
 	}
+	if s.isStored(ctx, model.Partition(request.Partition), r, &entry) {
+		return nil, nil
+	}
 	entry.MaxBytes = min(s.limit(ctx, r, string(entry.Tenant), entry.MaxBytes), s.cfg.Room(string(entry.Tenant)))
 	return nil, r.AddExemplars(ctx, &entry, time.Duration(request.MostAge)*time.Millisecond)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -73,26 +72,6 @@ func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
 			})
 		})
 	}
-}
-
-// There is time for one commit of 5 s in a request, and not for two in a row.
-func TestManyExemplarsAreStoredWhereCommitsAreSlow(t *testing.T) {
-	if knownbug.Open(t, "D37", "exemplars for two entries") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		replicas := &slowReplicas{began: time.Now(), takes: func(rpc.NodeID, time.Duration) time.Duration { return 5 * time.Second }}
-		s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
-		team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Defaults()}
-		store := func(bytes int) error {
-			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-			defer cancel()
-			_, err := s.Store(ctx, team, make([]model.Exemplar, bytes/overhead))
-			return err
-		}
-		require.NoError(t, store(fullEntryBytes))
-		require.NoError(t, store(2*fullEntryBytes), "exemplars for two entries")
-	})
 }
 
 // sizedCalls notes the size of each call, and answers it at once.

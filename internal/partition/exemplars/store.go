@@ -60,7 +60,9 @@ type queue struct {
 	// read without the lock.
 	records []record
 	known   map[record]struct{}
-	bytes   int64
+	// fullEntries has the hashes of the latest entries after which their request may have gone on with another.
+	fullEntries []uint64
+	bytes       int64
 }
 
 // marshal encodes a message of exemplarspb. That cannot fail, because none has a string or a required field.
@@ -93,6 +95,7 @@ func (s *Store) Apply(data []byte) error {
 	entry, err := decode(data)
 	if err == nil {
 		s.apply(entry)
+		s.noteApplied(entry)
 	}
 	return err
 }
@@ -148,7 +151,7 @@ func (q *queue) delete(d *exemplarspb.Deletion) {
 			kept = append(kept, r)
 		}
 	}
-	q.records = kept
+	q.records, q.fullEntries = kept, nil
 }
 
 // DeleteTenant forgets a tenant's exemplars. Like Apply, it follows the log.

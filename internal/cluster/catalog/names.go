@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"maps"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Release 0.3.0 gives series labels that earlier ones did not. That would rename each running series, and page its
+// absence. So a tenant that is older than cluster version 9 gets those labels only once its settings ask for them.
+
+// defaults returns what applies to a tenant where neither it nor the template names a setting.
+func (s *state) defaults(r TenantRecord) tenant.Settings {
+	settings := tenant.Defaults()
+	if r.KeepsSeriesNames || s.Versions.Current.WritesV8() {
+		settings.OTLPScopeLabels, settings.InfluxBucketLabel = false, false
+	}
+	return settings
+}
+
+// keepSeriesNames marks the tenants that exist as the cluster reaches version 9.
+func (s *state) keepSeriesNames() {
+	for id, record := range s.Tenants {
+		record.KeepsSeriesNames = true
+		s.Tenants[id] = record
+	}
+}
+
+// withoutNamingSettings readies a change for a cluster whose older nodes do not know those settings. They are off
+// there, so a change may name them as such, as one does that was made from an answer with all the settings.
+func (c Configure) withoutNamingSettings() (*Configure, error) {
+	c.Overrides = maps.Clone(c.Overrides)
+	for _, name := range []string{"otlp_scope_labels", "influx_bucket_label"} {
+		if value := string(c.Overrides[name]); value != "" && value != "false" && value != "null" {
+			return nil, invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize` first", name)
+		}
+		delete(c.Overrides, name)
+	}
+	return &c, nil
+}

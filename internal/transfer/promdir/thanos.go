@@ -1,0 +1,72 @@
+package promdir
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Thanos is what Thanos, Cortex and Mimir add to a block's meta.json.
+type Thanos struct {
+	// Labels are the external labels of the server that the block is from. Its series do not have them.
+	Labels     map[string]string `json:"labels"`
+	Downsample struct {
+		Resolution int64 `json:"resolution"`
+	} `json:"downsample"`
+}
+
+// tenantLabel names the tenant that a block of Cortex or Mimir belongs to.
+const tenantLabel = "__org_id__"
+
+// withExternalLabels adds those that a series lacks, as the block's server would in remote write. Names that begin with
+// two underscores are the store's own notes, such as the shard of its compactor, unless they tell a pair apart.
+func (t Thanos) withExternalLabels(own labels.Labels) labels.Labels {
+	if len(t.Labels) == 0 {
+		return own
+	}
+	builder := labels.NewBuilder(own)
+	for name, value := range t.Labels {
+		if isNote := strings.HasPrefix(name, "__") && name != "__replica__"; !isNote && !own.Has(name) {
+			builder.Set(name, value)
+		}
+	}
+	return builder.Labels()
+}
+
+// DropExternalLabel keeps a label of the blocks' meta.json off their series.
+func (f *Folder) DropExternalLabel(name string) {
+	for _, b := range f.Blocks {
+		delete(b.Thanos.Labels, name)
+	}
+}
+
+// checkThanos returns an error if reading the folder's blocks would mix tenants, or pass over a part of the history.
+func (f *Folder) checkThanos() error {
+	raw := map[string]bool{}
+	var tenants []string
+	for _, b := range f.Blocks {
+		for _, source := range b.Compaction.Sources {
+			raw[source] = true
+		}
+		if id := b.Thanos.Labels[tenantLabel]; id != "" && !slices.Contains(tenants, id) {
+			tenants = append(tenants, id)
+		}
+	}
+	if len(tenants) > 1 {
+		return fmt.Errorf("the blocks belong to several tenants (%s); put each one's in a folder of its own",
+			strings.Join(tenants, ", "))
+	}
+	var orphans []string
+	for _, m := range f.downsampled {
+		if slices.ContainsFunc(m.Compaction.Sources, func(source string) bool { return !raw[source] }) {
+			orphans = append(orphans, m.ULID)
+		}
+	}
+	if len(orphans) > 0 {
+		return fmt.Errorf("downsampled blocks cannot be imported, and the folder lacks the raw points of these: %s; "+
+			"move them away to import the rest", strings.Join(orphans, " "))
+	}
+	return nil
+}
