@@ -42,6 +42,7 @@
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
+- [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [Hedging on silence](hedging.md)
@@ -78,6 +79,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)

@@ -139,11 +139,14 @@ func TestSharedLabelsCannotExpandWithoutBound(t *testing.T) {
 		"a refused one":      {OTLP, string(gauges(bytes.Repeat(attribute("a", embed(1, []byte(long[:100]))), 1000), 100_000))},
 		"empty objects":      {OTLPJSON, `{"resourceMetrics":[{}` + strings.Repeat(",{}", 1_000_000) + `]}`},
 		"a long tag":         {lineProtocol(t, ""), "m,a=" + long + " f=1" + strings.Repeat(",f=1", 100_000)},
-		"beside strings":     {lineProtocol(t, ""), "m,a=" + long + " f=1" + strings.Repeat(`,f=""`, 100_000)},
 		"a long measurement": {lineProtocol(t, ""), long + " f=1" + strings.Repeat(",f=1", 100_000)},
 	} {
 		require.ErrorIs(t, new(Builder).Decode(c.decode, []byte(c.body), Rules{MaxT: 9000}), ErrTooLarge, name)
 	}
+	// A string costs nothing, whatever its name and tags.
+	beside := long + ",a=" + long + " f=1" + strings.Repeat(`,f=""`, 100_000)
+	small := Rules{MaxT: 9000, Reserve: roomFor(1<<20, ErrTooLarge)}
+	require.NoError(t, new(Builder).Decode(lineProtocol(t, ""), []byte(beside), small))
 	require.Contains(t, show(t, OTLP, gauges(attribute("a", nested), 1)), "nested over 16 deep")
 }
 
@@ -154,7 +157,7 @@ func inputs(f *testing.F, name string) (all [][]byte) {
 	for _, rest := range strings.Split(string(text), "\n"+name)[1:] {
 		_, rest, _ = strings.Cut(rest, "\n")
 		input, _, _ := strings.Cut(rest, "\n----")
-		all = append(all, []byte(input))
+		all = append(all, []byte(strings.TrimPrefix(input, "<BOM>")))
 	}
 	return all
 }

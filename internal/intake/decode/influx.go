@@ -139,9 +139,8 @@ type line struct {
 }
 
 type field struct {
-	name   []byte
-	value  float64
-	isText bool
+	name  []byte
+	value float64
 }
 
 func (l *line) keep(parts ...[]byte) []byte {
@@ -179,12 +178,19 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 		} else if name == nil {
 			break
 		}
+		// Telegraf has strings in every request, and a 400 for those would hide the errors that matter.
+		if value.Kind() == lineprotocol.String {
+			if l.firstString == "" {
+				l.firstString = quote(slices.Concat(measurement, []byte("_"), name))
+			}
+			continue
+		}
 		// The slices double as they grow.
 		const fieldBytes = 40
 		if !b.fits(2 * (len(l.text) + len(measurement) + fieldBytes*len(l.fields))) {
 			return b.err
 		}
-		l.fields = append(codec.Double(l.fields, 1), field{l.keep(measurement, []byte("_"), name), number(value), value.Kind() == lineprotocol.String})
+		l.fields = append(codec.Double(l.fields, 1), field{l.keep(measurement, []byte("_"), name), number(value)})
 	}
 	digits, err := in.TimeBytes()
 	if err != nil {
@@ -221,17 +227,10 @@ func (l *line) stamp(digits []byte, now int64) error {
 	return nil
 }
 
-// spell passes over strings. Telegraf has some in every request, and a 400 for those would hide the errors that matter.
 func (l *line) spell(b *Builder) {
 	hasBucket := slices.ContainsFunc(l.tags, func(tag pair) bool { return bytes.Equal(tag.name, bucketLabel) })
 	for i := 0; i < len(l.fields) && b.err == nil; i++ {
 		f := l.fields[i]
-		if f.isText {
-			if l.firstString == "" {
-				l.firstString = quote(f.name)
-			}
-			continue
-		}
 		l.hasNumbers = true
 		b.Label(metricName, f.name)
 		for _, tag := range l.tags {
