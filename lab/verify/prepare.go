@@ -39,6 +39,7 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	spec := r.spec()
+	spec.Upgrade = r.OldBinary != ""
 	if err := r.createTenants(ctx, world.New(spec)); err != nil {
 		return err
 	}

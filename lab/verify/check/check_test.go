@@ -238,6 +238,9 @@ func wrongService() []forgery {
 			s.refuse(midway, record.Attempt{Start: midway - 19*time.Second, Error: "connection reset"}, 0)
 		}, breaks(check.WritesStalled)},
 		{"a write is never taken", func(s *story) { s.delay(10, 0, time.Hour) }, breaks(check.WritesStalled)},
+		{"a second value is refused", func(s *story) { s.rewrite(400, "conflicting_values") }, nil},
+		{"a second value is acknowledged", func(s *story) { s.rewrite(204, "") }, breaks(check.WrongValue)},
+		{"a second value gets another error", func(s *story) { s.rewrite(400, "too old") }, breaks(check.WrongRefusal)},
 		{"a refusal is a 429", func(s *story) { s.refuse(midway, record.Attempt{Since: midway, Status: 429}, 5) }, breaks(check.WrongRefusal)},
 		{"a refusal lacks Retry-After", func(s *story) { s.refuse(midway, since(0), -1) }, breaks(check.WrongRefusal)},
 		{"Retry-After is over a third of the horizon", func(s *story) { s.refuse(midway, since(0), 7) }, breaks(check.WrongRefusal)},

@@ -132,6 +132,11 @@ func (s *story) refuse(at time.Duration, a record.Attempt, retryAfter int) {
 	s.add(at, record.Event{Write: &record.Write{Batch: record.Batch{From: 1, To: 2}, Attempt: a, RetryAfter: retryAfter}})
 }
 
+func (s *story) rewrite(status int, text string) {
+	a := record.Attempt{Since: midway, Status: status, Error: text}
+	s.add(midway, record.Event{Write: &record.Write{Batch: record.Batch{From: 1, To: 2}, Attempt: a, Rewrite: true}})
+}
+
 // delay moves the sending and the acknowledgement of one of host 0's scrapes.
 func (s *story) delay(scrape int, send, ack time.Duration) {
 	b := record.Batch{From: scrape, To: scrape + 1}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/lab/verify/record"
@@ -50,6 +51,12 @@ func (c *Checker) sent(b record.Batch) {
 
 func (c *Checker) write(w *record.Write) {
 	c.report.Writes++
+	if w.Rewrite && w.Status == http.StatusBadRequest && strings.Contains(w.Error, "conflicting_") {
+		return
+	}
+	if w.Rewrite && w.OK() && !c.w.Upgrade {
+		c.broke(WrongValue, "node %d acknowledged a second value for %s", w.Node, c.point(w.Host, 0, w.From))
+	}
 	if !w.OK() {
 		c.noteDelivery(w.Batch, func(d *delivery) { d.failed = true })
 		c.refused(w)

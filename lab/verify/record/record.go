@@ -91,7 +91,7 @@ type Write struct {
 	// These times excuse nothing, and are there for whoever traces a failure.
 	Left, LeftBy time.Duration `json:",omitempty"`
 
-	// Rewrite is an acknowledged batch sent again with other values, which must never show.
+	// Rewrite is an acknowledged batch sent again with other values, which must be refused and never show.
 	Rewrite bool `json:",omitempty"`
 	// Stale says that it carries stale markers, at the time of the first scrape that its host does not take.
 	Stale bool `json:",omitempty"`

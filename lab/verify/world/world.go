@@ -41,6 +41,7 @@ type Spec struct {
 	SlowReplay  bool // a backlog drains at twice real time
 	Deleting    bool `json:",omitempty"` // some hosts' points are deleted meanwhile
 	Pairs       bool `json:",omitempty"` // some tenants' hosts are scraped by two servers, of which one is often dead or late
+	Upgrade     bool `json:",omitempty"` // some nodes run the last release, which acknowledges a value that it does not keep
 
 	Surges []Surge // all by the last tenant
 
