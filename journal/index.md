@@ -93,6 +93,7 @@
 - [One scheduler and one budget for memory](scheduler.md)
 - [Scheduling 400,000 rules](scheduling-rules.md)
 - [Attacking the safety fixes afresh](second-attack.md)
+- [Telling a sender that its value was not kept](second-values.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
@@ -102,6 +103,7 @@
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [Taking stock](taking-stock.md)
+- [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [Where the last hour lives](the-last-hour.md)
 - [Attacking the new surface](third-attack.md)

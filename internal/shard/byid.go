@@ -50,6 +50,7 @@ func (s *idSearch) selection(p model.Partition, minT, maxT int64) Selection {
 // findByID returns a finder that has at least the given series, with all of their incarnations that reach into the span.
 func (sh *Shard) findByID(ctx context.Context, s *idSearch) (*finder, error) {
 	sel := s.selection(sh.partition, s.minT, s.maxT)
+	sel.narrow = true
 	sel.wantsEvicted = func(id model.SeriesID) bool {
 		_, wanted := s.positions[id]
 		return wanted

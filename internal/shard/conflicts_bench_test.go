@@ -47,9 +47,9 @@ func BenchmarkSealedDeltas(b *testing.B) {
 		b.Run(fmt.Sprint("tallies=", tallies), func(b *testing.B) {
 			blocks, dir := newBlockStore(b, vfstest.NewMemory(), nil)
 			sh, random := openShard(b, New(Config{Blocks: blocks}), 0, dir, nil), rand.New(rand.NewPCG(1, 2))
-			origin := tally.Origin{Time: (start - 10_000) * 1e6}
+			origin := tally.Origin{Time: uint64(start-10_000) * 1e6}
 			for export := range uint64(exports) {
-				origin = tally.Origin{Start: origin.Time, Time: start*1e6 + export*10e9 + random.Uint64N(3e6)}
+				origin = tally.Origin{Start: origin.Time, Time: uint64(start)*1e6 + export*10e9 + random.Uint64N(3e6)}
 				at := int64(origin.Time / 1e6)
 				for i := range series {
 					metric, v := fmt.Sprint("m", i), float64(random.IntN(2)*random.IntN(100))

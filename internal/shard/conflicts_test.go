@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -100,9 +102,46 @@ func TestTheDeltasOfADenseSeriesAreReadBack(t *testing.T) {
 		dense.Points = append(dense.Points, model.Point{T: at, V: 1})
 	}
 	sh.Append("t", Origin{}, []model.Series{dense})
-	snapshotNow(t, sh)
-	for last, want := range map[float64][]int{1: nil, 2: {0}} {
-		dense.Points = []model.Point{{T: 0, V: 1}, {T: points, V: last}}
-		require.Equal(t, want, appendAndReadBack(t, sh, 0, dense).Series)
+	sent := slices.Clone(dense.Points[points-10_000:])
+	sent[0].T = 0
+	for _, where := range []string{"in memory", "in a file"} {
+		for last, want := range map[float64][]int{1: nil, 2: {0}} {
+			sent[len(sent)-1].V, dense.Points = last, sent
+			require.Equal(t, want, appendAndReadBack(t, sh, 0, dense).Series, where)
+		}
+		snapshotNow(t, sh)
 	}
+}
+
+func TestValuesThatOnlyLookDifferentDoNotConflict(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	number := func(v float64) model.Series { return point("t", start, v, "__name__", "quantile") }
+	buckets := func(hint histogram.CounterResetHint, counts ...float64) model.Series {
+		s := point("t", start, 0, "__name__", "wait")
+		s.Points, s.Histograms = nil, []model.Histogram{{T: start, Data: model.AppendHistogram(nil, &histogram.FloatHistogram{
+			CounterResetHint: hint, Count: 1, PositiveBuckets: counts,
+			PositiveSpans: []histogram.Span{{Length: uint32(len(counts))}},
+		})}}
+		return s
+	}
+	appendAndReadBack(t, sh, start, number(math.NaN()), buckets(histogram.UnknownCounterReset, 1))
+	otherNaN := math.Float64frombits(0x7ff8 << 48)
+	require.Zero(t, appendAndReadBack(t, sh, start, number(otherNaN), buckets(histogram.NotCounterReset, 1, 0)))
+	require.Equal(t, Conflicts{Series: []int{0, 1}, T: start, Points: 1, Histograms: 1},
+		appendAndReadBack(t, sh, start, number(0), buckets(histogram.NotCounterReset, 0, 1)))
+}
+
+func TestTheTalliesOfAPairAreReadAsNumbers(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	for _, half := range []string{"a", "b"} {
+		s := point("t", start, 0, "__name__", "n", model.TemporalityLabel, model.Delta, model.HalfLabel, half)
+		s.Points, s.Histograms = nil, []model.Histogram{{T: start, Data: tally.AppendNumber(nil, 7, tally.Origin{})}}
+		require.Zero(t, appendAndReadBack(t, sh, start, s))
+	}
+	set, err := sh.store.Select(t.Context(), everything("t"))
+	require.NoError(t, err)
+	defer set.Close()
+	var samples Samples
+	require.NoError(t, set.Read(t.Context(), 0, &samples))
+	require.Equal(t, []float64{7}, samples.V)
 }

@@ -44,6 +44,8 @@ type Selection struct {
 	withoutBlocks bool
 	// onlyLocalBlocks passes over the blocks whose points are only in the bucket, or lost.
 	onlyLocalBlocks bool
+	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.
+	narrow bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
 	wantsEvicted func(model.SeriesID) bool
 }

@@ -205,7 +205,9 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	p := &f.shards[l.part]
 	files, served, err := r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
-	if err == nil {
+	if err == nil && f.sel.narrow {
+		err = r.decodeHeadsWithin(minT, f.sel.MaxT, &r.meter)
+	} else if err == nil {
 		err = r.decodeHeads(ctx)
 	}
 	if err != nil {

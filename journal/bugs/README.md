@@ -358,7 +358,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D34: an acknowledged request lost the exemplars that were not stored within a second](d34-acknowledged-exemplars-were-dropped.md)
 - [D35: exemplars that waited for their partition took memory that nobody counted](d35-waiting-exemplars-took-uncounted-memory.md)
 - [D36: a node with a wrong clock acknowledged exemplars and dropped them](d36-a-wrong-clock-dropped-exemplars.md)
-- [D37: where commits are slow, a sender with exemplars is stuck though plain writes succeed **(open)**](d37-exemplars-behind-slow-commits.md)
+- [D37: where commits are slow, a sender with exemplars is stuck though plain writes succeed](d37-exemplars-behind-slow-commits.md)
 - [D38: the memory for its exemplars kept a request out of a full node](d38-exemplars-kept-a-request-out-of-a-full-node.md)
 - [D39: transfers from a node whose reads hung kept a replica from being filled by a healthy one](d39-hung-transfers-took-every-place.md)
 - [D40: a node with a wrong clock still dropped an exemplar that came with an old point](d40-an-old-point-hid-a-wrong-clock.md)
@@ -544,7 +544,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
-- [Y9: deltas of two streams that became one series were acknowledged, and only one counted **(open)**](y9-deltas-of-one-series.md)
+- [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
 
 ## Checking the fixes
 

@@ -2,11 +2,17 @@
 
 Area: Storage, backups and imports
 
-It is narrowed, and still open. The fix of [D34](d34-acknowledged-exemplars-were-dropped.md) caused it, and no release had it.
+The fix of [D34](d34-acknowledged-exemplars-were-dropped.md) caused it.
 
-## Known issue
+## How it was closed
 
-While commits take seconds, a request with over a MiB of exemplars, which is about 3,000, can get 503 though others succeed, since each MiB is a commit of its own. Send smaller requests, or set the tenant's `exemplar_bytes` to 1 MiB until commits are faster.
+Each retry used to commit every MiB again from the first. Now every replica's store remembers the hashes of a tenant's last 64 full entries, until a deletion of its exemplars. A leader answers for a repeated one without a commit.
+It first confirms that it is current, since a leader that was deposed unawares could otherwise acknowledge exemplars which its successor has deleted.
+
+So a request of n entries succeeds within n tries, while one commit fits into a request beside those confirmations, and leaves the store that one fast try would. A retry still sends every MiB to the leader, and each costs it two round trips. Where those alone take 8 s, it is still refused, retryably.
+
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` [now retries](../changed-tests/second-values-and-deltas.md), for one to four entries. `TestExemplarsThatMayHaveBeenDeletedAreStoredAgain` has the deposed leader and the deletion. Neither uses real processes.
+Asking the store whether it has each of the exemplars would have needed no hashes. But where a node has less room than the request, later entries push out the first, and the retry would never get past them.
 
 ## How it showed
 
@@ -26,7 +32,7 @@ And exemplars wait for the points only while that leaves them the 8 s that point
 
 Starting both at once would have been simpler. But then every retry of a tenant that is over a limit would write its exemplars to the log, and push out those of stored points.
 
-## What is left
+## What was left after that
 
 Each MiB of one request's exemplars, which is about 3,000, is a commit of its own, and those come in a row. So a request with 2 MiB is stuck while commits take over 4 s, and one with 4 MiB while they take over 2 s. It gets 503 and holds the watermark, so nothing is lost and nobody is paged. Smaller requests get through, and so does any if `exemplar_bytes` is 1 MiB or less.
 

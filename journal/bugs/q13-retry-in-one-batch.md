@@ -14,6 +14,8 @@ Y9's fix adds up all of a request's deltas that have the same labels and millise
 
 A `ResourceMetrics` that repeats an earlier one of the request to the byte, nanoseconds included, is skipped.
 
+Since [deltas are tallied](../tallies-of-deltas.md), that holds only for a resource with `telemetry.sdk.name` or `service.instance.id`.
+
 Skipping equal points would be wrong. Where an attribute has been dropped, two streams of one export often have the same value and times, and both count.
 
 ## The tests

@@ -2,11 +2,19 @@
 
 Area: Queries, the UI and the commands
 
-**Part of this bug is [open](#what-is-still-open).**
+**Fixed for deltas that differ, and settled for those that do not.** Deltas are now stored as [tallies](../tallies-of-deltas.md). Those that differ in value, start time or nanoseconds add up, whichever leader takes them, and so do equal ones in one request.
+The sections from "How it showed" on describe what cluster version 8 still does.
 
-## Known issue
+## Why the rest is a limit
 
-Equal OTLP deltas of one series and millisecond are taken for a retry, and count once, if they come in resources that are alike to the byte, or in different requests with the same start time and nanoseconds. So are those with other nanoseconds, if in between the leader has changed, its node has taken 200,000 deltas, or the tenant has deleted series, also during either request. They count twice if part of a retry comes in the same request. Until an upgrade from 0.1.0 is finalized, a second delta with another value is acknowledged too, and does not count. Keep an export whole in one request, give each process a `service.instance.id`, and do not drop attributes that tell streams apart.
+Take two histories. In one, a Collector exports the equal counts of two StatsD clients, each in a request of its own. In the other, it has one client, misses the answer to its request, and sends it again. The same bytes come from the same address.
+The first must count twice and the second once, so no design gets both right, and the promise that a retry is stored once decides. The first history gets a warning in its answer, and the receiver's `ignore_host` avoids it.
+
+Within one request the doubt is the same, but the odds are not: a Collector that batches makes equal resources of StatsD in every interval, and seldom has an export beside its retry. So equal deltas of one request add up, unless a resource that names one process is repeated to the byte ([Q13](q13-retry-in-one-batch.md)).
+
+[The guarantees](../../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once) state both limits. `TestADeltaThatIsSentAgainToTheByteCountsOnce` in `test/cluster` asserts the first, and `testdata/formats/otlp` in `internal/intake/decode` the second.
+
+Second reading: pending.
 
 ## How it showed
 

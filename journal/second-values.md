@@ -1,0 +1,58 @@
+# Telling a sender that its value was not kept
+
+## The problem
+
+Of two values for one series and millisecond the first stays, which is what makes a retry harmless. But the second got 2xx too. Ordinary input met that: two OpenTelemetry libraries in one process counted 1 for a true 101, two InfluxDB points 200 µs apart summed to 10 for 35, and two buckets or two clusters' Thanos blocks became one series.
+
+**The invariant:** a request gets 2xx only if a query returns each of its values, and gets a conflict only if one of them lost to another.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Compare in the intake | It sees one request. |
+| Compare in the leader, before it proposes | Two requests race between the check and the log, and a new leader does not know what the old one had under way. |
+| Compare as the entry is applied | The first value may be in a file, and one loop applies all of a node's logs. |
+| Read every batch back, as deltas were | Right, but it costs every write what the second row below costs a retry. |
+| Read back only what may overlap | Chosen. |
+
+Only the last was built. The others fell by argument, or by its numbers.
+
+Appending compares each point with its series' newest timestamp. A lifetime had that to 65 s, so the series table got the missing 16 bits, in an array beside its records. A series that is not plainly in order is named in the entry's result, and the leader reads it back before it answers.
+The log has by then settled any race, and a later leader finds the same. Nothing new is stored, so it also works before an upgrade is finalized.
+
+NUMBERS
+
+## What real senders do
+
+- **Stale markers** give way silently. Prometheus sends one beside a point when a series passes between targets. A value that comes after a stale marker gets 400, since it is lost.
+- **An import overlaps remote write.** A histogram from a block has another reset hint and more empty buckets than the one that was sent, so those are not compared. Nor are a NaN's bits.
+- **The halves of a pair** are separate series, and never meet.
+- **Rules** record a window again after a failover, and are not told.
+- **Lines without timestamps** in one request have one time. InfluxDB keeps the last of them. Here they get 400, since spreading them over milliseconds would invent times.
+
+## Series with a past
+
+A batch has no labels, and only the indexes know a series' earlier incarnations. Deltas used to search all of the tenant's series for any point over ten minutes old, which was measured at 5 ms for 50,000. For every batch of a backlog or an import, that is too much.
+So a shard lists once when the tenant's forgotten series ended, at 8 bytes each, and keeps the list until it next forgets any. Only a batch that reaches into such a series, or that a tombstone names, pays for the search.
+
+Blocks that only the bucket has are not read, except for deltas. Otherwise late data would get 503 while the bucket is down, and an import would download the history beside it. That is a limit in the guarantees.
+
+## Wrong guesses
+
+- We first left all blocks' indexes out of that list, since index files stay for three hours. The oracle, `TestWhatIsAcknowledgedIsWhatIsRead`, failed for 13 of 60 seeds, and passed once the list had the local blocks too. By reading, a purge drops those files early. The errors went both ways: a second value got 2xx, and then the retry of the first got 400.
+- A dense series is read back in halves, but a read decoded all of the series' head whatever its span. A long head would have been halved down to single points, and decoded for each. We found that by reading.
+
+## Labels that keep series apart
+
+`otel_scope_name` follows Prometheus's convention. The scope's version is left out, or each upgrade of a library would rename its series. The bucket is `influx_bucket`, because Telegraf's plugins have their own `db` and `bucket`.
+
+Adding a label only where two scopes collide would have renamed nothing, but a series' name would then depend on what else its request had. So the labels are a tenant's setting. The catalog marks the tenants that exist as it reaches version 9, and their default is off.
+They get 400 where they used to lose values in silence. A restore carries the setting over.
+
+## Limits and odd input
+
+- A Java class path is a resource attribute of over 4 KiB. A higher `max_label_bytes` would put it on every series, where each 16 bytes beyond 4 KiB count as a point. So it is cut, and ends with a hash. Such series were refused before, so none is renamed.
+- By its source, the Python SDK drops an export at once if `Retry-After` reaches beyond its 10 s, and tries six times at most. With 3 s it tries until the ninth second, and with 1 s only until the fifth.
+- Telegraf sends `uptime_format` in every flush. Strings now get 400 only if a request has nothing else.
+- We sent 93 variants of a file of line protocol and one of OTLP's JSON, as people might save them. None that kept the content was misread. Those that the formats forbid got 400, with a line and column or the series.
