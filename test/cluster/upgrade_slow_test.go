@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -20,13 +22,19 @@ import (
 const (
 	prereleaseCommit = "b60e70bf07b678001509799b8247fd8e01471d6d"
 	version1Commit   = "88d8257e380f87423f6bf7301d19555eb28ca98d"
-	version8Commit   = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
 )
 
 func startWith(t *testing.T, n *localcluster.Node, program string) {
 	n.Kill()
 	n.Command[0] = program
 	require.NoError(t, n.Start())
+}
+
+func restartAllWith(t *testing.T, c *localcluster.Cluster, program string) {
+	for _, n := range c.Nodes {
+		n.Command[0] = program
+	}
+	killAndRestart(t, c)
 }
 
 // requireRefusal requires that a program exits on a stopped node's folder with some words, and changes nothing.
@@ -40,10 +48,34 @@ func requireRefusal(t *testing.T, n *localcluster.Node, program string, says ...
 	require.Equal(t, before, contents(t, n.Data))
 }
 
+// This build stores all that a fixture has, in a cluster that is not finalized. The last release must read all of it.
+func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
+	t.Parallel()
+	last := clustertest.BuildCommit(t, clustertest.LastRelease)
+	r := startRecording(t, last)
+	restartAllWith(t, r.cluster, clustertest.Binary(t))
+	// A setting that the last release does not know must be refused, or that release would refuse the catalog.
+	m := r.team("settings")
+	m.must("PUT", "/admin/tenants/"+m.id, `{"max_series": 1}`)
+	for name, value := range decode[map[string]json.RawMessage](t, m.must("GET", "/admin/tenants/"+m.id, "")) {
+		m.call("PUT", "/admin/tenants/"+m.id, fmt.Sprintf(`{%q: %s}`, name, value))
+	}
+	r.fill()
+
+	restartAllWith(t, r.cluster, last)
+	r.check(t, inFolders, r.cluster.Nodes...)
+	r.checkHold(t, r.cluster.Nodes[0])
+	for from, place := range map[medium]string{inBackup: r.backup(), inBucket: "--from-bucket " + r.bucket()} {
+		n := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 1, Partitions: 4}).Nodes[0]
+		shell{node: n}.run(t, "restore "+place, 0)
+		r.check(t, from, n)
+	}
+}
+
 // The operator tries to roll a cluster of version 1. Two of its nodes have gone on to the last release, unfinalized.
 func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, version8Commit)
+	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	a, b, straggler := c.Nodes[0], c.Nodes[1], c.Nodes[2]
@@ -84,9 +116,33 @@ func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
+// The operator may still want to roll back.
+func TestAnOldDiskFromBeforeVersion8DoesNotFinalizeARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
+	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
+	n, oldDisk := c.Nodes[0], filepath.Join(t.TempDir(), "disk")
+	n.Kill()
+	require.NoError(t, n.SaveDisk(oldDisk))
+	restartAllWith(t, c, last)
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 8.") })
+	restartAllWith(t, c, clustertest.Binary(t))
+	f := &feed{tenant: "a"}
+	f.write(t, n.URL)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
+
+	n.Kill()
+	require.NoError(t, n.RestoreDisk(oldDisk))
+	require.NoError(t, n.Restart(patiently(t)))
+	f.check(t, n)
+	time.Sleep(3 * time.Second)
+	require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage)
+}
+
 func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion8(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, version1Commit), Nodes: 3, Partitions: 4})
+	old := clustertest.BuildCommit(t, version1Commit)
+	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[2]
 	n.Kill()
 	require.NoError(t, n.Wipe())
