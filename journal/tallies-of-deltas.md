@@ -33,6 +33,10 @@ We meant to drop the times when a period is sealed, and keep them only for each 
 Letting a delta add to a sealed number would count a late retry twice. A sound way needs an entry in the log after which no tally before some time is joined, and a merge of all blocks and incarnations up to it.
 Columns for the values and times in a chunk would win back much of the speed with no such rule. Neither is built.
 
+## What failed first
+
+A restore sent each tally as its sum. `TestARetryOfDeltasIsNeverTakenForAConflict` then got 400 in the restored cluster, for the retry of a delta that another had been added to. Backups and restores now carry tallies as they are. An export still has only their sums.
+
 ## Choices that could have gone the other way
 
 - **A delta's identity leaves out the rest of its request.** With it, the first two rows above would be exact, because the clients' other counter differs. But a retry that a Collector has batched or split anew would count twice, and a count would depend on unrelated metrics.

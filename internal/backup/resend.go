@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/model/timeseries"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -69,11 +70,14 @@ func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples
 		if !s.retains(stored.T) {
 			continue
 		}
-		if err := model.DecodeHistogram(stored.Data, &h); err != nil {
+		if tally.Is(stored.Data) {
+			s.request.AddTally(stored.T, stored.Data)
+		} else if err := model.DecodeHistogram(stored.Data, &h); err == nil {
+			s.request.AddHistogram(stored.T, &h)
+		} else {
 			s.refusal = cmp.Or(s.refusal, err)
 			continue
 		}
-		s.request.AddHistogram(stored.T, &h)
 		if err := s.countPoint(ctx); err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type Selection struct {
 	SureTime int64
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// KeepTallies has Read give tallies as they are, among the histograms. It is for copying series, each half apart.
+	KeepTallies bool
 	// Downsampled lets Read give downsampled points where they meet this need.
 	Downsampled downsample.Need
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.

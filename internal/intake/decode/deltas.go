@@ -1,10 +1,13 @@
 package decode
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
@@ -162,4 +165,23 @@ func (b *Builder) appendTally(d pendingDelta) []byte {
 		b.data = tally.AppendHistogram(b.data, s.Histograms[0].Data, d.origin)
 	}
 	return slices.Clip(b.data[start:])
+}
+
+// restoreTally adds a copy of a tally that a cluster has once stored to the open series.
+func (b *Builder) restoreTally(t int64, data []byte) {
+	err := tally.Check(data, func(h *histogram.FloatHistogram) error {
+		return cmp.Or(b.validate(h), checkZeroThreshold(h.ZeroThreshold))
+	})
+	switch {
+	case t < b.rules.MinT || t > b.rules.MaxT:
+		b.outOfBounds(t)
+	case err != nil:
+		b.Invalidate("the deltas at %s are invalid: %v", formatTimestamp(t), err)
+	case b.rules.SumsDeltas:
+		b.Invalidate("its deltas cannot be restored until this cluster's upgrade is finalized")
+	case b.fits(len(data)):
+		b.data = append(codec.Double(b.data, len(data)), data...)
+		kept := slices.Clip(b.data[len(b.data)-len(data):])
+		b.histograms = append(codec.Double(b.histograms, 1), model.Histogram{T: t, Data: kept})
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
 // maxPlainSeriesBytes bounds the work that is wasted when plainSeries1 gives up on a series. So few bytes cannot hold
@@ -157,18 +158,28 @@ func sample(message []byte, b *Builder) error {
 		return nil
 	}
 	var t, bits uint64
+	var restored []byte
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
 		case 1<<3 | wireFixed64:
 			bits = f.number
+		case 1<<3 | wireBytes:
+			restored = f.bytes
+			if !b.rules.Verbatim || !tally.Is(restored) {
+				return errProtobuf
+			}
 		case 2<<3 | wireVarint:
 			t = f.number
 		default:
 			f.skip(1, 2)
 		}
 	}
-	b.Point(int64(t), math.Float64frombits(bits))
+	if restored != nil {
+		b.restoreTally(int64(t), restored)
+	} else {
+		b.Point(int64(t), math.Float64frombits(bits))
+	}
 	return f.err
 }
 

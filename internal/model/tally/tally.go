@@ -150,6 +150,30 @@ func deltas(tally []byte) iter.Seq[delta] {
 	}
 }
 
+// Check returns an error unless a tally that has come from outside can be added up. It has valid judge each histogram.
+func Check(tally []byte, valid func(*histogram.FloatHistogram) error) error {
+	if len(tally) < 2 || !bytes.Equal(Join([][]byte{tally}), tally) {
+		return codec.ErrMalformed
+	}
+	var h histogram.FloatHistogram
+	for d := range deltas(tally) {
+		if !d.isHistogram() {
+			continue
+		}
+		if err := model.DecodeHistogram(d.histogram(), &h); err != nil {
+			return err
+		}
+		if err := valid(&h); err != nil {
+			return err
+		}
+		// OTLP has none of these, and they could not be added to the others.
+		if h.UsesCustomBuckets() {
+			return codec.ErrMalformed
+		}
+	}
+	return nil
+}
+
 // Join returns the union of some tallies, which are in the order of the log. It marks the deltas that came again.
 func Join(tallies [][]byte) []byte {
 	joined := []byte{marker}

@@ -92,10 +92,10 @@ func FuzzTally(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		joined := join(slices.Concat([]byte{marker}, encoded))
 		require.Len(t, join(joined, joined), len(joined))
-		if IsNumber(joined) {
+		if Check(joined, (*histogram.FloatHistogram).Validate) == nil {
 			_, h, err := Sum(joined)
 			require.NoError(t, err)
-			require.Nil(t, h)
+			require.Equal(t, IsNumber(joined), h == nil)
 		}
 	})
 }

@@ -46,6 +46,14 @@ func (l *List) AddFloat(t int64, v float64) {
 	l.points = appendField(l.points, seriesSamples, l.message)
 }
 
+// AddTally adds a tally of deltas, for a restore. It is a sample whose value is bytes, so that a reader which knows no
+// tallies fails, where it would pass over a field of another number.
+func (l *List) AddTally(t int64, tally []byte) {
+	l.message = appendField(l.message[:0], sampleValue, tally)
+	l.message = protowire.AppendVarint(protowire.AppendTag(l.message, sampleTime, protowire.VarintType), uint64(t))
+	l.points = appendField(l.points, seriesSamples, l.message)
+}
+
 // AddHistogram adds a native histogram to the current series.
 func (l *List) AddHistogram(t int64, h *histogram.FloatHistogram) {
 	message := prompb.FromFloatHistogram(t, h)
