@@ -13,7 +13,7 @@ Of two values for one series and millisecond the first stays, which is what make
 | Compare in the intake | It sees one request. |
 | Compare in the leader, before it proposes | Two requests race between the check and the log, and a new leader does not know what the old one had under way. |
 | Compare as the entry is applied | The first value may be in a file, and one loop applies all of a node's logs. |
-| Read every batch back, as deltas were | Right, but it costs every write what the second row below costs a retry. |
+| Read every batch back, as deltas were | Right, but it costs every write what the last row below costs a retry. |
 | Read back only what may overlap | Chosen. |
 
 Only the last was built. The others fell by argument, or by its numbers.
@@ -21,7 +21,13 @@ Only the last was built. The others fell by argument, or by its numbers.
 Appending compares each point with its series' newest timestamp. A lifetime had that to 65 s, so the series table got the missing 16 bits, in an array beside its records. A series that is not plainly in order is named in the entry's result, and the leader reads it back before it answers.
 The log has by then settled any race, and a later leader finds the same. Nothing new is stored, so it also works before an upgrade is finalized.
 
-NUMBERS
+`BenchmarkReadBack` has 100,000 series, in scrapes of 50. The machine was crowded. The first two rows are four runs each, in turn, and the last is three.
+
+| For each point | ns |
+|---|---|
+| Appending, with the check taken out | 85 to 100 |
+| Appending | 98 to 107 |
+| Appending twice, and reading back, as for a retry | 1,164 to 1,434 |
 
 ## What real senders do
 

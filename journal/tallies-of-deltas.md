@@ -23,11 +23,27 @@ That is idempotent and associative, so retries, changes of leader, restarts, mer
 
 Collector 0.165, with an interval of 3 s. Twelve clients on three loopback addresses each sent 30 increments of two counters, one by 1 and one by the client's number. The true counts are 360 and 2,340. Each figure is one run against one node.
 
-COLLECTOR
+| Settings | 8159ec6b | With tallies |
+|---|---|---|
+| None | 30 and 186, and 20 requests dropped | 30 and 2,340, and 20 warnings |
+| `enable_ip_only_aggregation` | 120 and 668, and 12 dropped | 120 and 2,340, and 12 warnings |
+| A batching exporter | 360 and 2,340 | 360 and 2,340 |
+| The same, with only the first counter | 30 | 360 |
+| `ignore_host` | 360 and 2,340 | 360 and 2,340 |
+
+The counts with tallies stayed the same when the node was paused, killed and restarted, and when a proxy turned the answers to three stored requests into 503.
+Batching is exact only while one interval's exports share a request, so the docs give `ignore_host`.
 
 ## What it costs
 
-COST
+`BenchmarkSealedDeltas` has an hour of 1,000 series at 10 s, of whose deltas half are 0. These are three runs on a crowded machine.
+
+| Stored as | Bytes for each point in a block | ns to read one |
+|---|---|---|
+| Numbers | 1.35 | 10 to 11 |
+| Tallies | 7.78 | 126 to 139 |
+
+That is a high price, and only OTLP's deltas pay it.
 
 We meant to drop the times when a period is sealed, and keep them only for each series' last five minutes. That loses acknowledged deltas. One may join a tally in the next period, or in another incarnation, after the cut. If either part is then sealed as a plain number, the first stays and the rest is gone.
 Letting a delta add to a sealed number would count a late retry twice. A sound way needs an entry in the log after which no tally before some time is joined, and a merge of all blocks and incarnations up to it.
