@@ -29,7 +29,7 @@ func TestARetryIsStoredOnceAndTheFirstValueStays(t *testing.T) {
 		now := time.Now()
 		earlier := now.Add(-time.Second)
 		c.post("team", hosts("up", 0, 60, now, 1), hosts("up", 0, 60, earlier, 2), hosts("up", 0, 60, now, 3)).is(t, 400, "conflicting_values")
-		c.post("team", hosts("up", 0, 60, now, 4)).is(t, 204, "")
+		c.post("team", hosts("up", 0, 60, now, 4)).is(t, 400, "conflicting_values")
 		c.expect("team", 60, 1, 2)
 		require.Empty(t, c.holds("team"))
 	})
