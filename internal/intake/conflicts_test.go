@@ -113,7 +113,8 @@ func TestWhatSendersAreToldIsWhatIsStored(t *testing.T) {
 			})
 		}
 		all.Wait()
-		require.Equal(t, map[string][]float64{`{__name__="requests", __temporality__="delta", host="a"}`: sums}, c.stored("deltas"))
+		require.Equal(t, map[string][]float64{`{__name__="requests", __temporality__="delta", host="a"}`: sums},
+			c.stored("deltas"))
 		gauge := c.stored("gauges")[`{__name__="up", host="host-00000.eu-west-1.example.com"}`]
 		require.Len(t, gauge, rounds)
 		for round, v := range gauge {

@@ -85,7 +85,9 @@ func (c *cluster) export(tenant string, deltas ...otlpDelta) response {
 func TestDeltasOfOtherStreamsAddUpAndARetryCountsOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		at := time.Now().Truncate(time.Millisecond).UnixNano()
-		all := []otlpDelta{{"a", at - 60e9, at, 1}, {"a", at - 60e9, at + 5, 1}, {"a", at - 30e9, at, 1}, {"a", at - 60e9, at, 7}}
+		all := []otlpDelta{
+			{"a", at - 60e9, at, 1}, {"a", at - 60e9, at + 5, 1}, {"a", at - 30e9, at, 1}, {"a", at - 60e9, at, 7},
+		}
 		for _, d := range all {
 			c.export("team", d).is(t, 200, "")
 		}

@@ -40,14 +40,17 @@ func (s *idSearch) add(series *model.Series, position int) {
 
 // selection selects all the tenant's series that may be among those wanted.
 func (s *idSearch) selection(p model.Partition, minT, maxT int64) Selection {
-	sel := Selection{Tenant: s.tenant, Partitions: []model.Partition{p}, MinT: minT, MaxT: maxT, onlyLocalBlocks: !s.deltas}
+	sel := Selection{
+		Tenant: s.tenant, Partitions: []model.Partition{p}, MinT: minT, MaxT: maxT, onlyLocalBlocks: !s.deltas,
+	}
 	if s.deltas {
 		sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.TemporalityLabel, Value: model.Delta}}
 	}
 	return sel
 }
 
-// findByID returns a finder that has at least the given series, with all of their incarnations that reach into the span.
+// findByID returns a finder that has at least the given series, with all of their incarnations that reach into the
+// span.
 func (sh *Shard) findByID(ctx context.Context, s *idSearch) (*finder, error) {
 	sel := s.selection(sh.partition, s.minT, s.maxT)
 	sel.narrow = true
@@ -119,9 +122,9 @@ func (sh *Shard) hasPast(ctx context.Context, s *idSearch, stones tombstones) (b
 	return slices.ContainsFunc(s.series, ends.mayReach), err
 }
 
-// forgottenSeries says when each of a tenant's forgotten series ended, for the few runs of days that batches have lately
-// asked about. It is replaced whenever the shard forgets series. An import, or a sender that works off a backlog, thus
-// causes one search every few minutes, and not one for each batch.
+// forgottenSeries says when each of a tenant's forgotten series ended, for the few runs of days that batches have
+// lately asked about. It is replaced whenever the shard forgets series. An import, or a sender that works off a
+// backlog, thus causes one search every few minutes, and not one for each batch.
 type forgottenSeries struct {
 	mu    sync.Mutex
 	lists map[forgottenKey]seriesEnds

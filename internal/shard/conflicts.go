@@ -70,7 +70,9 @@ func (c *Conflicts) note(position int, t int64, isNumber bool) {
 //
 // It waits for the bucket only for deltas, since a delta that does not count is missing from every sum. Other points
 // are compared with what is on this disk, so that late data can be written while the bucket is down.
-func (sh *Shard) ReadBack(ctx context.Context, tenant string, batch []model.Series, positions []int) (Conflicts, error) {
+func (sh *Shard) ReadBack(
+	ctx context.Context, tenant string, batch []model.Series, positions []int,
+) (Conflicts, error) {
 	var found Conflicts
 	for _, deltas := range []bool{false, true} {
 		search := idSearch{tenant: tenant, deltas: deltas, minT: math.MaxInt64, maxT: math.MinInt64}

@@ -51,7 +51,8 @@ func order(worker int, at time.Time) string {
 }
 
 func stock(v int, at time.Time) string {
-	return exportOf(fmt.Sprintf(`{"name": "stock", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}`, at.UnixNano(), v))
+	return exportOf(fmt.Sprintf(`{"name": "stock", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}`,
+		at.UnixNano(), v))
 }
 
 func TestARetryOfDeltasIsNeverTakenForAConflict(t *testing.T) {

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"maps"
-
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -24,17 +22,4 @@ func (s *state) keepSeriesNames() {
 		record.KeepsSeriesNames = true
 		s.Tenants[id] = record
 	}
-}
-
-// withoutNamingSettings readies a change for a cluster whose older nodes do not know those settings. They are off
-// there, so a change may name them as such, as one does that was made from an answer with all the settings.
-func (c Configure) withoutNamingSettings() (*Configure, error) {
-	c.Overrides = maps.Clone(c.Overrides)
-	for _, name := range []string{"otlp_scope_labels", "influx_bucket_label"} {
-		if value := string(c.Overrides[name]); value != "" && value != "false" && value != "null" {
-			return nil, invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize` first", name)
-		}
-		delete(c.Overrides, name)
-	}
-	return &c, nil
 }

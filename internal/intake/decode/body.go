@@ -139,7 +139,7 @@ func (b *Body) Receive(r io.Reader, reserve Reserve) error {
 // Bytes returns what has been received, which is valid until the next Receive.
 func (b *Body) Bytes() []byte { return b.bytes }
 
-// actual returns the encoding of a body that is said to have e. Until 2025, the Collector called framed snappy "snappy".
+// actual returns the encoding of a body that is said to have e. Older Collectors call framed snappy "snappy".
 func (b *Body) actual(e Encoding) Encoding {
 	if e == Snappy && bytes.HasPrefix(b.bytes, []byte("\xff\x06\x00\x00sNaPpY")) {
 		return FramedSnappy

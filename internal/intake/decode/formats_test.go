@@ -23,7 +23,9 @@ import (
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-var formatRules = Rules{MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300, ScopeLabels: true, BucketLabel: true}
+var formatRules = Rules{
+	MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300, ScopeLabels: true, BucketLabel: true,
+}
 
 func lineProtocol(t testing.TB, precision string) Decoder {
 	decode, err := LineProtocol(precision, "")

@@ -148,12 +148,13 @@ func (a *attributes) get(name string) []byte {
 
 // has needs a to be sorted.
 func (a *attributes) has(name []byte) bool {
-	_, found := slices.BinarySearchFunc(a.pairs, name, func(p pair, name []byte) int { return bytes.Compare(p.name, name) })
+	_, found := slices.BinarySearchFunc(a.pairs, name,
+		func(p pair, name []byte) int { return bytes.Compare(p.name, name) })
 	return found
 }
 
-// shorten replaces each value that is over a limit by its beginning and a hash, which keeps different values apart. SDKs
-// add a resource's attributes unasked, and a long command line must not cost a process all of its points.
+// shorten replaces each value that is over a limit by its beginning and a hash, which keeps different values apart.
+// SDKs add a resource's attributes unasked, and a long command line must not cost a process all of its points.
 func (a *attributes) shorten(limit int) {
 	const keptBytes = 256
 	for i, p := range a.pairs {

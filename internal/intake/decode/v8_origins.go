@@ -11,10 +11,11 @@ import (
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-// Cluster version 8 has no tallies. A request's deltas are stored as their sums, and the first sum of a millisecond stays.
+// Cluster version 8 has no tallies. A request's deltas are stored as their sums, and the first sum of a millisecond
+// stays.
 
-// Origins tells a delta from an equal one of another stream, by a hash of its start time and of its time in nanoseconds.
-// A retry has the same.
+// Origins tells a delta from an equal one of another stream, by a hash of its start time and of its time in
+// nanoseconds. A retry has the same.
 type Origins map[deltaKey]uint32
 
 const bytesPerOrigin = 64

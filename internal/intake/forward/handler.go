@@ -460,7 +460,9 @@ func (r *reply) expect() {
 // complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches that were
 // committed but could not be applied in full: a series was forgotten, or the tenant resharded or deleted, after they
 // were checked. It returns the stored batches that have no ack until they are read back, each of which is expected.
-func (r *reply) complete(accepted []admittedBatch, usual Ack, results []partition.BatchResult) (unread []admittedBatch) {
+func (r *reply) complete(
+	accepted []admittedBatch, usual Ack, results []partition.BatchResult,
+) (unread []admittedBatch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.sentAhead == len(r.response)

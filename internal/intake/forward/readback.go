@@ -16,7 +16,9 @@ func (t *admittedBatch) mustReadBack() bool {
 }
 
 // completeByReadingBack acks such a batch. It holds its memory until then, which bounds how many can wait.
-func (h *AppendHandler) completeByReadingBack(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
+func (h *AppendHandler) completeByReadingBack(
+	ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply,
+) {
 	if t.newSeries > 0 {
 		t.endCreation()
 	}

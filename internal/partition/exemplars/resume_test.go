@@ -32,7 +32,9 @@ type slowLog struct {
 	deposed bool
 }
 
-var team = &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Defaults()}
+var team = &tenant.Tenant{
+	ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Defaults(),
+}
 
 func (*slowLog) Tenant(string) (*tenant.Tenant, bool)  { return team, true }
 func (*slowLog) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1} }
@@ -64,7 +66,9 @@ func (l *slowLog) AddExemplars(ctx context.Context, entry *exemplarspb.Entry, _ 
 func (l *slowLog) tries(t *testing.T, all []model.Exemplar) int {
 	l.handlers = map[rpc.Method]rpc.Handler{}
 	s := NewService(Config{
-		Client:    remote.Client{Catalog: l, Network: l, DeletedAt: func(model.Partition, string) (uint64, bool) { return 0, true }},
+		Client: remote.Client{
+			Catalog: l, Network: l, DeletedAt: func(model.Partition, string) (uint64, bool) { return 0, true },
+		},
 		Local:     remote.Local[Replica]{Get: func(model.Partition) (Replica, bool) { return l, true }, CatchUp: l.catchUp},
 		Room:      func(string) int64 { return math.MaxInt64 },
 		Inherited: func(model.Partition, multiraft.Status) bool { return true },

@@ -164,7 +164,8 @@ func (p *Points) NormalizeUnlessStopped(ctx context.Context) error {
 }
 
 // joinTallies takes the points of one timestamp, and leaves the one that stays at the front. It stops at a point that
-// is no tally. That one would displace the tallies after it if only the later points were merged, so they must not count.
+// is no tally. That one would displace the tallies after it if only the later points were merged, so they must not
+// count.
 func joinTallies(points [][]byte) {
 	n := 0
 	for n < len(points) && tally.Is(points[n]) {
