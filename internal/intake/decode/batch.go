@@ -50,6 +50,8 @@ type Rules struct {
 	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
+	// Room is how large the node can let a decoded request become. It counts only beyond maxBatchBytes.
+	Room int
 	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
@@ -160,16 +162,19 @@ func (b *Builder) dropScratch() {
 func (b *Builder) fits(more int) bool {
 	switch size := b.Size() + more; {
 	case b.err != nil || size <= b.granted:
-	case size > maxBatchBytes:
-		b.err = fmt.Errorf("%w: it takes over %d MiB once decoded; send fewer series at a time", ErrTooLarge, maxBatchBytes>>20)
+	case size > b.mostBytes():
+		b.err = fmt.Errorf("%w: it takes over %d MiB once decoded; send fewer series at a time",
+			ErrTooLarge, b.mostBytes()>>20)
 	default:
-		b.granted = min(max(size+size/4, 16<<10), maxBatchBytes)
+		b.granted = min(max(size+size/4, 16<<10), b.mostBytes())
 		if b.rules.Reserve != nil {
 			b.err = b.rules.Reserve(b.granted)
 		}
 	}
 	return b.err == nil
 }
+
+func (b *Builder) mostBytes() int { return min(max(b.rules.Room, maxBatchBytes), maxRoomyBatchBytes) }
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
