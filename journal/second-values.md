@@ -62,3 +62,4 @@ They get 400 where they used to lose values in silence. A restore carries the se
 - By its source, the Python SDK drops an export at once if `Retry-After` reaches beyond its 10 s, and tries six times at most. With 3 s it tries until the ninth second, and with 1 s only until the fifth.
 - Telegraf sends `uptime_format` in every flush. Strings now get 400 only if a request has nothing else.
 - We sent 93 variants of a file of line protocol and one of OTLP's JSON, as people might save them. None that kept the content was misread. Those that the formats forbid got 400, with a line and column or the series.
+- A Collector's default batch is 8,192 points. As histograms with 35 resource attributes that was 2.6 MB, and got 413 for decoding to over 128 MiB. That limit now rises with the node's memory. A node of 8 GiB took four such requests in 1.3 to 3.0 s each, but its memory peaked at 4.3 GiB. One of 4 GiB took the first, and gave 503 and 413 for the others. The cure would be to share a resource's labels among its series, which is not built.
