@@ -72,7 +72,7 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 		{Pattern: "DELETE " + root + "/{namespace}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "POST /api/v1/rules/skip", Scope: rest.Rules, Serve: a.skip},
-		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules)},
+		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules), TakesMatch: true},
 		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
 }
