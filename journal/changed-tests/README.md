@@ -7,9 +7,9 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
-- [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
+- [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)
