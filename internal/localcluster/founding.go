@@ -39,7 +39,7 @@ func (c *Cluster) Init(ctx context.Context) error {
 	steps, ctx := errgroup.WithContext(ctx)
 	steps.Go(func() error { return c.awaitNodes(ctx) })
 	steps.Go(func() (err error) {
-		c.id, err = running[0].runInit(ctx, len(running))
+		c.ID, err = running[0].runInit(ctx, len(running))
 		return err
 	})
 	return steps.Wait()
@@ -75,8 +75,8 @@ func (n *Node) adminToken() (token string) {
 // all members. A node can then return with an empty disk though its seeds have lost theirs, or have left.
 func (c *Cluster) giveID() {
 	for _, n := range c.Nodes {
-		if c.id != "" {
-			n.setFlag("--cluster-id", c.id)
+		if c.ID != "" {
+			n.setFlag("--cluster-id", c.ID)
 		}
 	}
 }

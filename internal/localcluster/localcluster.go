@@ -59,14 +59,15 @@ type Config struct {
 
 // Cluster is a set of node processes.
 type Cluster struct {
+	// ID is what "tidemark init" printed, if the cluster needed that.
+	ID string `json:"cluster_id,omitempty"`
 	// Nodes grows with Add.
 	Nodes []*Node `json:"nodes"`
 
 	cfg   Config
 	seeds []string
-	// needsInit says that Start must found the cluster. id is set once Init has.
+	// needsInit says that Start must found the cluster.
 	needsInit bool
-	id        string
 	output    sync.Mutex
 }
 
@@ -132,6 +133,9 @@ func plan(cfg Config) (_ *Cluster, err error) {
 		if i < maxSeeds {
 			c.seeds = append(c.seeds, n.Peer)
 		}
+	}
+	if !c.isNew() {
+		c.ID = before.ID
 	}
 	var expect []string
 	if !hasInit(cfg.Binary) {
