@@ -6,6 +6,7 @@ The promises changed. A [second value](../second-values.md) for a series and mil
 |---|---|---|
 | `tidemark-lab verify`, for the batch in a hundred that is sent again with other values | 2xx or 503, and that the values never show | 400 for the conflict or 503, and that they never show. A 2xx is `wrong-value`, except in the scenario `upgrade`, where a node of the last release may lead. |
 | `TestARetryIsStoredOnceAndTheFirstValueStays` in `internal/intake` | 204 for the second value | 400 |
+| `TestARestoreGivesWhatTheSourceAnswered` in `test/cluster` | Its random writes get 2xx, or are too old | The same writes may also get the conflict, if the test has really sent two values for one millisecond. |
 | `test/promises`, for the same | 400 for another delta, and 2xx for another value | 400 for another value, unless the first may have been deleted. A 400 is allowed only if another value was sent. Deltas are no longer sent again with other values here, since they would add up. |
 | Its bad points | A string beside numbers gets 400 | No string is sent, since it is passed over. The three other kinds stay. |
 | Its story `deltas` | Of two deltas that race, the one that is stored gets 2xx | Both get 2xx, and their sum is stored. |

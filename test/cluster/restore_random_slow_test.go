@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,8 @@ type randomHistory struct {
 	t          *testing.T
 	n          *localcluster.Node
 	partitions map[string]int
+	// sent has the tenant, host and millisecond of each point so far.
+	sent map[string]bool
 }
 
 func TestARestoreGivesWhatTheSourceAnswered(t *testing.T) {
@@ -38,7 +41,9 @@ func TestARestoreGivesWhatTheSourceAnswered(t *testing.T) {
 			c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 6, Env: s3.env, Args: func(int) []string {
 				return []string{"--block-duration", "2s", "--bucket", "s3://metrics/history"}
 			}})
-			h := randomHistory{rand.New(rand.NewPCG(seed, 0)), t, c.Nodes[0], map[string]int{"a": 1, "b": 1, "c": 1}}
+			h := randomHistory{
+				rand.New(rand.NewPCG(seed, 0)), t, c.Nodes[0], map[string]int{"a": 1, "b": 1, "c": 1}, map[string]bool{},
+			}
 			source := shell{node: h.n, env: s3.env}
 			team{t, h.n.URL, "a"}.must("PUT", "/admin/tenants/_default", `{"partitions": 1, "lateness_seconds": 1}`)
 			h.run(40)
@@ -112,15 +117,19 @@ func (h randomHistory) run(steps int) {
 // write sends points of some days, none of which is near the end of a retention, and sees that the tenant has its rules.
 func (h randomHistory) write(id string) {
 	var series []prompb.TimeSeries
+	hasSecondValue := false
 	for range 10 {
 		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "host", Value: fmt.Sprint(h.IntN(8))}}}
 		at := time.Now().Add(-time.Duration(h.IntN(6))*24*time.Hour - time.Duration(h.IntN(2)*h.IntN(600))*time.Minute)
 		s.Samples = []prompb.Sample{{Timestamp: at.UnixMilli(), Value: h.NormFloat64()}}
 		series = append(series, s)
+		key := fmt.Sprint(id, s.Labels, at.UnixMilli())
+		hasSecondValue, h.sent[key] = hasSecondValue || h.sent[key], true
 	}
 	eventually(h.t, func(t *assert.CollectT) {
 		a := post(h.n.URL, remoteWrite(series...), "X-Scope-OrgID", id, "X-Tidemark-Backfill", "true")
-		if a.status/100 != 2 {
+		rightlyRefused := hasSecondValue && strings.HasPrefix(a.body, "conflicting_values")
+		if a.status/100 != 2 && !rightlyRefused {
 			require.Contains(t, a.body, "too old")
 		}
 	})
