@@ -1,18 +1,37 @@
 package catalog
 
+import (
+	"maps"
+	"reflect"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
 // settingsOfV9 are the tenant settings that the last release lacks. Its replicas would refuse a change that names one,
 // while those of this release made it.
-var settingsOfV9 = []string{"skip_owed_windows"}
+var settingsOfV9 = []string{"skip_owed_windows", "otlp_scope_labels", "influx_bucket_label"}
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.
-func (c *Catalog) checkSettingsOfV8(change Change) error {
-	if change.Configure == nil || !c.Versions().Current.WritesV8() {
-		return nil
+func (c *Catalog) checkSettingsOfV8(change *Change) (err error) {
+	if change.Configure != nil && c.Versions().Current.WritesV8() {
+		change.Configure, err = change.Configure.withoutSettingsOfV9(c.Template())
 	}
+	return err
+}
+
+// withoutSettingsOfV9 leaves out those that the change would leave as they are, and fails if it has any other. So an
+// answer with all of a tenant's settings can still be edited and sent back.
+func (c Configure) withoutSettingsOfV9(current tenant.Settings) (*Configure, error) {
+	c.Overrides = maps.Clone(c.Overrides)
 	for _, name := range settingsOfV9 {
-		if change.Configure.Overrides[name] != nil {
-			return invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize`", name)
+		if c.Overrides[name] == nil {
+			continue
 		}
+		changed, err := current.With(tenant.Overrides{}.Merge(tenant.Overrides{name: c.Overrides[name]}))
+		if err != nil || !reflect.DeepEqual(changed, current) {
+			return nil, invalid("%s cannot be set until the upgrade is finalized; run `tidemark upgrade finalize`", name)
+		}
+		delete(c.Overrides, name)
 	}
-	return nil
+	return &c, nil
 }

@@ -20,12 +20,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-var formatRules = Rules{MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300}
+var formatRules = Rules{
+	MinT: 1, MaxT: 9000, Now: 7777, MaxLabels: 12, MaxLabelBytes: 300, ScopeLabels: true, BucketLabel: true,
+}
 
 func lineProtocol(t testing.TB, precision string) Decoder {
-	decode, err := LineProtocol(precision)
+	decode, err := LineProtocol(precision, "")
 	require.NoError(t, err)
 	return decode
 }
@@ -52,6 +55,14 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 			fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(p.V, p.V), p.T)
 		}
 		for _, stored := range s.Histograms {
+			if tally.Is(stored.Data) {
+				v, h, err := tally.Sum(stored.Data)
+				require.NoError(t, err)
+				if stored.Data = h; h == nil {
+					fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(v, v), stored.T)
+					continue
+				}
+			}
 			var h histogram.FloatHistogram
 			require.NoError(t, model.DecodeHistogram(stored.Data, &h))
 			require.NoError(t, h.Validate())
@@ -70,12 +81,16 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 func TestFormats(t *testing.T) {
 	datadriven.Walk(t, "testdata/formats", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			body := []byte(strings.NewReplacer("<BOM>", "\ufeff", "<LONG>", strings.Repeat("é", 200)).Replace(d.Input))
 			if d.Cmd == "otlp" {
-				return show(t, OTLPJSON, []byte(d.Input))
+				return strings.ReplaceAll(show(t, OTLPJSON, body), strings.Repeat("é", 50), "<50>")
 			}
-			var precision string
+			var precision, bucket string
 			d.MaybeScanArgs(t, "precision", &precision)
-			return show(t, lineProtocol(t, precision), []byte(d.Input))
+			d.MaybeScanArgs(t, "bucket", &bucket)
+			lines, err := LineProtocol(precision, bucket)
+			require.NoError(t, err)
+			return show(t, lines, body)
 		})
 	})
 }
@@ -126,11 +141,14 @@ func TestSharedLabelsCannotExpandWithoutBound(t *testing.T) {
 		"a refused one":      {OTLP, string(gauges(bytes.Repeat(attribute("a", embed(1, []byte(long[:100]))), 1000), 100_000))},
 		"empty objects":      {OTLPJSON, `{"resourceMetrics":[{}` + strings.Repeat(",{}", 1_000_000) + `]}`},
 		"a long tag":         {lineProtocol(t, ""), "m,a=" + long + " f=1" + strings.Repeat(",f=1", 100_000)},
-		"beside strings":     {lineProtocol(t, ""), "m,a=" + long + " f=1" + strings.Repeat(`,f=""`, 100_000)},
 		"a long measurement": {lineProtocol(t, ""), long + " f=1" + strings.Repeat(",f=1", 100_000)},
 	} {
 		require.ErrorIs(t, new(Builder).Decode(c.decode, []byte(c.body), Rules{MaxT: 9000}), ErrTooLarge, name)
 	}
+	// A string costs nothing, whatever its name and tags.
+	beside := long + ",a=" + long + " f=1" + strings.Repeat(`,f=""`, 100_000)
+	small := Rules{MaxT: 9000, Reserve: roomFor(1<<20, ErrTooLarge)}
+	require.NoError(t, new(Builder).Decode(lineProtocol(t, ""), []byte(beside), small))
 	require.Contains(t, show(t, OTLP, gauges(attribute("a", nested), 1)), "nested over 16 deep")
 }
 
@@ -141,7 +159,7 @@ func inputs(f *testing.F, name string) (all [][]byte) {
 	for _, rest := range strings.Split(string(text), "\n"+name)[1:] {
 		_, rest, _ = strings.Cut(rest, "\n")
 		input, _, _ := strings.Cut(rest, "\n----")
-		all = append(all, []byte(input))
+		all = append(all, []byte(strings.TrimPrefix(input, "<BOM>")))
 	}
 	return all
 }
@@ -221,5 +239,14 @@ func TestAnExemplarIsOutOfBoundsWithOrWithoutAValidPoint(t *testing.T) {
 			require.Equal(t, at < formatRules.MinT, tooOld)
 			require.Equal(t, at > formatRules.MaxT, tooNew)
 		}
+	}
+}
+
+func TestALargeNodeTakesLargerRequestsUpToALimit(t *testing.T) {
+	for room, most := range map[int]int{0: 128 << 20, 300 << 20: 300 << 20, 8 << 30: 512 << 20} {
+		var b Builder
+		b.Reset(Rules{Room: room})
+		require.True(t, b.fits(most))
+		require.False(t, b.fits(most+1))
 	}
 }
