@@ -122,6 +122,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Which of a pair's points does a query see?](one-whole-half.md) | One whole half for each window | One spliced timeline; always one half; an election |
 | [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
 | [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
+| [Who learns that series were rejected?](rejected-series.md) | A leased note in the catalog | The settings alone; a series; the first partition |
 | [How does history come in and leave?](import-and-export.md) | Prometheus's files and remote read, in parts of two hours | Its read-only database; text |
 | [Where does metric metadata live?](metadata.md) | In the tenant's first partition | The catalog; memory; series |
 | [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |

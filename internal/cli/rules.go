@@ -223,6 +223,7 @@ type groupState struct {
 	File, Name string
 	Rules      []struct {
 		Name, Type, State, LastError string
+		Warning                      string
 		Alerts                       []struct{}
 		LastEvaluation               time.Time
 		WaitingFor                   waitState `json:"waiting_for"`
@@ -255,7 +256,7 @@ func (c *invocation) listRules() error {
 					through, wait = float64(max(0, r.LastEvaluation.Unix())), r.WaitingFor
 				}
 				t.row(g.File+"/"+g.Name, r.Name, cmp.Or(r.State, r.Type), len(r.Alerts),
-					ago(through), cmp.Or(r.LastError, wait.Detail))
+					ago(through), cmp.Or(r.LastError, wait.Detail, r.Warning))
 			}
 		}
 	})

@@ -89,6 +89,8 @@ type Intake struct {
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
+
+	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 }
 
 // A request is a Request that is being served.

@@ -38,6 +38,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -58,6 +59,8 @@ type Config struct {
 	// Seed is the cluster's, for hashing series.
 	Seed    uint64
 	Catalog Catalog
+	// NoteRejected, if set, must succeed before a sender is told to drop new series.
+	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
 	Leaders   forward.Leaders
@@ -101,6 +104,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		noteRejected: s.cfg.NoteRejected,
 	}
 }
 

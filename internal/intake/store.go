@@ -42,7 +42,10 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 			return err
 		}
 		leftOut = err
-		return in.confirmSettings(ctx, r, b.BreaksSettings || leftOut != nil)
+		if err := in.confirmSettings(ctx, r, b.BreaksSettings || leftOut != nil); err != nil || leftOut == nil {
+			return err
+		}
+		return in.noteRejection(ctx, r, &j.write)
 	})
 	if err != nil {
 		return Written{}, err

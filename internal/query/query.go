@@ -33,6 +33,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -122,6 +123,8 @@ type Coverage struct {
 	Estimated bool
 	// ExpiredUntil, unless it is 0, says that the read reached back beyond this time, before which points have expired.
 	ExpiredUntil int64
+	// Rejection, if set, says that series which the read could have selected may have been rejected.
+	Rejection *tenant.Rejection
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string

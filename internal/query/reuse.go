@@ -93,6 +93,9 @@ func (r *read) evaluateNewest(ctx context.Context, key resultcache.Key, old *res
 			return nil
 		}
 		r.stats.ReusedSteps = reused.Count
+		for _, t := range tasksOf(p, reused, s.lookback) {
+			r.noteRejection(&t)
+		}
 		out.Rows, err = r.splice(ctx, old, g, reused.Count, out.Rows)
 		if err != nil {
 			return err

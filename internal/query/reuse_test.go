@@ -234,6 +234,20 @@ func TestAChangeToAPairReachesBeforeItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestARejectionAmongTheReusedStepsMarksTheAnswer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, next := warmDashboard(t)
+		lossy := d.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays = 36_000 })
+		lossy.Rejections = tenant.Rejections{{From: d.now - 16*minute, Until: d.now - 15*minute, Metrics: []string{"up"}}}
+		d.Nodes[0].SyncCatalog()
+		next()
+		a, err := d.ask(d.Nodes[0], "sum(up)", query.Options{})
+		require.NoError(t, err)
+		require.Positive(t, a.Stats.ReusedSteps)
+		require.NotNil(t, a.Rejection)
+	})
+}
+
 // This cluster expires nothing, so the test looks only at whether steps are reused.
 func TestNothingIsReusedFromBeforeTheRetentionWasLoweredAndRaisedAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -44,6 +44,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	})
 	stuck := serieslimit.Config{
 		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: n.time,
+		RejectingTenants: n.catalog.RejectingTenants,
 	}
 	n.tasks = append(n.tasks, scheduler.Run, func(ctx context.Context) error { return serieslimit.Watch(ctx, stuck) })
 	routes := rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)

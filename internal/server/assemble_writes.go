@@ -8,14 +8,16 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 )
 
 func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer {
 	cluster := n.catalog.Cluster()
+	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget,
-		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics,
+		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
 	})
 	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake

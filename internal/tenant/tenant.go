@@ -36,6 +36,7 @@ type Tenant struct {
 	StoredBytes int64
 	// RaisedFromDays is the shortest retention that it has had, or 0 if its retention was never raised.
 	RaisedFromDays float64
+	Rejections     Rejections
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

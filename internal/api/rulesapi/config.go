@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const maxNamespaceBytes = 1024
@@ -33,6 +34,7 @@ type Catalog interface {
 	ConfirmForAnswer(ctx context.Context) bool
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
+	Tenant(id string) (*tenant.Tenant, bool)
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	Versions() catalog.Versions

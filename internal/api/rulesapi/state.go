@@ -56,6 +56,7 @@ type ruleJSON struct {
 	Labels         labels.Labels `json:"labels"`
 	Health         string        `json:"health"`
 	LastError      string        `json:"lastError,omitempty"`
+	Warning        string        `json:"warning,omitempty"`
 	EvaluationTime float64       `json:"evaluationTime"`
 	LastEvaluation time.Time     `json:"lastEvaluation"`
 	Tidemark       *earlyJSON    `json:"tidemark,omitempty"`
@@ -197,7 +198,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 			var described groupJSON
 			a.admission.withParser(r, tenant, func() {
 				g, _, _ := f.parse(status.Source) // It has passed the filter once.
-				described = describe(g, status, f.excludeAlerts)
+				described = a.describe(g, status, f.excludeAlerts)
 			})
 			list.add(described)
 		}
@@ -320,7 +321,7 @@ func partitionsOf(statuses []ruler.GroupStatus, wanted func(ruler.GroupStatus) b
 	return slices.Compact(owners)
 }
 
-func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) groupJSON {
+func (a api) describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) groupJSON {
 	out := groupJSON{
 		Name: status.Source.Name, File: status.Source.Namespace, Interval: g.Interval.Seconds(), Limit: g.Limit,
 		Rules: make([]ruleJSON, len(g.Rules)), EvaluationTime: status.Took.Seconds(), LastEvaluation: moment(status.Last),
@@ -329,6 +330,7 @@ func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) grou
 			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait, Split: len(status.Lanes) > 0,
 		},
 	}
+	owner, exists := a.catalog.Tenant(status.Source.Tenant)
 	for i, r := range g.Rules {
 		state := status.Rules[r.Key]
 		j := ruleJSON{
@@ -337,6 +339,9 @@ func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) grou
 		}
 		lane := laneOf(r, status)
 		j.LastEvaluation, j.WaitingFor = moment(lane.Last), lane.Wait
+		if exists {
+			j.Warning = r.Warning(owner, cmp.Or(lane.Last, a.reporter.Now()))
+		}
 		if early, ok := status.Early[r.Key]; ok && early.Through >= lane.Next {
 			j.Tidemark = describeEarly(early)
 		}

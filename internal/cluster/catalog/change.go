@@ -124,6 +124,7 @@ type Change struct {
 	Moves           []Move           `json:"moves,omitempty"`
 	Configure       *Configure       `json:"configure,omitempty"`
 	RejectSeries    *RejectSeries    `json:"reject_series,omitempty"`
+	NoteRejection   *NoteRejection   `json:"note_rejection,omitempty"`
 	Reshard         *Reshard         `json:"reshard,omitempty"`
 	PutGroup        *RuleGroup       `json:"put_group,omitempty"`
 	DeleteGroups    *DeleteGroups    `json:"delete_groups,omitempty"`
@@ -229,6 +230,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.configure(*c.Configure)
 	case c.RejectSeries != nil:
 		err = s.rejectSeries(*c.RejectSeries)
+	case c.NoteRejection != nil:
+		err = s.noteRejection(*c.NoteRejection)
 	case c.Reshard != nil:
 		err = s.reshard(*c.Reshard)
 	case c.PutGroup != nil:

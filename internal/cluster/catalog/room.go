@@ -49,6 +49,7 @@ func (p *Pager) jsonBytes() int {
 
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
+	bytes += rejectionBytes(s.Tenants[id].Rejections)
 	for name, value := range s.Tenants[id].Overrides {
 		bytes += len(name) + len(value)
 	}
@@ -88,6 +89,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.RejectSeries.Tenant, nameBytes(c.RejectSeries.Metric)
 	case c.RejectSeries != nil:
 		return c.RejectSeries.Tenant, 0
+	case c.NoteRejection != nil:
+		return c.NoteRejection.Tenant, 0
 	case c.Configure != nil:
 		return c.Configure.Tenant, 0
 	case c.DeleteGroups != nil:

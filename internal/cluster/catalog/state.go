@@ -66,6 +66,8 @@ type TenantRecord struct {
 	Generation     uint64  `json:"generation,omitempty"`
 	StoredBytes    int64   `json:"stored_bytes,omitempty"`
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
+
+	Rejections tenant.Rejections `json:"rejections,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -247,7 +249,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays,
+		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections,
 	}
 	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -36,6 +38,27 @@ func (p Priority) Headroom(maxSeries int) int {
 		return -maxSeries / 10
 	}
 	return max(maxSeries, 1000)
+}
+
+// Headrooms returns the Headroom of each series of a group's batch. A full tenant still gets the history of its alerts,
+// which is when it is most wanted. Only a flood of them must leave the room to senders.
+func Headrooms(batch []model.Series, priority func(model.Labels) Priority, maxSeries int) func(model.Labels) int {
+	isFlood := sync.OnceValue(func() bool {
+		history := 0
+		for _, s := range batch {
+			if priority(s.Labels) == History {
+				history++
+			}
+		}
+		return history > max(maxSeries/20, 10)
+	})
+	return func(ls model.Labels) int {
+		if p := priority(ls); p != History || isFlood() {
+			return p.Headroom(maxSeries)
+		}
+		// The other half is kept for series on which a page may depend.
+		return Recorded.Headroom(maxSeries) / 2
+	}
 }
 
 func (r *Rule) priority(graph *Graph) Priority {

@@ -5,6 +5,8 @@
 //
 // Every refusal is already in the logs of the tenant's partitions, as a trouble of the watermark. The alert fires while
 // such a trouble is open in the tenant's first partition, whose leader sends it.
+//
+// A tenant that frees its sender by rejecting series loses them, so TidemarkSeriesRejected fires for as long as it does.
 package serieslimit
 
 import (
@@ -32,22 +34,27 @@ type Config struct {
 	Replicas *partition.Set
 	Tenant   func(id string) (*tenant.Tenant, bool)
 	Notifier *notify.Client
+	// RejectingTenants lists those that have a rejection at a time.
+	RejectingTenants func(at int64) []*tenant.Tenant
 	// Link is the address of the UI.
 	Link  string
 	Clock clock.Clock
 }
 
-// Watch raises and resolves the alert until ctx ends.
+// Watch raises and resolves both alerts until ctx ends.
 func Watch(ctx context.Context, cfg Config) error {
-	announcer := announce.New(cfg.Notifier, cfg.Clock, func(n announce.Notice) announce.Role {
+	role := func(n announce.Notice) announce.Role {
 		if replica, ok := cfg.Replicas.Get(n.Partition); ok {
 			return announce.RoleOfReplica(replica.Status().Leading)
 		}
 		return announce.Blind
-	})
-	announce.KeepInLogs(announcer, alertName, cfg.Replicas.All)
+	}
+	stuck, rejecting := announce.New(cfg.Notifier, cfg.Clock, role), announce.New(cfg.Notifier, cfg.Clock, role)
+	announce.KeepInLogs(stuck, alertName, cfg.Replicas.All)
+	announce.KeepInLogs(rejecting, rejectedName, cfg.Replicas.All)
 	for clock.Sleep(ctx, announce.Every) {
-		announcer.Announce(ctx, cfg.Clock.Now().UnixMilli(), cfg.stuck())
+		stuck.Announce(ctx, cfg.Clock.Now().UnixMilli(), cfg.stuck())
+		rejecting.Announce(ctx, cfg.Clock.Now().UnixMilli(), cfg.rejecting())
 	}
 	return nil
 }

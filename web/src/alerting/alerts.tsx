@@ -25,6 +25,7 @@ interface Rule {
   name: string;
   query: string;
   lastError?: string;
+  warning?: string;
   state?: "firing" | "pending" | "inactive" | "unknown";
   duration?: number;
   tidemark?: {
@@ -46,7 +47,7 @@ const tones = {
   recording: "quiet",
 } satisfies Record<string, Tone>;
 const states = Object.keys(tones);
-const stateOf = (r: Rule) => (r.lastError ? "failing" : (r.state ?? "recording"));
+const stateOf = (r: Rule) => (r.lastError && r.state !== "firing" ? "failing" : (r.state ?? "recording"));
 const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stateOf(r))));
 
 const awaited: Record<string, string> = {
@@ -255,6 +256,7 @@ function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: st
           {rule.query}
         </Link>
         {rule.lastError && <p class="bad toned">{rule.lastError}</p>}
+        {rule.warning && <p class="warn toned">{rule.warning}</p>}
         {held && <Early early={rule.tidemark} />}
         {alerts.slice(0, alertsAtOnce).map(({ labels: { alertname: _, ...labels }, ...a }) => (
           <div class={`alert ${tones[a.state]}`}>

@@ -1,0 +1,48 @@
+package catalog
+
+import "github.com/harborlight/tidemark/internal/tenant"
+
+// NoteRejection adds to a tenant's Rejections, unless that tenant has been deleted since.
+type NoteRejection struct {
+	Tenant     string `json:"tenant"`
+	Generation uint64 `json:"generation,omitempty"`
+	tenant.Rejection
+}
+
+// noteRejection never refuses for lack of room, since the sender could then not be answered. It forgets the names instead.
+func (s *state) noteRejection(c NoteRejection) error {
+	record, ok := s.Tenants[c.Tenant]
+	if !ok || record.Generation != c.Generation {
+		return nil
+	}
+	before := rejectionBytes(record.Rejections)
+	record.Rejections = record.Rejections.With(c.Rejection)
+	if s.overShare(c.Tenant, rejectionBytes(record.Rejections)-before, s.room()) {
+		whole := tenant.Rejection{From: c.From, Until: c.Until}
+		for _, r := range record.Rejections {
+			whole = whole.Union(r)
+		}
+		record.Rejections = tenant.Rejections{whole}
+	}
+	return s.setTenant(c.Tenant, record)
+}
+
+func rejectionBytes(all tenant.Rejections) (bytes int) {
+	const withoutNames = 96
+	for _, r := range all {
+		bytes += withoutNames + 6*r.NameBytes()
+	}
+	return bytes
+}
+
+// RejectingTenants returns those that have a rejection at a time, in no order.
+func (c *Catalog) RejectingTenants(at int64) []*tenant.Tenant {
+	return read(c, func(s *state) (found []*tenant.Tenant) {
+		for _, t := range s.tenants {
+			if t.Rejections.Affecting("", at, at) != nil {
+				found = append(found, t)
+			}
+		}
+		return found
+	})
+}

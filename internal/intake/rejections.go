@@ -1,0 +1,50 @@
+package intake
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// noteRejection must precede a final refusal. The series that it leaves out are lost, so answers must be able to say so.
+func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) error {
+	if in.noteRejected == nil || !slices.Contains(job.states, omitted) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	if rejection := job.rejection(); rejection.From <= rejection.Until && in.noteRejected(ctx, r.tenant, rejection) != nil {
+		return limits.Refuse(limits.Unavailable, 2*time.Second,
+			"tenant %s rejects some of these series, and the catalog cannot be reached to note their loss", r.Tenant)
+	}
+	return nil
+}
+
+// rejection describes the series that were left out.
+func (job *write) rejection() tenant.Rejection {
+	r := tenant.Rejection{From: math.MaxInt64, Until: math.MinInt64}
+	listed := map[string]bool{}
+	for i, state := range job.states {
+		if state != omitted {
+			continue
+		}
+		s := &job.sorted[i]
+		if metric := s.Labels.Get(model.MetricName); !listed[string(metric)] {
+			listed[string(metric)] = true
+			r.Metrics = append(r.Metrics, string(metric))
+		}
+		for _, p := range s.Points {
+			r.From, r.Until = min(r.From, p.T), max(r.Until, p.T)
+		}
+		for _, h := range s.Histograms {
+			r.From, r.Until = min(r.From, h.T), max(r.Until, h.T)
+		}
+	}
+	return r
+}

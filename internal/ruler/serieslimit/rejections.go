@@ -1,0 +1,128 @@
+package serieslimit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
+	"github.com/harborlight/tidemark/internal/ruler/link"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	rejectedName = "TidemarkSeriesRejected"
+	// A rejection is noted as lasting for two leases more, and again when under one is left. So however many requests
+	// a tenant has rejected, it changes the catalog once in a lease.
+	lease = int64(5 * time.Minute / time.Millisecond)
+	// noteTimeout is a change's own, since the requests that share it may go away one by one.
+	noteTimeout = 10 * time.Second
+)
+
+// Catalog is what a Register needs of it.
+type Catalog interface {
+	Tenant(id string) (*tenant.Tenant, bool)
+	RuleGroups(tenant string) []*catalog.RuleGroup
+	Versions() catalog.Versions
+	Apply(ctx context.Context, change catalog.Change) error
+}
+
+// A Register keeps in the catalog which metrics have had series rejected, and when. Answers, rules and the alert
+// TidemarkSeriesRejected all go by that. It is safe for concurrent use.
+type Register struct {
+	Catalog Catalog
+	Clock   clock.Clock
+
+	changes singleflight.Group
+}
+
+// Note returns nil once the tenant's Rejections cover r. Only then may the sender be told to drop those points.
+// The catalog of the last release has no place for them, so nothing is noted until an upgrade is finalized.
+func (g *Register) Note(ctx context.Context, of *tenant.Tenant, r tenant.Rejection) error {
+	if g.Catalog.Versions().Current.WritesV8() {
+		return nil
+	}
+	r.Until = max(r.Until, g.Clock.Now().UnixMilli()+lease)
+	for {
+		t, ok := g.Catalog.Tenant(of.ID)
+		isGone := !ok || t.Generation != of.Generation
+		if isGone || slices.ContainsFunc(t.Rejections, func(noted tenant.Rejection) bool { return noted.Covers(r) }) {
+			return nil
+		}
+		// The change may be another request's, so this one looks again afterwards.
+		change := g.changes.DoChan(t.ID, func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
+			defer cancel()
+			note := catalog.NoteRejection{Tenant: t.ID, Generation: t.Generation, Rejection: g.widen(t, r)}
+			return nil, g.Catalog.Apply(ctx, catalog.Change{NoteRejection: &note})
+		})
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case done := <-change:
+			if done.Err != nil {
+				return done.Err
+			}
+		}
+	}
+}
+
+// widen makes a rejection cover the requests that are likely to follow: later ones, those of senders that are a little
+// behind, and those of the other metrics that are being rejected.
+func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection {
+	r.From, r.Until = r.From-time.Minute.Milliseconds(), r.Until+lease
+	now := g.Clock.Now().UnixMilli()
+	if current := t.Rejections.Affecting("", now, now); current != nil && isStillChosen(t, *current) {
+		others := *current
+		others.From = r.From
+		r = r.Union(others)
+	}
+	var flows []rules.Flow
+	for _, source := range g.Catalog.RuleGroups(t.ID) {
+		flow, err := rules.DecodeFlow(source.Flow)
+		if err != nil {
+			// A group that an early release stored does not say what it records.
+			return tenant.Rejection{From: r.From, Until: r.Until}
+		}
+		flows = append(flows, flow)
+	}
+	r.Recorded = rules.RecordedFrom(flows, r.Metrics)
+	return r.Union(r)
+}
+
+// isStillChosen reports whether the tenant's settings can still reject some series of a rejection.
+func isStillChosen(t *tenant.Tenant, r tenant.Rejection) bool {
+	isRejected := func(metric string) bool { return t.Settings.Rejects([]byte(metric)) }
+	return t.Settings.OverSeriesLimit == tenant.Reject || slices.ContainsFunc(r.Metrics, isRejected)
+}
+
+// rejecting returns a notice for each tenant that is losing series, if this node has its first partition.
+func (cfg Config) rejecting() (notices []announce.Notice) {
+	now := cfg.Clock.Now().UnixMilli()
+	for _, t := range cfg.RejectingTenants(now) {
+		if _, ok := cfg.Replicas.Get(t.Layout.First()); !ok || !rejectsAny(t) {
+			continue
+		}
+		r := t.Rejections.Affecting("", now, now)
+		summary := fmt.Sprintf("Tenant %s is rejecting %s. They are lost, and no alert can fire for them.", t.ID, r.Series())
+		remedy := "Mend their sender, or have max_series raised. Then undo the rejection with tidemark tenant allow."
+		notices = append(notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: notify.Alert{
+			Labels: model.FromStrings("alertname", rejectedName, "severity", "warning"), StartsAt: now,
+			Annotations: model.FromStrings(
+				"summary", summary, "remedy", remedy, "link", link.Site{URL: cfg.Link, Tenant: t.ID}.Alerts()),
+		}})
+	}
+	return notices
+}
+
+func rejectsAny(t *tenant.Tenant) bool {
+	return t.Settings.OverSeriesLimit == tenant.Reject || len(t.Settings.RejectedMetrics) > 0
+}

@@ -1,0 +1,99 @@
+package tenant
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// A tenant keeps maxRejections, and each has names of up to maxRejectionBytes. Beyond those they become vaguer.
+	maxRejections     = 8
+	maxRejectionBytes = 4 << 10
+)
+
+// A Rejection says that some of a tenant's new series may have been refused for good, so that their points are lost.
+type Rejection struct {
+	// From and Until bound the times of those points.
+	From  int64 `json:"from"`
+	Until int64 `json:"until"`
+	// Metrics are those of the series. If there are none, they may be of any metric.
+	Metrics []string `json:"metrics,omitempty"`
+	// Recorded are the metrics that rules may have made of them.
+	Recorded []string `json:"recorded,omitempty"`
+}
+
+// OfAnyMetric reports whether the rejection no longer knows its metrics.
+func (r Rejection) OfAnyMetric() bool { return len(r.Metrics) == 0 }
+
+// Covers reports whether the rejection has all the times and rejected metrics of another.
+func (r Rejection) Covers(other Rejection) bool {
+	isNew := func(metric string) bool { return !slices.Contains(r.Metrics, metric) }
+	hasMetrics := r.OfAnyMetric() || (!other.OfAnyMetric() && !slices.ContainsFunc(other.Metrics, isNew))
+	return hasMetrics && r.From <= other.From && other.Until <= r.Until
+}
+
+// Union returns a rejection that covers both.
+func (r Rejection) Union(other Rejection) Rejection {
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	vague := Rejection{From: min(r.From, other.From), Until: max(r.Until, other.Until)}
+	both := vague
+	both.Metrics, both.Recorded = union(r.Metrics, other.Metrics), union(r.Recorded, other.Recorded)
+	if r.OfAnyMetric() || other.OfAnyMetric() || both.NameBytes() > maxRejectionBytes {
+		return vague
+	}
+	return both
+}
+
+// NameBytes is the size of the names, with one more byte for each.
+func (r Rejection) NameBytes() (bytes int) {
+	for _, name := range slices.Concat(r.Metrics, r.Recorded) {
+		bytes += len(name) + 1
+	}
+	return bytes
+}
+
+// Series names the rejected series, for a message.
+func (r Rejection) Series() string {
+	if r.OfAnyMetric() {
+		return "new series of many metrics"
+	}
+	return "new series of " + strings.Join(r.Metrics, ", ")
+}
+
+// Warning is for an answer or a rule that the rejection could have changed.
+func (r Rejection) Warning() string {
+	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	return fmt.Sprintf("rejected: %s may be missing from %s until %s, because the tenant has chosen to reject them; "+
+		"tidemark tenant allow ends that", r.Series(), date(r.From), date(r.Until))
+}
+
+// Rejections cover every point that a tenant's settings have rejected for being of a new series. The latest is last.
+type Rejections []Rejection
+
+// With returns a copy that also covers r. It decides what applying a change of the catalog does, so it must not change.
+func (all Rejections) With(r Rejection) Rejections {
+	all, r = slices.Clone(all), r.Union(r)
+	if last := len(all) - 1; last >= 0 && slices.Equal(all[last].Metrics, r.Metrics) && all[last].overlaps(r.From, r.Until) {
+		all[last] = all[last].Union(r)
+		return all
+	}
+	if len(all) == maxRejections {
+		all = slices.Replace(all, 0, 2, all[0].Union(all[1]))
+	}
+	return append(all, r)
+}
+
+func (r Rejection) overlaps(minT, maxT int64) bool { return r.From <= maxT && minT <= r.Until }
+
+// Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.
+func (all Rejections) Affecting(metric string, minT, maxT int64) *Rejection {
+	for i, r := range slices.Backward(all) {
+		isNamed := slices.Contains(r.Metrics, metric) || slices.Contains(r.Recorded, metric)
+		if (isNamed || metric == "" || r.OfAnyMetric()) && r.overlaps(minT, maxT) {
+			return &all[i]
+		}
+	}
+	return nil
+}
