@@ -66,6 +66,7 @@ func TestWhatRejectedSeriesCouldHaveChangedSaysSo(t *testing.T) {
 
 	m.must("POST", "/api/v1/new_series/allow?metric=checkout_total", "")
 	hook.await(t, "resolved TidemarkSeriesRejected")
+	c.Nodes[1].Kill()
 	require.NoError(t, c.Nodes[1].Restart(patiently(t)))
 	eventually(t, requireMarks)
 }

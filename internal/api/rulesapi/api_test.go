@@ -29,6 +29,7 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A fake is one tenant's catalog. The first rule of each group fires and the
@@ -46,7 +47,9 @@ func (f *fake) Bind(context.Context, []model.Partition) error    { return f.err 
 func (f *fake) BindTenant(context.Context, string) error         { return f.err }
 func (f *fake) RuleRevisions(tenant string) []*catalog.RuleGroup { return f.RuleGroups(tenant) }
 func (f *fake) Now() int64                                       { return 0 }
-func (f *fake) RuleGroups(string) []*catalog.RuleGroup           { return f.groups }
+func (*fake) Tenant(string) (*tenant.Tenant, bool)               { return nil, false }
+
+func (f *fake) RuleGroups(string) []*catalog.RuleGroup { return f.groups }
 
 func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
 
