@@ -42,6 +42,7 @@ import (
 //	date by=S          does so for every node, and for the partitions' clocks
 //	restart            restarts every node
 //	status             prints what the last node reports of each group
+//	limit max_series=N  sets that limit, before any group is put
 //	queries            prints how many queries the rules have made since it last did, where a batch is one
 //	points             prints the stored points of the selector that follows
 func TestScenarios(t *testing.T) {
@@ -72,6 +73,8 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		for _, arg := range d.CmdArgs {
 			w.fail(arg.Key, d.Cmd == "fail")
 		}
+	case "limit":
+		w.tenant.Settings.MaxSeries = number("max_series")
 	case "queries":
 		return fmt.Sprintln(w.queries.Swap(0))
 	case "arrive":
