@@ -3,7 +3,6 @@ package intake
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/forward"
@@ -14,7 +13,7 @@ import (
 
 // noteRejection must precede a final refusal. The series that it leaves out are lost, so answers must be able to say so.
 func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) error {
-	if in.noteRejected == nil || !slices.Contains(job.states, omitted) {
+	if in.noteRejected == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
