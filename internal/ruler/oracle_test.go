@@ -114,6 +114,9 @@ func (h *randomHistory) choose(options []string) string { return options[h.IntN(
 func (h *randomHistory) sendHosts(metric string) {
 	for host := range 3 {
 		line := fmt.Sprintf(`%s{host="%d"}`, metric, host)
+		if host == 1 && slices.Contains(h.faults, "sender") {
+			line = fmt.Sprintf(`%s{host="%d",late="yes"}`, metric, host)
+		}
 		for at, end := host*(60+h.IntN(100)), 350+h.IntN(200); at < end; {
 			next := at + 40 + h.IntN(120)
 			line += fmt.Sprintf(" %d-%d=%d", at, next, 1+8*h.IntN(2))
@@ -224,6 +227,19 @@ func TestFaultsOfRecordersOnlyDelayPages(t *testing.T) {
 				(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(seed, 1)), faults: faults}).run()
 			})
 			assert.NotEmpty(t, pages)
+		})
+	}
+}
+
+// While the sender of one host is held, the other hosts are evaluated early, in every lane.
+func TestFaultsOfRecordersBesideAHeldSenderOnlyDelayPages(t *testing.T) {
+	faults := slices.Concat(recorderFaults, []string{"sender", "sender", "sender"})
+	for seed := range *oracleSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			assert.NotEmpty(t, checkFaultsOnlyDelay(t, func(p *play) {
+				(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(seed, 2)), faults: faults}).run()
+			}))
 		})
 	}
 }
