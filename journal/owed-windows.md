@@ -65,6 +65,25 @@ By hand, we upgraded three real nodes of 8159ec6b while 300 recorders lacked roo
 
 ## What it costs
 
-A window that can never be evaluated holds its readers until somebody skips it, even after the rule has been corrected. `TidemarkAlertsDelayed` and `tidemark rules list` name the command.
+A window that can never be evaluated holds its readers until somebody skips it, or a correction makes it up, as told below. `TidemarkAlertsDelayed` and `tidemark rules list` name the command.
 A total in the recorder's own group waits for room, where it used to go on with the values that were left out. So does an alert whose `ALERTS` another rule reads, unless it can be evaluated early.
 Input that is deleted or expires while a window is owed changes the result, as in any hold.
+
+## How it was attacked
+
+A second reader worked in the simulated world, and ran no real nodes.
+
+| Tried | Result |
+|---|---|
+| The oracle with one host's sender held, so that every lane has early passes | 39 of 40 histories held. The other is in the next row. |
+| A recorder is added with an `absent` alert during a hold, and leaves its group before the hold ends | **A false page.** The rule state had forgotten the rule's first window, so the late reader judged the time before it. This was the second break in that place. A late reader now takes first windows from the catalog's revisions alone, which are kept until it has passed them. |
+| Every use of a lane's state by its group's ID | The dispatcher looked only at the main lane, so it stopped repeating a resolution once the rule stayed behind. Mended. |
+| A team corrects its costly recorder | **No page came until a skip,** and the metric stayed empty. Mended, as below. |
+| A move to a group of one or five minutes, without faults, at nine moments and in three orders | No page in 54 runs. It pages only if the rule is added well after its deletion, or the interval is over the lookback. By its source, Prometheus marks the series stale in every such move, so this is no bug. |
+
+**A correction now makes up the owed windows,** as if it had been made when the debt began. It is tried only after the old expression has failed again, so a fault that passes still changes nothing.
+Nothing is given up: the readers judge real values, and a breach in that time pages. Two corrections would page falsely, and still wait for a skip. One changes the unit, and the threshold of a reader with it. The other reads a new metric, which has no past.
+The minute's wait lets the other groups of one `rules apply` arrive. A rule that lacks room gets no such help, since its old series are partly stored and would be counted beside the new.
+
+Two doubts were only read. An alert whose `ALERTS` are read waits for room, but senders are refused at half that ceiling, so it takes a runaway recorder or a node without memory, and `TidemarkAlertsDelayed` says so.
+The cost above is paid only by tenants that owe. We left both as they are.

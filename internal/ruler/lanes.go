@@ -18,6 +18,9 @@ import (
 // rule costs no more while it owes than when it is well.
 const longestRest = 30 * time.Second
 
+// correctionSettles is how long a correction waits for the edits of other groups that may belong to it.
+const correctionSettles = time.Minute
+
 // A stall is the last try of a window that a lane owes.
 type stall struct {
 	window  int64
@@ -40,6 +43,13 @@ func (s *step) policy(state *rulestate.Group) rules.Policy {
 		return rules.Skip
 	}
 	return rules.Owe
+}
+
+// correctable reports whether a recorder's new expression may evaluate the windows that it owes. Old thresholds must
+// not judge values in a new unit.
+func (s *step) correctable(r *rules.Rule) bool {
+	settled := s.listed.newest().UpdatedAt+correctionSettles.Milliseconds() <= s.Now()
+	return settled && !s.tenantGroups.edits().ChangeReadersOf(r, s.tenantGroups.graph())
 }
 
 // stallOn records why no rule of a lane could finish its window, and returns what the lane waits for.

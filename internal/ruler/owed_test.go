@@ -455,3 +455,42 @@ func TestAReaderWithAnOffsetSeesNoAbsenceThoughARecorderWithoutRoomIsMadeFaster(
 		assert.Empty(t, pages, "a false page")
 	}
 }
+
+// An alert comes with its recorder, whose first window is half a minute away. The recorder moves before the hold ends.
+func TestALateReaderKnowsTheFirstWindowOfARecorderThatHasLeftSince(t *testing.T) {
+	const each, other = `{record: each, expr: load}`, `{alert: High, expr: load > 5}`
+	assert.Empty(t, checkFaultsOnlyDelay(t, func(p *play) {
+		p.send(`load 0-700=1`)
+		p.putGroup("g", "1m", other)
+		p.load(`{name: reader, interval: 10s, rules: [`+other+`]}`, 1)
+		p.until(100)
+		p.fault("agents", true)
+		p.until(int((p.nodes[0].replicas[0].state.Group(1).Next-p.epoch)/1000) + 30)
+		p.putGroup("g", "1m", other+", "+each)
+		p.load(`{name: reader, interval: 10s, rules: [{alert: False, expr: absent(each)}]}`, 1)
+		p.until(300)
+		p.putGroup("new", "1m", each)
+		p.putGroup("g", "1m", other)
+		p.until(400)
+		if p.faulty {
+			p.elect(1, 9, false)
+		}
+		p.fault("agents", false)
+		p.until(420)
+		p.elect(1, 1, false)
+		p.until(600)
+	}), "a false page")
+}
+
+// The alert ends at 160 s, and stays behind with its recorder from 200 s on.
+func TestAResolutionIsStillRepeatedOnceItsRuleIsInASideLane(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly 0-100=1 100-160=9 160-600=1`)
+		w.loadRules(`{record: each, expr: costly}, {alert: High, expr: each > 5}`)
+		require.Contains(t, w.runTo(200), "resolved")
+		w.fail("kernels", true)
+		w.runTo(400)
+		assert.Len(t, w.nodes[0].replicas[0].state.Pages("acme"), 1)
+	})
+}

@@ -275,15 +275,23 @@ func forgetRemovals(in *rulestate.State, listed []*catalog.RuleGroup, version ui
 // passed a revision's end, it must know that the metrics were being recorded, or it would take a real absence for a rule that had not begun.
 func (s *Scheduler) passedByReaders(ctx context.Context, tenant string, finished []*catalog.RuleGroup) map[uint64]uint64 {
 	var recorders []rules.Flow
+	neededUntil := map[*catalog.RuleGroup]int64{}
+	listed := s.cfg.Catalog.RuleRevisions(tenant)
+	groups := byGroup(listed)
 	for _, source := range finished {
-		if flow := flowOf(s.cfg.Processors, source); flow.Records() {
+		flow := flowOf(s.cfg.Processors, source)
+		if flow.Records() {
 			recorders = append(recorders, flow)
+		}
+		neededUntil[source] = source.EndedAt
+		if next, first := s.recordersAfter(source, flow, groups[source.Created]); first != 0 {
+			recorders, neededUntil[source] = append(recorders, next), first
 		}
 	}
 	var readers []*catalog.RuleGroup
 	if len(recorders) > 0 {
 		feeds := rules.Feeds(recorders)
-		for _, source := range s.cfg.Catalog.RuleRevisions(tenant) {
+		for _, source := range listed {
 			// Asking after a group that has no flow costs less than parsing it.
 			if flow, err := rules.DecodeFlow(source.Flow); err != nil || feeds(flow) {
 				readers = append(readers, source)
@@ -297,9 +305,23 @@ func (s *Scheduler) passedByReaders(ctx context.Context, tenant string, finished
 	}
 	through := map[uint64]uint64{}
 	for _, source := range finished {
-		if slowest >= min(source.EndedAt, s.Now()) {
+		if slowest >= min(neededUntil[source], s.Now()) {
 			through[source.Created] = source.Revision
 		}
 	}
 	return through
+}
+
+// recordersAfter returns the flow of the revision that follows a superseded one, and the first window of the recording
+// rules that it adds, or 0. Only the two revisions together tell a late reader that those rules are new.
+func (s *Scheduler) recordersAfter(source *catalog.RuleGroup, flow rules.Flow, all revisions) (rules.Flow, int64) {
+	i := slices.IndexFunc(all, func(next *catalog.RuleGroup) bool { return next.Revision == source.EndedBy })
+	if i < 0 {
+		return rules.Flow{}, 0
+	}
+	next := flowOf(s.cfg.Processors, all[i])
+	for _, first := range next.AddedTo(flow, source.Created, source.EndedAt) {
+		return next, first
+	}
+	return next, 0
 }

@@ -19,6 +19,7 @@ type tenantGroups struct {
 	sources      []*catalog.RuleGroup
 	entries      map[uint64]*groupEntry
 	graph        func() *rules.Graph
+	edits        func() *rules.Edits
 
 	circlesMu sync.Mutex
 	// circles has one function for all the groups of a cycle, once one of them has asked.
@@ -87,7 +88,29 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 		}
 		return rules.NewGraph(flows)
 	})
+	b.edits = sync.OnceValue(func() *rules.Edits {
+		var edits rules.Edits
+		for _, e := range b.entries {
+			e.addEdits(&edits, p)
+		}
+		return &edits
+	})
 	return b
+}
+
+// addEdits compares the group's superseded revisions with its newest. One that is not valid has no rules.
+func (e *groupEntry) addEdits(edits *rules.Edits, p Processors) {
+	if !e.revisions[0].Superseded() {
+		return
+	}
+	var newest *rules.Group
+	for _, source := range slices.Backward(e.revisions) {
+		if g, _ := parse(p, source); !source.Superseded() {
+			newest = g
+		} else if g != nil {
+			edits.Add(g, newest)
+		}
+	}
 }
 
 // knownFlow has what any of the revisions reads and writes.
@@ -197,10 +220,12 @@ func (e *groupEntry) past(at int64, p Processors) rules.Past {
 		return rules.Past{}
 	}
 	past.Flow = e.flowAt(at, p)
-	// A rule with so late a first window has been taken out and added again.
-	past.Added = maps.Clone(past.Added)
-	maps.DeleteFunc(past.Added, func(_ rulestate.RuleKey, first int64) bool {
-		return first > at+past.Flow.Interval.Milliseconds()
-	})
+	// The rule state knows only of the rules that it has now. A revision is kept until its readers need it no more.
+	past.Added = map[rulestate.RuleKey]int64{}
+	for i, source := range e.revisions[1:] {
+		if before := e.revisions[i]; before.EndedAt <= at {
+			maps.Copy(past.Added, flowOf(p, source).AddedTo(flowOf(p, before), source.Created, before.EndedAt))
+		}
+	}
 	return past
 }

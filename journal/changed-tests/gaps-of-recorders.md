@@ -27,4 +27,7 @@ No node writes those any more.
 | The three of `earlier_builds_test.go` | Deleted. Every node that can share a cluster with this release names its voters. |
 | `TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval`, marked as W25 | Lost its mark, its name and its case of an old snapshot. It waits 10 s before the election, so that the replicas have had a chance to shorten the list. |
 
-Second reading: pending.
+Second reading: agreed. The reader compared the old tests of W22, W30, W43, W54, W92 and W93 with the new ones, and read only the new histories of the others.
+Demanding the pages and points of a run without the fault is stricter than the single page that each had. W30's demanded silence about a true breach of a stored series, which nothing should promise.
+W92's and W93's dropped case build states that version 9 cannot reach. Without room, W113's reader can only wait or judge a hole, and `TestOnlyTheReadersOfARecorderWaitForTheWindowThatItOwes` demands that the tenant is told of the wait.
+Until an upgrade is finalized these bugs remain, as in the last release, and no test marks them.

@@ -83,11 +83,9 @@ func (d *Dispatcher) stillRepeated(pages []*rulestate.Page, now int64, mono time
 
 // isInactive reports whether a page's rule still exists, and its alert is neither pending nor firing.
 func (d *Dispatcher) isInactive(page *rulestate.Page) bool {
-	g := d.State.Group(page.Rule.Group)
-	if g == nil {
-		return false
-	}
-	rule := g.Rule(page.Rule.Key)
-	_, active := rule.Alerts[string(page.Labels)]
-	return rule.Since != 0 && !active
+	return slices.ContainsFunc(d.State.Lanes(page.Rule.Group), func(lane *rulestate.Group) bool {
+		rule := lane.Rule(page.Rule.Key)
+		_, active := rule.Alerts[string(page.Labels)]
+		return rule.Since != 0 && !active
+	})
 }

@@ -93,6 +93,18 @@ func Feeds(recorders []Flow) func(Flow) bool {
 	}
 }
 
+// AddedTo returns the first window of each recording rule that an edit of a group has added at a time.
+func (f Flow) AddedTo(before Flow, group uint64, at int64) map[rulestate.RuleKey]int64 {
+	added := map[rulestate.RuleKey]int64{}
+	for _, key := range f.keys[:len(f.records)] {
+		added[key] = (&Group{Interval: f.Interval}).WindowFrom(group, at)
+	}
+	for _, key := range before.keys {
+		delete(added, key)
+	}
+	return added
+}
+
 // A Past is what was known of a group at some time, and when it began to record that.
 type Past struct {
 	Flow Flow

@@ -27,6 +27,8 @@ type Succession struct {
 	// Replaced has the rules whose expression the newest revision lacks. It gives the new one, if there is one that can
 	// be evaluated as soon as the old.
 	Replaced map[rulestate.RuleKey]*query.Prepared
+	// Corrections are the new expressions of recorders that read no other metric than before. See corrections.go.
+	Corrections map[rulestate.RuleKey]*query.Prepared
 }
 
 // SucceededBy compares a group with its later revisions, oldest first. One that is nil has no rules.
@@ -58,6 +60,14 @@ func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
 		}
 	}
 	s.Replaced = g.replacedIn(newest)
+	s.Corrections = map[rulestate.RuleKey]*query.Prepared{}
+	before := g.recorders()
+	for _, r := range newest.Rules {
+		corrects := func(old *Rule) bool { return old.Key == r.Key && r.readsNoMoreThan(old) }
+		if s.Replaced[r.Key] != nil && slices.ContainsFunc(before[r.Name], corrects) {
+			s.Corrections[r.Key] = r.Expr
+		}
+	}
 	return s
 }
 

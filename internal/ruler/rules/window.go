@@ -94,6 +94,8 @@ type Window struct {
 	policy     Policy
 	lags       []Lag
 	arrears    arrears
+	// correctable is asked only about a rule that has one of the succession's Corrections.
+	correctable func(*Rule) bool
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -334,7 +336,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	}
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
-		vector, err := w.query(ctx, store, r)
+		vector, err := w.queryOrCorrect(ctx, store, r)
 		if err != nil {
 			return rulestate.Change{}, err
 		}
