@@ -45,9 +45,8 @@ func (s *step) policy(state *rulestate.Group) rules.Policy {
 	return rules.Owe
 }
 
-// correctable reports whether a recorder's new expression may evaluate the windows that it owes. Old thresholds must
-// not judge values in a new unit.
-func (s *step) correctable(r *rules.Rule) bool {
+// Correctable implements rules.Corrector. Old thresholds must not judge values in a new unit.
+func (s *step) Correctable(r *rules.Rule) bool {
 	settled := s.listed.newest().UpdatedAt+correctionSettles.Milliseconds() <= s.Now()
 	return settled && !s.tenantGroups.edits().ChangeReadersOf(r, s.tenantGroups.graph())
 }

@@ -43,6 +43,7 @@ type costlyQuery struct {
 	failures     int
 	pause, until time.Duration
 	err          error
+	hadLastTry   bool
 }
 
 // setAside is the error of a rule that is set aside. It is the rule's own fault, and is not worth another try.
@@ -77,6 +78,16 @@ func (s *step) evaluateUnlessSetAside(ctx context.Context, expr *query.Prepared,
 		err = s.noteTooCostly(expr.String(), err, certain)
 	}
 	return nil, err
+}
+
+// GiveLastTry implements rules.Corrector.
+func (s *step) GiveLastTry(r *rules.Rule) bool {
+	costly := s.work.costly[r.Expr.String()]
+	if costly == nil || costly.hadLastTry {
+		return false
+	}
+	costly.hadLastTry, costly.until = true, s.cfg.Clock.Mono()
+	return true
 }
 
 // noteTooCostly returns the error that the rule gets for this failure.

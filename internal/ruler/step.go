@@ -289,7 +289,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external(), policy)
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
-	s.work.window.SetCorrectable(s.correctable)
+	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)

@@ -56,20 +56,36 @@ func (g *Graph) downstreamOf(recorder *Rule) (o Outputs) {
 	return o
 }
 
-// SetCorrectable tells the window how to learn whether a recorder is the only rule that its correction changes.
-func (w *Window) SetCorrectable(correctable func(*Rule) bool) { w.correctable = correctable }
+// A Corrector knows what a window cannot about the corrections of its recorders.
+type Corrector interface {
+	// Correctable reports whether the recorder is the only rule that its correction changes.
+	Correctable(r *Rule) bool
+	// GiveLastTry reports whether the rule's old expression was set aside, and may now be tried once more.
+	GiveLastTry(r *Rule) bool
+}
+
+// SetCorrector must be called if the succession has Corrections.
+func (w *Window) SetCorrector(c Corrector) { w.corrector = c }
 
 // queryOrCorrect is query for a recorder. If the rule would owe the window, its correction is tried.
 func (w *Window) queryOrCorrect(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
+	owes := func(err error) bool { return w.policy.owes(err, true) && !errors.Is(err, ErrUnreadable) }
 	vector, err := w.query(ctx, store, r)
 	correction := w.succession.Corrections[r.Key]
-	owes := w.policy == Owe && (errors.Is(err, ErrLost) || errors.Is(err, ErrSetAside))
-	if owes && correction != nil && w.correctable(r) {
-		if corrected, err := instant(ctx, store, correction, w.state.Next); err == nil {
-			return corrected, nil
+	if !owes(err) || correction == nil || !w.corrector.Correctable(r) {
+		return vector, err
+	}
+	corrected, failure := instant(ctx, store, correction, w.state.Next)
+	if failure != nil {
+		return nil, err
+	}
+	// The new expression may work only because a fault has passed.
+	if w.corrector.GiveLastTry(r) {
+		if vector, err := instant(ctx, store, r.Expr, w.state.Next); !owes(err) {
+			return vector, err
 		}
 	}
-	return vector, err
+	return corrected, nil
 }
 
 // readsNoMoreThan reports whether each of a rule's selectors is for a metric that an older rule reads too.

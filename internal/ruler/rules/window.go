@@ -94,8 +94,7 @@ type Window struct {
 	policy     Policy
 	lags       []Lag
 	arrears    arrears
-	// correctable is asked only about a rule that has one of the succession's Corrections.
-	correctable func(*Rule) bool
+	corrector  Corrector
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
