@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
@@ -42,6 +43,9 @@ func (from Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT i
 
 // endsStale reports whether a series' newest point, whose time is given, is a stale marker.
 func endsStale(s *model.Series, newest int64) bool {
+	if n := len(s.Histograms); n > 0 && tally.IsStale(s.Histograms[n-1].Data) {
+		return s.Histograms[n-1].T == newest
+	}
 	n := len(s.Points)
 	return n > 0 && value.IsStaleNaN(s.Points[n-1].V) && s.Points[n-1].T == newest
 }

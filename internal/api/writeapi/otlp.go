@@ -1,15 +1,18 @@
 package writeapi
 
 import (
+	"errors"
 	"fmt"
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
 // The codes of google.rpc.Status that OTLP's failures carry.
@@ -31,15 +34,42 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
 		return
 	}
-	if _, err := h.accept(r, tenant, decoder, decode.Identity); err != nil {
+	began := time.Now()
+	written, err := h.accept(r, tenant, decoder, decode.Identity)
+	if err != nil {
+		err = withinExportTimeout(err, time.Since(began))
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
 		return
 	}
-	reply.send(w, http.StatusOK, object{}, nil) // An empty ExportMetricsServiceResponse.
+	reply.success(w, strings.ToValidUTF8(written.Warning, "?"))
+}
+
+// withinExportTimeout shortens the Retry-After of a refusal. An SDK gives an export ten seconds, retries included, and
+// drops it at once if it is told to wait for longer than it has left. A Collector backs off by itself.
+func withinExportTimeout(err error, took time.Duration) error {
+	const lastTry, longestPause = 9 * time.Second, 3 * time.Second
+	refusal, ok := errors.AsType[*limits.Refusal](err)
+	if !ok || refusal.Final {
+		return err
+	}
+	sooner := *refusal
+	sooner.RetryAfter = min(refusal.RetryAfter, longestPause, (lastTry - took).Truncate(time.Second))
+	return &sooner
 }
 
 // An otlpReply is in the format of its request.
 type otlpReply struct{ json bool }
+
+// success answers with an ExportMetricsServiceResponse. OTLP gives a warning as a partial success that rejects nothing.
+func (o otlpReply) success(w http.ResponseWriter, warning string) {
+	if warning == "" {
+		o.send(w, http.StatusOK, object{}, nil)
+		return
+	}
+	partial := protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), warning)
+	encoded := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partial)
+	o.send(w, http.StatusOK, object{"partialSuccess": object{"errorMessage": warning}}, encoded)
+}
 
 // failure answers with a google.rpc.Status.
 func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {
