@@ -82,7 +82,7 @@ A second reader worked in the simulated world, and ran no real nodes.
 | A move to a group of one or five minutes, without faults, at nine moments and in three orders | No page in 54 runs. It pages only if the rule is added well after its deletion, or the interval is over the lookback. By its source, Prometheus marks the series stale in every such move, so this is no bug. |
 
 **A correction now makes up the owed windows,** as if it had been made when the debt began. The old expression must fail after the new has worked, so a fault that passes still changes nothing.
-Our first version lacked that last try, and the oracle caught it in 1 of 120 histories: the old expression was still set aside when the fault ended.
+Our first version lacked that last try, and the oracle caught it in 1 of 120 histories: the old expression was still set aside when the fault ended. All 120 now hold.
 Nothing is given up: the readers judge real values, and a breach in that time pages. Two corrections would page falsely, and still wait for a skip. One changes the unit, and the threshold of a reader with it. The other reads a new metric, which has no past.
 The minute's wait lets the other groups of one `rules apply` arrive. A rule that lacks room gets no such help, since its old series are partly stored and would be counted beside the new.
 
