@@ -15,7 +15,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L8: one start without the volumes made intact disks be thrown away](l8-intact-disks-are-discarded.md)
 - [L9: `recover` kept the survivor with the lowest ID, and deleted the better replica](l9-recover-keeps-the-worse-replica.md)
 - [L10: after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed](l10-a-recovered-catalog-is-behind.md)
-- [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one **(open)**](l11-recover-brings-back-deletions.md)
+- [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one](l11-recover-brings-back-deletions.md)
 - [L12: a node that began alone served an empty or old disk as complete](l12-a-node-that-began-alone.md)
 - [L13: a node that ran alone by mistake threw away a dashboard that it had acknowledged](l13-a-dashboard-saved-alone-is-discarded.md)
 - [L14: one unreadable sector in the log or a manifest stopped a node at every start](l14-an-unreadable-sector-stops-a-node.md)
@@ -69,7 +69,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L64: with one replica, nobody could find a node's disk old unless it held the catalog](l64-nobody-knows-an-only-replica.md)
 - [L65: after two hung reads a leader let no replica of that group be filled, though its followers could have done it](l65-two-hung-reads-stop-all-offers.md)
 - [L66: a backup asked no holder of a moving partition whose nodes had missed one status poll](l66-a-backup-finds-no-replica.md)
-- [L70: a recovery repeated the deletions of a copy of the cluster **(open)**](l70-a-recovery-repeats-a-copys-deletions.md)
+- [L70: a recovery repeated the deletions of a copy of the cluster](l70-a-recovery-repeats-a-copys-deletions.md)
 - [L71: a bucket that hung stopped deletions](l71-a-bucket-that-hangs-stops-deletions.md)
 - [L75: a backup dropped the mark of a recovery](l75-a-backup-drops-the-mark.md)
 - [L80: a recovery still repeated the deletions of a copy that had the original's addresses](l80-a-copy-at-the-same-addresses.md)
@@ -348,7 +348,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D24: the blocks of a partition's first seal stayed in the bucket for good if its proposal failed](d24-blocks-of-a-first-list-that-failed.md)
 - [D25: after two leaders had gone back, the earlier blocks stayed in the bucket](d25-salvage-forgets-the-predecessors.md)
 - [D26: a rescued point gave way to a later one with its timestamp](d26-rescued-points-come-last.md)
-- [D27: a majority that is given a copy of the bucket seals into the copy **(open)**](d27-majority-with-a-copy-of-the-bucket.md)
+- [D27: a majority that is given a copy of the bucket seals into the copy](d27-majority-with-a-copy-of-the-bucket.md)
 - [D28: a catalog that was kept from before a recovery could be overwritten](d28-kept-catalog-is-overwritten.md)
 - [D29: a stale leader or a failed salvage left blocks that no deletion reached](d29-uploads-under-an-unknown-id.md)
 - [D30: a damaged block kept a lost one from ever being given up](d30-damaged-block-stops-a-rescue.md)
@@ -370,20 +370,20 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D55: a log that had gone back overwrote the only sign of the later list](d55-a-saved-list-hid-the-later-one.md)
 - [D56: a healthy new cluster counted failures of its bucket](d56-a-healthy-bucket-counted-failures.md)
 - [D58: after an upgrade, a rescue kept the later of two values though a follower had all the points](d58-a-rescue-after-an-upgrade-kept-the-later-value.md)
-- [D59: a block that the log may never have accepted is kept for good, or was deleted too soon **(open)**](d59-a-block-in-doubt.md)
+- [D59: a block that the log may never have accepted is kept for good, or was deleted too soon](d59-a-block-in-doubt.md)
 - [D60: a recovered partition that had left its ID in doubt salvaged nothing](d60-no-salvage-after-a-new-id.md)
 - [D61: a stale leader could set `latest` back, and so hide the later list](d61-a-stale-leader-sets-the-pointer-back.md)
 - [D62: after a rollback, a doubt in the list kept deleted points in the bucket](d62-a-doubt-that-an-older-release-misread.md)
 - [D63: a recovered partition did not salvage blocks that a lagging listing still showed](d63-no-salvage-of-blocks-that-are-still-listed.md)
 - [D64: a log that had gone back deleted a block which only a list of another ID named](d64-a-block-of-a-former-id.md)
-- [D65: a rescue of points from before cluster version 7 can keep the later of two values **(open)**](d65-a-rescue-of-old-blocks-keeps-the-later-value.md)
+- [D65: a rescue of points from before cluster version 7 can keep the later of two values](d65-a-rescue-of-old-blocks-keeps-the-later-value.md)
 - [D66: a log that had gone back and sealed again deleted the next block](d66-sealing-again-after-a-recovery-deletes-the-next-block.md)
 - [D67: a log that had gone back and sealed again did not salvage blocks that were still listed](d67-sealing-again-after-a-recovery-salvages-nothing.md)
 - [D68: as an upgrade was finalized, an ID's milestones could end before its last list](d68-milestones-that-end-too-soon.md)
 - [D69: a milestone that could not be read counted as absent](d69-an-unread-milestone-counts-as-absent.md)
-- [D70: in a bucket that refuses what is missing, a leader that lacked a block never sealed again **(open)**](d70-a-refused-block-stops-sealing.md)
+- [D70: in a bucket that refuses what is missing, a leader that lacked a block never sealed again](d70-a-refused-block-stops-sealing.md)
 - [D71: a leader that left its ID in doubt before it had adopted its list could stop sealing](d71-a-doubt-before-a-list-is-adopted-stops-sealing.md)
-- [D72: a recovered partition salvages nothing from a list of another ID **(open)**](d72-no-salvage-from-a-list-of-another-id.md)
+- [D72: a recovered partition salvages nothing from a list of another ID](d72-no-salvage-from-a-list-of-another-id.md)
 - [D76: a leader went back to deleted blocks from one that it merely might not read](d76-going-back-from-a-refused-block.md)
 - [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
