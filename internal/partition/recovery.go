@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
@@ -27,8 +28,8 @@ func NewLifeEntry(at int64, head *shard.SavedList, deletions [][]byte) ([]byte, 
 }
 
 // NoteLoss logs a RecoveryEntry, for a leader which has found that the log has gone back.
-func (r *Replica) NoteLoss(ctx context.Context, at int64) error {
-	entry, err := RecoveryEntry(at)
+func (r *Replica) NoteLoss(ctx context.Context, at time.Time) error {
+	entry, err := RecoveryEntry(at.UnixMilli())
 	if err == nil {
 		_, err = r.proposeAndWait(ctx, entry)
 	}

@@ -48,7 +48,7 @@ func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {
 	if !open {
 		return shard.ErrNotOpen
 	}
-	return r.NoteLoss(ctx, l.time.Now().UnixMilli())
+	return r.NoteLoss(ctx, l.time.Now())
 }
 
 func (l leadership) MayWriteHead(_ context.Context, usurper bool) error {
