@@ -38,7 +38,8 @@ var ErrShared = errors.New("a node has moved, or a copy of this cluster has used
 // The original may be stopped while the copy runs, so the token is followed by the node's place. A node that starts
 // in another place than it last ran in leaves the marker too. Only an operator can tell a move from a copy.
 //
-// While the marker is there, the node that has moved, or the later of two that run at once, also writes no head.
+// Of two that run at once, the one that has moved, or else the later, also writes no head while the marker is there.
+// A node that has moved and meets no other goes on with its own heads, since containers move in ordinary operation.
 //
 // Renew is for one goroutine.
 type Claim struct {
@@ -54,7 +55,10 @@ type Claim struct {
 
 	// established says that the claim has once gone unchallenged for claimDelay.
 	established atomic.Bool
-	mayWrite    atomic.Bool
+	// isOriginal says that the node is at home, and that no other process ran there first.
+	isOriginal atomic.Bool
+	// hasRival says that another process has replaced this one's token, since the marker was last missing.
+	hasRival atomic.Bool
 }
 
 // NewClaim returns a claim that has yet to be written. The store must have a bucket.
@@ -111,9 +115,11 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
 		return false, err
 	}
-	if !bytes.Equal(found, c.token) {
+	isOwn := bytes.Equal(found, c.token)
+	if !isOwn {
 		moved := len(found) > tokenBytes && !bytes.Equal(found[tokenBytes:], c.token[tokenBytes:])
 		if err == nil && (c.written || moved) {
+			c.hasRival.Store(c.written)
 			c.isDuplicate = c.isDuplicate || (!moved && !c.established.Load())
 			if err := c.presumeHome(ctx, found[min(tokenBytes, len(found)):]); err != nil {
 				return false, err
@@ -125,8 +131,10 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 		if err := bucket.WriteRecord(ctx, cfg.Bucket, c.object, c.token); err != nil {
 			return false, err
 		}
-		c.written = true
-		c.since = cfg.Clock.Mono()
+	}
+	// The token may be there though its write seemed to fail.
+	if !isOwn || !c.written {
+		c.written, c.since = true, cfg.Clock.Mono()
 	}
 	_, err = bucket.ReadRecord(ctx, cfg.Bucket, marker)
 	unchallenged := cfg.Clock.Mono()-c.since >= claimDelay
@@ -163,7 +171,8 @@ func (c *Claim) settle(ctx context.Context) error {
 		}
 	}
 	c.isHome, c.isDuplicate = true, false
-	c.mayWrite.Store(true)
+	c.isOriginal.Store(true)
+	c.hasRival.Store(false)
 	return nil
 }
 
@@ -174,18 +183,34 @@ func (c *Claim) yieldUnlessHome(ctx context.Context) error {
 	}
 	hasMoved := err == nil && !bytes.Equal(home, c.token[tokenBytes:])
 	c.isHome = err == nil && !hasMoved
-	c.mayWrite.Store(!hasMoved && !c.isDuplicate)
+	c.isOriginal.Store(!hasMoved && !c.isDuplicate)
 	return nil
 }
 
-// MayWriteHead fails if this node may belong to a copy of the cluster. A usurper, which would replace another log's
-// head, must also have given the original time to notice it.
-func (c *Claim) MayWriteHead(usurper bool) error {
-	if !c.mayWrite.Load() {
+// IsOriginal reports whether the bucket has been read, and shows no sign that this node is a copy.
+func (c *Claim) IsOriginal() bool { return c.isOriginal.Load() }
+
+// A HeadWrite is what a leader is about to do to a partition's head.
+type HeadWrite int
+
+const (
+	// Continuing is for a log that has all that is in the head, and the same life.
+	Continuing HeadWrite = iota
+	// Fencing gives the head the life of a recovery, after which no earlier log can seal.
+	Fencing
+	// Usurping replaces another log's head, though no operator has asked for a recovery.
+	Usurping
+)
+
+// MayWriteHead fails if this node may belong to a copy of the cluster, and the write could harm the original.
+func (c *Claim) MayWriteHead(write HeadWrite) error {
+	isOriginal := c.isOriginal.Load()
+	if !isOriginal && (write != Continuing || c.hasRival.Load()) {
 		return fmt.Errorf("this node may be a copy; if the bucket has the object %s, and the node has only moved "+
 			"or no other copy will ever run again, delete that", sharedMarker(c.store.cfg.Cluster))
-	} else if usurper && !c.established.Load() {
-		return fmt.Errorf("another log has written the head, so this node waits %v for signs of a copy", claimDelay)
+	}
+	if mustWait := !isOriginal || write == Usurping; mustWait && !c.established.Load() {
+		return fmt.Errorf("this node waits %v for signs that another process runs as the same node", claimDelay)
 	}
 	return nil
 }

@@ -100,17 +100,40 @@ func TestACopyLeavesTheHeadsToTheOriginal(t *testing.T) {
 			original, copied := store.NewClaim(1, "home"), store.NewClaim(1, place)
 			run(original)
 			_, _ = copied.Renew(t.Context())
-			require.Error(t, copied.MayWriteHead(true), "before the original can have noticed")
+			require.Error(t, copied.MayWriteHead(Usurping), "before the original can have noticed")
 			run(original, copied)
-			require.NoError(t, original.MayWriteHead(true))
-			require.Error(t, copied.MayWriteHead(false))
+			require.NoError(t, original.MayWriteHead(Usurping))
+			require.Error(t, copied.MayWriteHead(Continuing))
 
 			restarted := store.NewClaim(1, place)
 			run(restarted)
-			require.Equal(t, place == "home", restarted.MayWriteHead(false) == nil, "a restart does not hide a move")
+			require.Equal(t, place == "home", restarted.MayWriteHead(Fencing) == nil, "a restart hides no move")
 			require.NoError(t, b.Delete(t.Context(), sharedMarker(0)))
 			run(restarted)
-			require.NoError(t, restarted.MayWriteHead(true), "the operator has said that there is no other")
+			require.NoError(t, restarted.MayWriteHead(Usurping), "the operator has said that there is no other")
 		})
 	}
+}
+
+func TestANodeThatMovesAgainAndAgainGoesOnWithItsOwnHeadsOnly(t *testing.T) {
+	w := newClaimWorld(t)
+	w.renew(w.start())
+	var moved *Claim
+	for _, place := range []string{"second container", "third container"} {
+		moved = w.startAt(place)
+		_, _ = moved.Renew(t.Context())
+		require.Error(t, moved.MayWriteHead(Continuing), "before an original can have noticed")
+		w.renew(moved)
+		require.NoError(t, moved.MayWriteHead(Continuing))
+		require.Error(t, moved.MayWriteHead(Fencing))
+		require.Error(t, moved.MayWriteHead(Usurping))
+	}
+
+	original := w.start()
+	w.renew(original, moved)
+	require.NoError(t, original.MayWriteHead(Continuing))
+	w.renew(moved)
+	require.Error(t, moved.MayWriteHead(Continuing), "it was a copy after all")
+	w.renew(original)
+	require.NoError(t, original.MayWriteHead(Usurping))
 }

@@ -26,6 +26,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.blocks = blocks
 	leader := leadership{node: n}
 	if n.bucket != nil {
 		leader.claim = blocks.NewClaim(n.self.ID, n.place())
@@ -42,7 +43,8 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		MayRecordLoss: func(p model.Partition) bool {
 			return len(n.catalog.Replicas(p)) == 1
 		},
-		ConfirmRetention: n.retentionConfirmer(), ConfirmBucket: blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
+		ConfirmRetention: leader.unlessCopy(n.retentionConfirmer()),
+		ConfirmBucket:    blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
 		Damaged: func(p model.Partition, _ error) {
 			// A partition's only replica cannot be repaired from another, so it goes on serving what is undamaged.
 			if len(n.catalog.Replicas(p)) != 1 {

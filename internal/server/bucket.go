@@ -23,6 +23,14 @@ func (p *process) noteBucket() {
 	}
 }
 
+// checkBucketFit fails unless the node's bucket, if it has one, is seen to do what cluster version 9 needs for sealing.
+func (n *node) checkBucketFit(ctx context.Context) error {
+	if n.bucket == nil {
+		return nil
+	}
+	return n.blocks.CheckFit(ctx)
+}
+
 // leadership is the node as a shard.Leadership.
 type leadership struct {
 	*node
@@ -51,18 +59,28 @@ func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {
 	return r.NoteLoss(ctx, l.time.Now())
 }
 
-func (l leadership) MayWriteHead(_ context.Context, usurper bool) error {
+func (l leadership) MayWriteHead(_ context.Context, write blockstore.HeadWrite) error {
 	if recorded := l.catalog.Bucket(); recorded != "" && !bucket.SameAddress(recorded, l.cfg.Bucket) {
 		return fmt.Errorf("the cluster's bucket is %s, and this node's is %s; correct its --bucket, or if the cluster "+
 			"has moved, say so with PUT /admin/bucket", recorded, l.cfg.Bucket)
 	}
-	return l.claim.MayWriteHead(usurper)
+	return l.claim.MayWriteHead(write)
+}
+
+// unlessCopy keeps a node that may be a copy from dropping expired points. That takes no cut, so the original would
+// take such a head for its own, whatever retention or date the copy had.
+func (l leadership) unlessCopy(confirmRetention func(context.Context) bool) func(context.Context) bool {
+	return func(ctx context.Context) bool {
+		mayBeCopy := l.claim != nil && !l.clusterVersion().WritesV8() && !l.claim.IsOriginal()
+		return !mayBeCopy && confirmRetention(ctx)
+	}
 }
 
 // recordBucket gives the catalog its first address of a bucket, once this node's works and another node uses it too.
 func (l leadership) recordBucket(ctx context.Context, blocks *blockstore.Store) error {
 	for l.catalog.Bucket() == "" && clock.Sleep(ctx, time.Second) {
-		if !l.clusterVersion().WritesV8() && l.claim.MayWriteHead(false) == nil && blocks.ConfirmShared(ctx, 0) == nil {
+		writesHeads := !l.clusterVersion().WritesV8() && l.claim.MayWriteHead(blockstore.Continuing) == nil
+		if writesHeads && blocks.ConfirmShared(ctx, 0) == nil {
 			// The next turn tries again.
 			_ = l.catalog.Apply(ctx, catalog.Change{SetBucket: &catalog.SetBucket{URL: l.cfg.Bucket, IfUnset: true}})
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // This release writes no format older than cluster version 8, so it cannot share a cluster that is below that version
@@ -37,8 +38,8 @@ func (n *node) finishFullStop(ctx context.Context) error {
 	for n.catalog.Versions().NeedsFullStop() {
 		// This disk may be an old one, in a cluster that has since risen and must wait for its operator to finalize.
 		if n.catalog.Sync(ctx) == nil {
-			if v := n.catalog.Versions(); v.NeedsFullStop() && v.Target < newest && n.catalog.AllSupport(newest) {
-				_ = n.catalog.Apply(ctx, catalog.Change{Finalize: newest}) // The next turn tries again.
+			if v := n.catalog.Versions(); v.NeedsFullStop() && v.Target < release.V8 && n.catalog.AllSupport(newest) {
+				_ = n.catalog.Apply(ctx, catalog.Change{Finalize: n.fullStopTarget(ctx)}) // The next turn tries again.
 			}
 		}
 		if !clock.Sleep(ctx, time.Second) {
@@ -47,4 +48,14 @@ func (n *node) finishFullStop(ctx context.Context) error {
 	}
 	n.inFullStop.Store(false)
 	return nil
+}
+
+// fullStopTarget is the newest version at which the cluster is sure to go on sealing.
+func (n *node) fullStopTarget(ctx context.Context) release.Version {
+	if err := n.checkBucketFit(ctx); err != nil {
+		n.cfg.Logger.Warn("the upgrade stops at cluster version 8; mend the bucket, and run tidemark upgrade finalize",
+			"error", err)
+		return release.V8
+	}
+	return n.self.Supports.Newest
 }

@@ -44,8 +44,8 @@ type Leadership interface {
 	Confirm(context.Context, model.Partition) (Standing, error)
 	// NoteLoss logs that the partition may lack acknowledged points, so that its answers are marked.
 	NoteLoss(context.Context, model.Partition) error
-	// MayWriteHead fails if the node or its bucket may be a copy. A usurper is about to replace another log's head.
-	MayWriteHead(ctx context.Context, usurper bool) error
+	// MayWriteHead fails if the node or its bucket may be a copy.
+	MayWriteHead(ctx context.Context, write blockstore.HeadWrite) error
 }
 
 // soleLeadership is that of a shard which has no log but its callers.
@@ -54,8 +54,8 @@ type soleLeadership struct{}
 func (soleLeadership) Confirm(context.Context, model.Partition) (Standing, error) {
 	return Standing{}, nil
 }
-func (soleLeadership) NoteLoss(context.Context, model.Partition) error { return errors.ErrUnsupported }
-func (soleLeadership) MayWriteHead(context.Context, bool) error        { return nil }
+func (soleLeadership) NoteLoss(context.Context, model.Partition) error          { return errors.ErrUnsupported }
+func (soleLeadership) MayWriteHead(context.Context, blockstore.HeadWrite) error { return nil }
 
 var (
 	errBucketUnusable = errors.New("the bucket cannot be used")
@@ -199,7 +199,22 @@ func (c *commit) confirm() (Standing, error) {
 	return standing, err
 }
 
-func (c *commit) mayWrite() error { return c.store.cfg.Leadership.MayWriteHead(c.ctx, false) }
+func (c *commit) mayWrite() error {
+	return c.store.cfg.Leadership.MayWriteHead(c.ctx, c.kindOfWrite(c.head))
+}
+
+// kindOfWrite says what it means for this log to replace a head, which is nil if it is lost.
+func (sh *Shard) kindOfWrite(head *SavedList) blockstore.HeadWrite {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	switch {
+	case sh.life > cmp.Or(head, &SavedList{}).Life:
+		return blockstore.Fencing
+	case head != nil && !sh.cuts.shares(head.cuts, head.cuts.last):
+		return blockstore.Usurping
+	}
+	return blockstore.Continuing
+}
 
 // writeHead replaces the head that was loaded. The list's blocks must be in the bucket.
 func (c *commit) writeHead(list *block.List) error {

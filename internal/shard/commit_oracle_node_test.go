@@ -103,7 +103,8 @@ func (n *sagaNode) step() {
 // restart has the node go on from any replica's snapshot. The last of three may be given a copy of the bucket.
 func (n *sagaNode) restart() {
 	n.Bucket = n.bucket()
-	if n.id == 2 && n.shard.HasHead() && n.oneIn(2) {
+	if n.id == 2 && n.oneIn(2) {
+		n.hadCopyWithoutHead = n.hadCopyWithoutHead || n.isUpgraded && !n.shard.HasHead()
 		n.Bucket = bucket.InFolder(n.objects.Crash(nil))
 		n.note("used a copy of the bucket", true)
 	}
@@ -158,6 +159,9 @@ func (n *sagaNode) propose(_ context.Context, encoded []byte) error {
 	list := decodeList(n.t, encoded)
 	n.t.Logf("log %d is offered %s", n.log.id, describe(list))
 	n.note("took over from version 8", list.HasHead() && !n.shard.HasHead() && list.ID == n.shard.logged.ID)
+	for _, m := range list.Blocks {
+		n.mayDangle[m.Name] = n.mayDangle[m.Name] || n.hadCopyWithoutHead && !list.HasHead()
+	}
 	n.log.add(func(sh *Shard) { sh.Publish(list) })
 	if err := n.reachLog(); err != nil {
 		return err
@@ -183,7 +187,7 @@ func (n *sagaNode) NoteLoss(context.Context, model.Partition) error {
 	return nil
 }
 
-func (n *sagaNode) MayWriteHead(context.Context, bool) error { return nil }
+func (n *sagaNode) MayWriteHead(context.Context, blockstore.HeadWrite) error { return nil }
 
 func (n *sagaNode) Self() rpc.NodeID                        { return n.id }
 func (n *sagaNode) Handle(method rpc.Method, h rpc.Handler) { n.serve[method] = h }

@@ -28,6 +28,8 @@ import (
 
 var headSeeds = flag.Int("head-seeds", 8, "how many seeds TestTheHeadKeepsEverySealedPointThroughAnyHistory runs")
 
+var headV8Steps = flag.Int("head-v8-steps", 150, "how many of its 1,000 steps an upgraded history spends at version 8")
+
 // A fact is one point. No two have the same time, so one that turns up under another series or tenant is noticed.
 type fact struct {
 	tenant, series string
@@ -65,6 +67,11 @@ type saga struct {
 	late []func()
 	// listing is an old one.
 	listing []string
+
+	// mayDangle has the blocks that a list of version 8 has named since a replica had a copy of the bucket. The
+	// bucket may lack those (bug D330), though none of their points.
+	mayDangle                      map[string]bool
+	isUpgraded, hadCopyWithoutHead bool
 
 	live  *sagaLog
 	nodes []*sagaNode
@@ -253,8 +260,8 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 		s.note("opened a shard from the head", isCovered)
 		sh.Recover(life, head, func() {})
 	}, func(e *expectation) {
-		if d.from.id < head.Term || d.life < head.Life {
-			// Its log was given up for the head's, and with that its deletions and unsealed points.
+		if d.from.id < head.Term && d.life == head.Life {
+			// Old disks have gone on in its place without a recovery, and the head cannot show where they parted.
 			maps.DeleteFunc(e.kept, func(f fact, _ bool) bool { return !sealed[f] })
 			clear(e.deleted)
 		}
@@ -308,11 +315,19 @@ func (s *saga) answers(store *Store) (facts, error) {
 	return all, nil
 }
 
-func (s *saga) pointsOf(list *SavedList) facts {
-	for _, m := range list.Blocks.Blocks {
-		file, err := s.objects.Open(path.Join(sagaFolder, m.Name))
-		require.NoError(s.t, err, "a list in the bucket names a block that is missing")
+func (s *saga) isMissing(m *block.Meta) bool {
+	file, err := s.objects.Open(path.Join(sagaFolder, m.Name))
+	if err == nil {
 		require.NoError(s.t, file.Close())
+	}
+	return err != nil
+}
+
+func (s *saga) pointsOf(list *SavedList) facts {
+	present := *list.Blocks
+	present.Blocks = slices.DeleteFunc(slices.Clone(present.Blocks), s.isMissing)
+	for _, m := range list.Blocks.Blocks {
+		require.True(s.t, present.Names(m.Name) || s.mayDangle[m.Name], "a list names %s, which is missing", m.Name)
 	}
 	if all, isKnown := s.points[string(list.State)]; isKnown {
 		return all
@@ -321,6 +336,8 @@ func (s *saga) pointsOf(list *SavedList) facts {
 	sh, err := New(Config{Blocks: blocks}).Open(0, dir, list.State)
 	require.NoError(s.t, err)
 	defer sh.Close()
+	sh.served.release()
+	sh.served = sh.acquire(&present)
 	all, err := s.answers(sh.store)
 	require.NoError(s.t, err)
 	s.points[string(list.State)] = all
@@ -377,6 +394,26 @@ func (s *saga) check(n *sagaNode) error {
 	return nil
 }
 
+// giveUpDanglingBlocks is the operator's remedy for bug D330: each replica leads in turn, and gives up the blocks that
+// are missing. No point is excused for it. What still fails afterwards is found by heal.
+func (s *saga) giveUpDanglingBlocks() {
+	for _, n := range slices.Repeat(s.live.nodes, 3) {
+		n.catchUp()
+		for progress := true; progress; {
+			progress, _ = n.shard.Compact(s.t.Context(), s.now.Load(), n.propose)
+		}
+		for _, m := range n.shard.served.Blocks {
+			for _, other := range s.live.nodes {
+				other.catchUp()
+			}
+			if s.mayDangle[m.Name] && s.isMissing(m) {
+				s.t.Logf("giving up %s: %v", m.Name, n.shard.GiveUp(s.t.Context(), m.Name, n.propose))
+			}
+		}
+	}
+	s.live.nodes[0].catchUp()
+}
+
 // heal ends the faults. Everything must then be sealed, and nothing else of the line be left in the bucket.
 func (s *saga) heal() {
 	s.calm, s.version = true, release.V9
@@ -388,6 +425,9 @@ func (s *saga) heal() {
 		n.Bucket = s.bucket()
 		n.start(n.disk, n.snapshot)
 		n.catchUp()
+	}
+	if s.hadCopyWithoutHead {
+		s.giveUpDanglingBlocks()
 	}
 	leader := s.live.nodes[0]
 	for steps, progress := 0, true; progress; steps++ {
@@ -426,12 +466,12 @@ func runSaga(t *testing.T, seed uint64) (reached map[string]int) {
 	s := &saga{
 		t: t, rng: rand.New(rand.NewPCG(seed, 2)), objects: vfstest.NewMemory(), version: release.V8,
 		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{}, owed: facts{},
-		points: map[string]facts{},
+		points: map[string]facts{}, mayDangle: map[string]bool{}, isUpgraded: seed%3 == 0,
 	}
 	s.now.Store(start)
 	s.begin(&sagaLog{id: 1}, sagaDisk{files: vfstest.NewMemory()})
 	for s.steps < 1000 {
-		if isUpgraded := seed%3 == 0; !isUpgraded || s.steps > 150 {
+		if !s.isUpgraded || s.steps > *headV8Steps {
 			s.version = release.V9
 		}
 		s.step()

@@ -309,3 +309,21 @@ func TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown(t *testing.T)
 	its.Replace(copied)
 	require.Equal(t, 1, refilled.points(t))
 }
+
+// The partition was recovered from a replica that lacked a point. Then a lost node turns up, and is recovered instead.
+func TestADiskFromBeforeARecoveryKeepsThePointsThatTheRecoveredLogLacked(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasWithAHead(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	appendNamed(r[1].Shard, "red", longAgo, "only here")
+	r[0].Recover(1, r[0].head(t), func() {})
+	sealValue(t, r[:1], start, 1)
+
+	head := r[1].head(t)
+	r[1].Recover(2, head, func() {})
+	require.Equal(t, blockstore.Fencing, r[1].kindOfWrite(head))
+	settleBlocks(t, r[1].Shard, start)
+	require.NoError(t, r[1].SaveHead(t.Context(), publishTo(t, r[1:])))
+	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1)
+	require.Contains(t, r[1].objects(t), head.Blocks.AsideName())
+}

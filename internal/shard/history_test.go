@@ -87,7 +87,7 @@ func (m *member) NoteLoss(context.Context, model.Partition) error {
 	return nil
 }
 
-func (m *member) MayWriteHead(context.Context, bool) error { return nil }
+func (m *member) MayWriteHead(context.Context, blockstore.HeadWrite) error { return nil }
 
 func (m *member) dir() vfs.FS { return vfs.Sub(m.disk, "replica") }
 

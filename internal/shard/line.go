@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
@@ -15,8 +16,7 @@ import (
 // the head is lost, or if the log has gone back. This is the one list that is logged before it is the head, so that
 // only one leader's is. It gets a new ID, since objects that this log knows nothing of may have the old one.
 func (c *commit) beginLine() error {
-	wentBackUnawares := c.head != nil && c.lacksUnawares(c.head)
-	if wentBackUnawares {
+	if wentBackUnawares := c.kindOfWrite(c.head) == blockstore.Usurping; wentBackUnawares {
 		if err := c.noteLoss(); err != nil {
 			return err
 		}
@@ -31,7 +31,7 @@ func (c *commit) beginLine() error {
 	}
 	wentBack := c.head != nil || c.base.HasSuccessor(objects) || c.base.LacksSetAside(objects)
 	c.anyBucket = c.anyBucket || wentBack
-	if err := c.checkBucketForLine(wentBackUnawares); err != nil {
+	if err := c.checkBucketForLine(); err != nil {
 		return err
 	}
 	next := c.base.BeginLine(objects)
@@ -58,21 +58,14 @@ func (c *commit) beginLine() error {
 	return c.writeHead(c.base)
 }
 
-// lacksUnawares reports whether the log lacks one of a head's cuts, and no recovery has said so since.
-func (sh *Shard) lacksUnawares(head *SavedList) bool {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.life <= head.Life && !sh.cuts.shares(head.cuts, head.cuts.last)
-}
-
 // checkBucketForLine fails unless this is the cluster's bucket, and it works, and the head is still as it was loaded.
-func (c *commit) checkBucketForLine(usurper bool) error {
+func (c *commit) checkBucketForLine() error {
 	if len(c.base.Blocks) > 0 && !c.anyBucket {
 		if found, err := c.findInBucket(c.ctx, c.base.Blocks); len(found) == 0 {
 			return cmp.Or(err, errWrongBucket)
 		}
 	}
-	if err := c.store.cfg.Leadership.MayWriteHead(c.ctx, usurper); err != nil {
+	if err := c.mayWrite(); err != nil {
 		return err
 	}
 	if err := c.blocks.ConfirmSameBucket(c.ctx); err != nil {

@@ -35,7 +35,9 @@ func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
 	if ranSince && !sh.cuts.shares(head.cuts, head.cuts.last) {
 		return false, false
 	}
-	return sh.cuts.shares(head.cuts, head.Blocks.Sealed), sh.period.number <= head.Blocks.Sealed
+	// A later life may have gone on from a replica that lacked some of this log's points.
+	mayHaveParted := sh.life < head.Life && sh.serial > 0
+	return sh.cuts.shares(head.cuts, head.Blocks.Sealed), !mayHaveParted && sh.period.number <= head.Blocks.Sealed
 }
 
 // takeListOf logs a head's list, and repeats the head's deletions that the log lacks.

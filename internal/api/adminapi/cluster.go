@@ -26,11 +26,14 @@ type server struct {
 	catalog *catalog.Catalog
 	network *rpc.Network
 	meter   *usage.Meter
+	// checkBucket fails unless the newest cluster version can seal into the bucket.
+	checkBucket func(context.Context) error
 }
 
 // Routes returns the endpoints under /admin/nodes, /admin/upgrade, /admin/partitions, /admin/tenants and /admin/usage.
-func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter) []rest.Route {
-	s := server{c, network, meter}
+func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkBucket func(context.Context) error,
+) []rest.Route {
+	s := server{c, network, meter, checkBucket}
 	return []rest.Route{
 		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
 		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},

@@ -98,6 +98,11 @@ func (s server) finalize(w http.ResponseWriter, r *http.Request, _ string) {
 				return
 			}
 		}
+		if err := s.checkBucket(r.Context()); err != nil {
+			rest.Fail(w, http.StatusConflict, "version %d could not seal into the bucket, so nothing has changed: %v",
+				u.NewestVersion, err)
+			return
+		}
 		if !s.change(w, r, catalog.Change{Finalize: u.NewestVersion}) {
 			return
 		}

@@ -1,0 +1,187 @@
+//go:build slow
+
+package cluster
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// sealingInto describes a cluster with one partition, which is on every node.
+func sealingInto(bucket string, nodes int) localcluster.Config {
+	args := func(int) []string { return []string{"--block-duration", "2s", "--bucket", bucket} }
+	return localcluster.Config{Nodes: nodes, Replicas: max(3, nodes), Partitions: 1, Args: args}
+}
+
+// sealMore writes ten points of a tenant, and waits until a restore from the bucket would give them.
+func sealMore(t *testing.T, n *localcluster.Node, bucket, tenant string) {
+	writeHosts(t, n, tenant, "m", 10, time.Now())
+	probe := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	defer probe.Kill()
+	cluster := blockstore.ClusterFolder(uint64(savedCatalog(t, n).InitialCluster.Cluster.ID))
+	command := "restore --tenant " + tenant + " --from-bucket " + bucket + " --cluster-id " + cluster
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		shell{node: probe}.run(t, command, 0, "10 points")
+	}, waitLimit, time.Second)
+}
+
+func requireNothingSetAside(t *testing.T, root string) {
+	setAside, _ := filepath.Glob(root + "/*/0000/*saved.list")
+	require.Empty(t, setAside)
+}
+
+// Nothing tells a recreated container from a copy whose original is stopped, until that original returns.
+func TestANodeThatHasMovedSealsIntoTheBucketAndCostsItsOriginalNoPoint(t *testing.T) {
+	t.Parallel()
+	bucket := "file://" + t.TempDir()
+	original := clustertest.Start(t, sealingInto(bucket, 1)).Nodes[0]
+	moved := clustertest.Start(t, sealingInto("file://"+t.TempDir(), 1)).Nodes[0]
+	moved.Stop()
+	sealMore(t, original, bucket, "before")
+	original.Stop()
+
+	require.NoError(t, moved.RestoreDisk(original.Data))
+	moved.Command = append(moved.Command, "--bucket", bucket)
+	require.NoError(t, moved.Restart(patiently(t)))
+	sealMore(t, moved, bucket, "after")
+	team{t: t, url: moved.URL}.must("DELETE", "/admin/tenants/before", "")
+	sealMore(t, moved, bucket, "last")
+	moved.Kill()
+
+	require.NoError(t, original.Restart(patiently(t)))
+	sealMore(t, original, bucket, "back")
+	acceptLoss(t, []*localcluster.Node{original})
+	require.Equal(t, 10, countPoints(t, original, "before", "m"))
+}
+
+// The partition is idle, so no cut shows the original that another log has written its head.
+func TestACopyWithAShorterRetentionExpiresNothingInTheOriginalsBucket(t *testing.T) {
+	t.Parallel()
+	cfg := sealingInto("file://"+t.TempDir(), 1)
+	original, copied := clustertest.Start(t, cfg).Nodes[0], clustertest.Start(t, cfg).Nodes[0]
+	copied.Stop()
+	writeHosts(t, original, "a", "m", 10, time.Now().Add(-5*24*time.Hour))
+	awaitSealed(t, original)
+	original.Stop()
+
+	require.NoError(t, copied.RestoreDisk(original.Data))
+	require.NoError(t, copied.Restart(patiently(t)))
+	team{t, copied.URL, "a"}.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
+	time.Sleep(75 * time.Second) // This covers the claim's 40 seconds, and the compactor's longest backoff.
+	copied.Kill()
+
+	require.NoError(t, original.Restart(patiently(t)))
+	time.Sleep(5 * time.Second) // A new leader logs the head's list at once.
+	require.Equal(t, 10, countPoints(t, original, "a", "m"))
+}
+
+func TestAnUpgradeStaysAtVersion8WhileTheBucketIgnoresConditions(t *testing.T) {
+	t.Parallel()
+	for name, commit := range map[string]string{"rolling": clustertest.LastRelease, "full stop": version1Commit} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startProxiedS3(t, "")
+			var blockWrites atomic.Int64
+			s.set(func(_ http.ResponseWriter, r *http.Request, _ func() *httptest.ResponseRecorder) bool {
+				r.Header.Del("If-Match")
+				if r.Method == http.MethodPut && filepath.Ext(r.URL.Path) == ".block" {
+					blockWrites.Add(1)
+				}
+				return false
+			})
+			cfg := sealingInto("s3://metrics/history", 1)
+			cfg.Binary, cfg.Env = clustertest.BuildCommit(t, commit), s.env
+			c := clustertest.Start(t, cfg)
+			n := c.Nodes[0]
+			restartAllWith(t, c, clustertest.Binary(t))
+			eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
+			shell{node: n}.run(t, "upgrade finalize", 1, "conditional writes")
+			writeHosts(t, n, "a", "m", 10, time.Now())
+			awaitSealed(t, n)
+			require.Positive(t, blockWrites.Load())
+
+			s.set(nil)
+			shell{node: n}.run(t, "upgrade finalize", 0)
+			awaitFinalized(t, n)
+		})
+	}
+}
+
+func TestAnOldDiskBesideAHealthyMajorityOnlyCatchesUpWithTheBucket(t *testing.T) {
+	t.Parallel()
+	root, disk := t.TempDir(), filepath.Join(t.TempDir(), "disk")
+	bucket := "file://" + root
+	c := clustertest.Start(t, sealingInto(bucket, 3))
+	old := c.Nodes[0]
+	sealMore(t, old, bucket, "before")
+	old.Kill()
+	require.NoError(t, old.SaveDisk(disk))
+	require.NoError(t, old.Restart(patiently(t)))
+	sealMore(t, old, bucket, "between")
+	old.Kill()
+	require.NoError(t, old.RestoreDisk(disk))
+	require.NoError(t, old.Restart(patiently(t)))
+	settle(t, 3, c.Nodes...)
+	awaitUp(t, c.Nodes...)
+
+	c.Nodes[1].Stop() // Each head now needs the word of the old disk's node.
+	sealMore(t, old, bucket, "after")
+	for _, id := range []string{"before", "between", "after"} {
+		require.Equal(t, 10, countPoints(t, old, id, "m"))
+	}
+	requireNothingSetAside(t, root)
+}
+
+// Two of five nodes miss several cuts, so the one whose log is kept has its shard opened from the head.
+func TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	bucket := "file://" + root
+	c := clustertest.Start(t, sealingInto(bucket, 5))
+	left, lost := c.Nodes[:2], c.Nodes[2:]
+	team{t, left[0].URL, "a"}.must("POST", "/prometheus/config/v1/rules/n",
+		`{name: g, interval: 1s, rules: [{record: hosts, expr: count(m)}]}`)
+	awaitRecorded := func(n *localcluster.Node, hosts string) {
+		eventually(t, func(t *assert.CollectT) {
+			a := call("GET", n.URL+"/api/v1/query?query=max_over_time(hosts[1h])", "", "X-Scope-OrgID", "a")
+			require.Contains(t, a.body, `,"`+hosts+`"]`)
+		})
+	}
+	writeHosts(t, left[0], "a", "m", 3, time.Now())
+	awaitRecorded(left[0], "3")
+	left[0].Stop()
+	sealMore(t, lost[0], bucket, "first")
+	left[1].Stop()
+	writeHosts(t, lost[0], "a", "m", 5, time.Now())
+	sealMore(t, lost[0], bucket, "second")
+	c.Kill()
+
+	recoverWithout(t, lost, left)
+	writeHosts(t, left[0], "a", "m", 7, time.Now())
+	awaitRecorded(left[0], "7")
+	sealMore(t, left[0], bucket, "third")
+	for _, n := range left {
+		require.Equal(t, 3+5+7, countPoints(t, n, "a", "m"))
+		require.Equal(t, 10, countPoints(t, n, "second", "m"))
+		recorded := decode[reading](t, team{t, n.URL, "a"}.call("GET", "/api/v1/query?query=hosts[1h]", ""))
+		require.Len(t, recorded.Data.Result, 1)
+		points := recorded.Data.Result[0].Values
+		for i, point := range points[1:] {
+			require.InDelta(t, points[i][0].(float64)+1, point[0], 0.01, "a window is missing or repeated")
+			require.GreaterOrEqual(t, point[1], points[i][1], "a window has missed some hosts")
+		}
+	}
+	requireNothingSetAside(t, root)
+}
