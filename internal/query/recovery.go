@@ -43,6 +43,7 @@ func (r *read) coverRecoveries() {
 		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.At).Add(scan.FurthestAhead)) > r.retentionInForce() {
 			continue
 		}
+		r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, rec.At)
 		if r.options.Background || r.acceptsLoss(rec.At) {
 			continue
 		}

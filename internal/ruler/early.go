@@ -129,6 +129,7 @@ func (s earlyStore) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
+	s.noteRecovery(answer)
 	matrix, ok := answer.Value.(promql.Matrix)
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
@@ -137,7 +138,7 @@ func (s earlyStore) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.
 }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
-	if err := s.commit(ctx, op); err != nil {
+	if err := s.commit(ctx, s.withRecovery(op)...); err != nil {
 		return err
 	}
 	if state := s.state(); state == nil || state.Next != op.Expect || state.Revision != op.Revision {

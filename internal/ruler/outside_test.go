@@ -157,7 +157,7 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
 	}
-	coverage := query.Coverage{Complete: true}
+	coverage := query.Coverage{Complete: true, LatestRecovery: max(w.recovered[0].Load(), w.recovered[1].Load())}
 	q, err := w.prepare(ctx, r, querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
 		lagging := querytest.Lagging(o.Outlook, found, w.isRecorded)
@@ -262,6 +262,10 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 			w.firing[key] = a.StartsAt
 			w.heard = append(w.heard, event{key, "fires: " + a.Annotations["cause"]})
 			w.remedy = a.Annotations["remedy"]
+		case firing && name == recoveredAlert && !wasFiring:
+			w.firing[key] = a.StartsAt
+			w.heard = append(w.heard, event{key, "fires: " + a.Annotations["summary"]})
+			w.heard = append(w.heard, w.readReport(r.URL.Host, a.Annotations["spells"])...)
 		case firing && name != delayedAlert && !since.Equal(a.StartsAt):
 			w.firing[key] = a.StartsAt
 			text := "fires from " + w.format(a.StartsAt.UnixMilli())

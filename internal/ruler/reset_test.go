@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ const highGroup = `{name: g, interval: 10s, rules: [{alert: High, expr: load > 5
 
 // resetPartition starts partition 0 again without its rule state, and gives it a leader.
 func (w *world) resetPartition() {
+	w.recovered[0].Store(time.Now().UnixMilli() + w.ahead.Load())
 	for i, n := range w.nodes {
 		n.stop()
 		w.mu.Lock()
@@ -46,7 +48,7 @@ func TestAPartitionThatIsResetSendsThePagesThatItOwed(t *testing.T) {
 				require.NotContains(t, w.runTo(1000), "a: High")
 				w.resetPartition()
 				holdUp(w, false)
-				pages := w.runTo(1400)
+				pages := pagedOrListed(w.runTo(1400))
 				assert.Regexp(t, `a: High{host="b".* fires from 400s\na: High{host="b".* resolved at 460s`, pages, "a missed page")
 			})
 		})
@@ -87,6 +89,7 @@ func TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay(t *testing.T) {
 				w.resetPartition()
 				pages := rulePages(w.runTo(2200))
 				assert.Contains(t, pages, `High{host="a"} resolved at`, "a missed resolution")
+				pages = pagedOrListed(pages)
 				assert.Regexp(t, `(?s)High{host="b"} fires from 1000s\n.*High{host="b"} resolved at 1050s`, pages, "a missed page")
 			})
 		})
@@ -119,7 +122,7 @@ func TestAPartitionThatIsResetPagesForTheMinutesThatAWrongDateHadPassed(t *testi
 				setBackAndLose(w)
 				require.NotContains(t, pages+w.runTo(1000), "High")
 				w.resetPartition()
-				assert.Contains(t, w.runTo(1100), `High{host="a"} fires from 400s`, "a missed page")
+				assert.Contains(t, pagedOrListed(w.runTo(1100)), `High{host="a"} fires from 400s`, "a missed page")
 			})
 		})
 	}
@@ -142,13 +145,14 @@ func TestAPartitionThatIsResetSendsAnOwedPageOfWhosePointsSomeAreLost(t *testing
 				w.send(`load{host="a"} 0-400=1 400-500=9`)
 				w.resetPartition()
 				w.fail("a", false)
-				assert.Contains(t, w.runTo(1400), `a: High{host="a"} fires from 400s`, "a missed page")
+				assert.Contains(t, pagedOrListed(w.runTo(1400)), `a: High{host="a"} fires from 400s`, "a missed page")
 			})
 		})
 	}
 }
 
-// The partition is lost amid random faults. Every page and resolution that would have come without them still does, and no other.
+// The partition is lost amid random faults. Every page and resolution that would have come without them still does,
+// or is listed, and no other. No rule's alert is left firing.
 func TestAResetAmidFaultsLosesNoPage(t *testing.T) {
 	t.Parallel()
 	history := func(t *testing.T, seed uint64, faulty bool) (pages []string) {
@@ -176,11 +180,44 @@ func TestAResetAmidFaultsLosesNoPage(t *testing.T) {
 			for _, what := range troubles {
 				w.fail(what, false)
 			}
-			pages = slices.Compact(slices.Sorted(strings.Lines(rulePages(heard + w.runTo(3000)))))
+			pages = slices.Compact(slices.Sorted(strings.Lines(rulePages(pagedOrListed(heard + w.runTo(3000))))))
+			w.heardMu.Lock()
+			defer w.heardMu.Unlock()
+			for alert := range w.firing {
+				assert.Contains(t, alert, "a: Tidemark", "seed %d", seed) // A reset may forget those, which then lapse.
+			}
 		})
 		return pages
 	}
 	for seed := range *histories {
 		require.Equal(t, history(t, seed, false), history(t, seed, true), "seed %d", seed)
+	}
+}
+
+// The breach pages and resolves long before the partition loses its replicas.
+func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"the group stays":      func(*world) {},
+		"the group is deleted": func(w *world) { w.delete("g") },
+		"the group is deleted and the catalog revived": func(w *world) {
+			w.delete("g")
+			w.reviveCatalog(w.copyOfCatalog())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-100=1 100-160=9 160-1500=1`)
+				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+				require.Contains(t, w.runTo(1000), "resolved")
+				w.elect(0, 9, false)
+				w.runTo(1010)
+				meanwhile(w)
+				w.resetPartition()
+				pages := w.runTo(1300)
+				assert.NotRegexp(t, `High{.*} (fires|resolved)`, pages, "a page is repeated")
+				assert.Contains(t, pages, `High{host="a"} is listed from 100s to 160s`)
+			})
+		})
 	}
 }

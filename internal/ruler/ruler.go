@@ -129,6 +129,8 @@ type Replica interface {
 	// Mark is the tenant's watermark in this partition, and Clock the partition's clock.
 	Mark(t *tenant.Tenant) int64
 	Clock() int64
+	// RecoveredAt is the time of the partition's latest recovery, or 0.
+	RecoveredAt() int64
 }
 
 // ReplicasOf returns Config.Replicas for a node's partitions.

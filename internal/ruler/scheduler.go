@@ -161,7 +161,8 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
-		Expr: func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Partition: r.ID(),
+		Expr:      func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type work struct {
 	// changed and members are the group's last change and the lane's members, as of the last step.
 	changed, members uint64
 	stall            stall
+	// recoveredAt is the latest recovery that the lane's answers have told of.
+	recoveredAt int64
 
 	took time.Duration
 }
@@ -129,9 +132,9 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	}
 	due, err = s.advance(ctx, state)
 	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
-		return immediately, s.oweHandover(ctx, state, owed)
+		due, err = immediately, s.oweHandover(ctx, state, owed)
 	}
-	return due, err
+	return due, cmp.Or(err, s.releaseHeld(ctx))
 }
 
 // advance does what the group's state calls for. That is nil for a new group.
@@ -272,7 +275,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if s.onTime {
 		time.Sleep(untilBatch(s.cfg.Clock.Now(), 0))
 	}
-	if err := s.commit(ctx, outcome.Ops...); err != nil {
+	if err := s.commit(ctx, s.withRecovery(outcome.Ops...)...); err != nil {
 		return err
 	}
 	s.noteEvaluated(state, took)
@@ -356,6 +359,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	answers := make([]*query.Answer, len(requests))
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
+		s.noteRecovery(a)
 		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
@@ -374,6 +378,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if err != nil {
 		return nil, err
 	}
+	s.noteRecovery(answer)
 	s.stalled = s.stalled || len(answer.Unreadable) > 0
 	if answer.Lost {
 		return nil, rules.ErrLost

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -320,35 +319,6 @@ func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 				}
 				assert.Empty(t, w.runTo(900), "a page is repeated")
 				assert.Empty(t, w.copyOfCatalog().Superseded[w.tenant.ID], "a revision is never finished")
-			})
-		})
-	}
-}
-
-// The breach pages and resolves long before the partition loses its replicas.
-func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
-	if knownbug.Open(t, "W91", "a page is repeated") {
-		return
-	}
-	for name, meanwhile := range map[string]func(*world){
-		"the group stays":      func(*world) {},
-		"the group is deleted": func(w *world) { w.delete("g") },
-		"the group is deleted and the catalog revived": func(w *world) {
-			w.delete("g")
-			w.reviveCatalog(w.copyOfCatalog())
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
-				w.send(`load{host="a"} 0-100=1 100-160=9 160-1500=1`)
-				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
-				require.Contains(t, w.runTo(1000), "resolved")
-				w.elect(0, 9, false)
-				w.runTo(1010)
-				meanwhile(w)
-				w.resetPartition()
-				assert.NotContains(t, w.runTo(1300), "High", "a page is repeated")
 			})
 		})
 	}

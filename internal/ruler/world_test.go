@@ -69,6 +69,8 @@ type world struct {
 	ahead   atomic.Int64
 	queries atomic.Int64
 	views   atomic.Int64
+	// recovered has the time of each partition's latest recovery.
+	recovered [partitions]atomic.Int64
 	// unfinalized says that the cluster still writes version 8.
 	unfinalized atomic.Bool
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
@@ -387,6 +389,8 @@ func (r *fakeReplica) ID() model.Partition       { return r.id }
 func (r *fakeReplica) Rules() *rulestate.State   { return r.state }
 func (r *fakeReplica) Mark(*tenant.Tenant) int64 { return r.w.mark() }
 func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ahead.Load() }
+
+func (r *fakeReplica) RecoveredAt() int64 { return r.w.recovered[r.id].Load() }
 
 func (r *fakeReplica) Status() multiraft.Status {
 	r.w.mu.Lock()

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**This bug is open.** Two fixes were built, and undone because they lost real pages.
-
-## Known issue
-
-After `recover`, rules take the points that it has lost for an absence, and "no data" alerts page for them. Silence those alerts before you start the nodes.
+**Fixed in cluster version 9.** An absence that is over once its group has caught up is [listed in one report](../one-report-after-a-recovery.md). A range of over a minute can still page for lost points. The argument below allows only a page or silence, and overlooks that.
 
 ## How it showed
 
@@ -62,8 +58,8 @@ We keep the false pages. They come just after an operator has run `recover`, who
 
 ## The tests
 
-`TestPointsThatARecoveryLostAreNotTakenForAnAbsence`, a slow test in `test/cluster`, shows it, and is marked as expected to fail.
+`TestPointsThatARecoveryLostAreNotTakenForAnAbsence`, a slow test in `test/cluster`, showed it, and now finds both alerts listed.
 
 ## How it was attacked
 
-There is no fix to attack. A second reader ran seeds 56 and 57 again without the attempt, as told above. Nobody else has checked the argument that no fix is possible.
+The report has not been attacked. A second reader ran seeds 56 and 57 again without the attempt, as told above. Nobody else has checked the argument that no fix is possible.

@@ -2,11 +2,7 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
-
-## Known issue
-
-After `recover --reset`, the rule groups of that partition evaluate all windows since their last edit again, and repeat those pages with their old times. Silence their alerts until `tidemark rules list` shows them on time.
+**Fixed in cluster version 9.** The old pages are [listed in one report](../one-report-after-a-recovery.md), with those that were owed. The argument below allows only a page or silence, and overlooks that.
 
 ## How it showed
 
@@ -37,9 +33,9 @@ They killed a real node after a breach and reset its partition, with the notes a
 
 By the code, the notes also had every node write its whole catalog, with all rules, every five minutes, and the catalog's leader send it to the bucket. That was not measured.
 
-## What is left
+## Why neither a page nor silence is right
 
-All of it. To begin at the reset would lose the pages of the time for which the partition was down. The last points of `ALERTS` show that a window was evaluated, but not that its page was delivered.
+To begin at the reset would lose the pages of the time for which the partition was down. The last points of `ALERTS` show that a window was evaluated, but not that its page was delivered.
 
 No fix can be whole. Take a partition that is lost just after Alertmanager has taken a page, and one that is lost just before it sends it. Whatever was noted before the sending is in both histories, and neither lived to note anything after it.
 The first must not send the page again, and the second must. Alertmanager cannot be asked, since it soon forgets a resolved alert.
@@ -48,6 +44,6 @@ For the older pages, a note could hold a digest of those that were delivered. A 
 
 ## The tests
 
-`TestAPartitionThatIsResetRepeatsNoOldPage`, in `internal/ruler`, is marked as expected to fail. All three of its cases repeat the page, and two do so without W25's last fix.
+`TestAPartitionThatIsResetRepeatsNoOldPage`, in `internal/ruler`, repeated the page in all three of its cases, and now finds it listed.
 
 `internal/ruler/reset_test.go` has what any fix must keep. It holds a page up in four ways, has the cases of W100 and W101, and compares random histories with and without resets.

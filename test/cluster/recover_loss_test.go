@@ -3,18 +3,20 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -40,8 +42,8 @@ func (p *pulse) beat(t *testing.T, n *localcluster.Node, lasts time.Duration) {
 
 // loseAPulse has one of three nodes down while a healthy host goes on writing. The other two are then lost.
 // It returns once the rules have passed the recovery, with the alerts that they raised since the node went down.
-func loseAPulse(t *testing.T) (c *localcluster.Cluster, acked int, alerts string) {
-	c = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+func loseAPulse(t *testing.T, args ...string) (c *localcluster.Cluster, acked int, alerts string) {
+	c = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return args }})
 	behind, lost := c.Nodes[0], c.Nodes[1:]
 	m := team{t: t, id: "a", url: behind.URL}
 	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 3}`)
@@ -75,11 +77,36 @@ func loseAPulse(t *testing.T) (c *localcluster.Cluster, acked int, alerts string
 
 func TestPointsThatARecoveryLostAreNotTakenForAnAbsence(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L56", "a host that never missed a point is paged for") {
-		return
+	var mu sync.Mutex
+	fired := map[string]string{}
+	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []struct {
+			Labels, Annotations map[string]string
+			EndsAt              time.Time
+		}
+		_ = json.NewDecoder(r.Body).Decode(&alerts) // Its other requests have none.
+		mu.Lock()
+		defer mu.Unlock()
+		for _, a := range alerts {
+			if a.EndsAt.After(time.Now()) {
+				fired[a.Labels["alertname"]] += a.Annotations["spells"]
+			}
+		}
+	}))
+	t.Cleanup(alertmanager.Close)
+	_, _, alerts := loseAPulse(t, "--alertmanager", alertmanager.URL)
+	require.Contains(t, alerts, "firing", "ALERTS keeps what the rules found")
+	eventually(t, func(t *assert.CollectT) {
+		mu.Lock()
+		defer mu.Unlock()
+		require.Contains(t, fired["TidemarkRecovered"], "Absent")
+		require.Contains(t, fired["TidemarkRecovered"], "Sparse")
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	for _, name := range []string{"Absent", "Sparse"} {
+		assert.NotContains(t, fired, name, "a host that never missed a point is paged for")
 	}
-	_, _, alerts := loseAPulse(t)
-	assert.NotContains(t, alerts, "firing", "a host that never missed a point is paged for")
 }
 
 func TestAnAnswerThatARecoveryLeftShortSaysSo(t *testing.T) {

@@ -1,5 +1,5 @@
 """Checks a record against the promises, which it names by their ids in docs/promises.md. It never calls a node."""
-import bisect, collections, datetime, json, math, statistics, struct
+import bisect, collections, datetime, json, math, re, statistics, struct
 from load import key, labels_of
 
 NEVER = float("inf")
@@ -357,11 +357,13 @@ class Judge:
                 for t, state in sorted(got | states):
                     self.check("B11 G12 " + ids, ((t, state) in got) == ((t, state) in states), at(t), "ALERTS is not what the hosts measured", f"{alert} {state} at {t} is {'extra' if (t, state) in got else 'missing'}")
                 for to in groups[group]["to"]:
-                    self.pages([p for p in pages if p["to"] == to and p["labels"]["alertname"] == alert], spells, alert, to, ticks[group][-2], at)
+                    self.pages([p for p in pages if p["to"] == to], spells, alert, to, ticks[group][-2], at)
 
     def pages(self, pages, spells, alert, to, through, at):
         fired, resolved = collections.defaultdict(list), {}
-        for p in pages:
+        recovered = max((f["t1"] for f in self.of["fault"] if f["name"] == "recover"), default=0)
+        listed = {spell for spell in listed_spells(pages, alert) if spell[1] <= recovered}
+        for p in [p for p in pages if p["labels"]["alertname"] == alert]:
             spell = (key("", **{k: v for k, v in p["labels"].items() if k in ("dc", "host")}), millis(p["starts"]))
             firing = p["state"] == "firing" if to == "hook" else millis(p["ends"]) / 1000 > p["t0"] + 3600
             if spell[1] > through:
@@ -376,7 +378,9 @@ class Judge:
                 resolved[spell], end = p, millis(p["ends"])
                 self.check("G10 R10" + " P4" * (to == "hook"), end == spells[spell] or (spells[spell] is None and end > through), p, "a resolution has the wrong time", f"{alert} {spell} to {to}: {end}, not {spells[spell]}")
         for spell, end in spells.items():
-            if end and end < through - 20000 and (to != "hook" or end - spell[1] >= 4000):
+            if end and (spell[0], spell[1] // 1000, end // 1000) in listed:
+                self.judged.update(["G11"])
+            elif end and end < through - 20000 and (to != "hook" or end - spell[1] >= 4000):
                 told, over = fired.get(spell), spell in resolved
                 if to == "hook":  # Spells that reach a pager together are one incident at its receiver, which stays open for them all.
                     since = max((s[1] for s in resolved if s[0] == spell[0] and s[1] < spell[1]), default=0)
@@ -399,6 +403,14 @@ class Judge:
 
 def millis(text):
     return round(datetime.datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * 1000)
+
+
+def listed_spells(pages: list[dict], alert: str) -> set[tuple[str, int, int]]:
+    """Gives the labels, and the seconds of the start and the end, of an alert's spells that a report has named."""
+    reports = [p["spells"] for p in pages if p["labels"]["alertname"] == "TidemarkRecovered"]
+    lines = re.findall(rf'(\S+) to (\S+) {{alertname="{alert}"(.*)', "\n".join(reports))
+    return {(key("", **dict(re.findall(r' (dc|host)="(.*?)"', labels))), millis(start) // 1000, millis(end) // 1000)
+            for start, end, labels in lines}
 
 
 def replay(windows, holds, wait, keep):

@@ -54,6 +54,12 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		}
 	case *rulestatepb.Op_Owe:
 		return oweFromProto(op.Owe)
+	case *rulestatepb.Op_Recover:
+		return Recover{Group: op.Recover.Group, At: op.Recover.At}
+	case *rulestatepb.Op_Release:
+		return Release{Tenant: op.Release.Tenant, Pages: op.Release.Pages}
+	case *rulestatepb.Op_Report:
+		return d.report(op.Report)
 	case *rulestatepb.Op_Early:
 		m := op.Early
 		return Early{

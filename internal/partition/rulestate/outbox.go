@@ -23,6 +23,10 @@ type Page struct {
 	// External are the tenant's external labels as they were before the page was first sent. They count only if Stamped is set.
 	External model.Labels
 	Stamped  bool
+	// DoubtedUntil is the lane's if the spell began by then, and otherwise 0. The page is then Held, until it is
+	// released or Listed in a report. Neither is sent as firing.
+	DoubtedUntil int64
+	Held, Listed bool
 }
 
 // A Delivery says that a destination has taken a page as firing.
@@ -35,6 +39,9 @@ type Delivery struct {
 	// Checked says that a leader has asked for the destination's routes after the page's turn, so that its resolution need wait for no answer.
 	Checked bool
 }
+
+// IsToFire reports whether destinations are to have the page as firing.
+func (p *Page) IsToFire() bool { return !p.Held && !p.Listed }
 
 // Delivery returns what a destination has taken of the page, if anything.
 func (p *Page) Delivery(to uint64) (Delivery, bool) {
@@ -92,11 +99,19 @@ func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
 }
 
 func (o *outbox) open(g *Group, rule RuleKey, a Alert) uint64 {
+	p := Page{Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt}
+	if g.DoubtedUntil != 0 && a.ActiveAt <= g.DoubtedUntil {
+		p.DoubtedUntil, p.Held = g.DoubtedUntil, true
+	}
+	return o.add(g.Tenant, p)
+}
+
+func (o *outbox) add(tenant string, p Page) uint64 {
 	o.lastID++
 	o.news++
-	o.put(g.Tenant, &Page{ID: o.lastID, Rule: RuleID{g.GroupID(), rule},
-		Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
-	return o.lastID
+	p.ID = o.lastID
+	o.put(tenant, &p)
+	return p.ID
 }
 
 func (o *outbox) annotate(tenant string, id uint64, annotations model.Labels) {
@@ -147,6 +162,9 @@ func (d Deliver) apply(s *State) bool {
 	for _, id := range d.Resolved {
 		s.outbox.edit(d.Tenant, id, func(p *Page) {
 			p.Deliveries = slices.Clone(p.Deliveries)
+			if _, taken := p.Delivery(d.To); p.Listed && !taken {
+				p.Deliveries = append(p.Deliveries, Delivery{To: d.To, At: d.At})
+			}
 			for i, r := range p.Deliveries {
 				p.Deliveries[i].Resolved = r.Resolved || (r.To == d.To && p.EndsAt != 0)
 			}

@@ -44,6 +44,8 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
+	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See recovery.go.
+	DoubtedUntil int64
 	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.

@@ -9,7 +9,7 @@
 //
 //   - It sends only committed state, and only just after the log has confirmed that this node still leads.
 //   - It sends a page as firing before it sends it as resolved, and leaves it firing for long enough
-//     that Alertmanager passes it on.
+//     that Alertmanager passes it on. Only after a recovery may a report take its place.
 //   - A page keeps its startsAt, so sending it again does not notify anyone again.
 //   - A page keeps the external labels that it was first sent with, so its resolution names the same alert.
 //   - It keeps trying until the log has recorded that the destination took the page.

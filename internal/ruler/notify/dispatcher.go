@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
@@ -39,6 +40,8 @@ type DispatcherConfig struct {
 	State  *rulestate.State
 	Log    Log
 	Clock  clock.Clock
+	// Partition is the one whose state and log those are.
+	Partition model.Partition
 	// Now is the cluster's time, which may be behind the true time but is never ahead.
 	Now    func() int64
 	Logger *slog.Logger
@@ -64,7 +67,7 @@ type Dispatcher struct {
 }
 
 // A route is one tenant and one of its destinations. Each tenant also has a route with an empty destination,
-// whose task is to discard the pages that are no longer needed.
+// whose tasks are to report after a recovery, and to discard the pages that are no longer needed.
 type route struct{ tenant, destination string }
 
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
@@ -75,6 +78,7 @@ type routeState struct {
 	refusalTimer
 	refusalFinder
 	namesakeTimer
+	reportTimer
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
 	toldEnd           map[uint64]bool
 	busy, inUse       bool
@@ -128,7 +132,8 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		return state, !state.busy && state.retryAt <= mono
 	}
 	dispatchFor := func(tenant string) {
-		pages := d.State.Pages(tenant)
+		all := d.State.Pages(tenant)
+		pages, spent := d.sortOut(all)
 		destinations := d.Client.Destinations(tenant)
 		stillRepeated := d.stillRepeated(pages, now, mono)
 		for _, destination := range destinations {
@@ -154,7 +159,11 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if state, ok := idle(route{tenant: tenant}); ok {
-			if op, lost := d.Client.discardable(pages, destinations, now, stillRepeated); len(op.Pages)+len(op.Settled) > 0 {
+			op, lost := d.Client.discardable(pages, destinations, now, stillRepeated)
+			op.Pages = append(op.Pages, spent...)
+			if report, due := d.dueReport(tenant, &state.reportTimer, all); due {
+				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, report) })
+			} else if len(op.Pages)+len(op.Settled) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, op, lost) })
 			}
 		}
@@ -287,7 +296,8 @@ func (d *Dispatcher) confirmedPages(ctx context.Context, tenant string) ([]*rule
 	if err := d.Log.Commit(ctx, ops...); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(d.State.Pages(tenant), unstamped), nil
+	pages, _ := d.sortOut(d.State.Pages(tenant))
+	return slices.DeleteFunc(pages, unstamped), nil
 }
 
 // A purpose says why a page is sent.

@@ -50,7 +50,8 @@ func Namesakes(pages []*rulestate.Page, to uint64, labels []model.Labels) (found
 	for _, page := range pages {
 		isNext, wanted := next[string(page.Labels)]
 		delivery, taken := page.Delivery(to)
-		if !wanted || delivery.Resolved || page.Settled || (!taken && !isNext) {
+		over := delivery.Resolved || page.Settled || page.Listed || (page.Held && page.EndsAt != 0)
+		if !wanted || over || (!taken && !isNext) {
 			continue
 		}
 		next[string(page.Labels)] = isNext && page.EndsAt == 0

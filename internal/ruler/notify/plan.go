@@ -108,6 +108,10 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		if page.EndsAt != 0 {
 			unfinished[string(page.Labels)] = true
 		}
+		if page.Listed {
+			p.resolved = append(p.resolved, page)
+			continue
+		}
 		if !taken {
 			p.firing = append(p.firing, page)
 			continue
@@ -154,6 +158,9 @@ func (h *shownTimer) afterRestart(turn, shown, mono time.Duration) time.Duration
 
 // leastShown is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.
 func leastShown(page *rulestate.Page, bound time.Duration) time.Duration {
+	if page.Listed {
+		return 0
+	}
 	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, bound)
 }
 
@@ -186,7 +193,7 @@ func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now
 		waiting++
 		if waiting > maxResolved {
 			d.Pages = append(d.Pages, page.ID)
-			if len(page.Deliveries) == 0 && !done {
+			if len(page.Deliveries) == 0 && !done && page.IsToFire() {
 				lost++
 			}
 		}
@@ -201,7 +208,7 @@ func (c *Client) Waiting(state *rulestate.State) (n int) {
 			continue
 		}
 		for _, page := range state.Pages(tenant) {
-			if len(page.Deliveries) == 0 && !page.Settled {
+			if len(page.Deliveries) == 0 && !page.Settled && page.IsToFire() {
 				n++
 			}
 		}

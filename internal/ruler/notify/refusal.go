@@ -78,6 +78,9 @@ func smaller(batch []notification) [][]notification {
 // alert returns the page's alert, which has yet to be given its end.
 func (n notification) alert(expr string) Alert {
 	a := Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, Expr: expr, external: n.External, stamped: n.Stamped}
+	if n.DoubtedUntil != 0 {
+		a.Annotations = withRecoveryNote(a.Annotations)
+	}
 	if n.bare {
 		a.Expr = ""
 		a.Annotations = model.FromStrings("summary", "This alert was refused with its annotations, so they are left out. Tidemark's list of alerts has them.")

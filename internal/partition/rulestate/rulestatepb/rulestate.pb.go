@@ -83,6 +83,9 @@ type Op struct {
 	//	*Op_Announce
 	//	*Op_Asker
 	//	*Op_Owe
+	//	*Op_Recover
+	//	*Op_Release
+	//	*Op_Report
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +236,33 @@ func (x *Op) GetOwe() *Owe {
 	return nil
 }
 
+func (x *Op) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -285,6 +315,18 @@ type Op_Owe struct {
 	Owe *Owe `protobuf:"bytes,13,opt,name=owe,proto3,oneof"`
 }
 
+type Op_Recover struct {
+	Recover *Recover `protobuf:"bytes,24,opt,name=recover,proto3,oneof"`
+}
+
+type Op_Release struct {
+	Release *Release `protobuf:"bytes,25,opt,name=release,proto3,oneof"`
+}
+
+type Op_Report struct {
+	Report *Report `protobuf:"bytes,26,opt,name=report,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -308,6 +350,12 @@ func (*Op_Announce) isOp_Op() {}
 func (*Op_Asker) isOp_Op() {}
 
 func (*Op_Owe) isOp_Op() {}
+
+func (*Op_Recover) isOp_Op() {}
+
+func (*Op_Release) isOp_Op() {}
+
+func (*Op_Report) isOp_Op() {}
 
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
@@ -1947,6 +1995,197 @@ func (x *Discard) GetSettled() []uint64 {
 	return nil
 }
 
+// Recover has a lane hold the pages of the spells that began by a time. It needs cluster version 9.
+type Recover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recover) Reset() {
+	*x = Recover{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recover) ProtoMessage() {}
+
+func (x *Recover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recover.ProtoReflect.Descriptor instead.
+func (*Recover) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Recover) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Recover) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+// Release has held pages sent, if they still fire. It needs cluster version 9.
+type Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Pages         []uint64               `protobuf:"varint,2,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Release) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Release) GetPages() []uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+// Report opens one page in the place of held pages that have ended. It needs cluster version 9.
+type Report struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Pages         []uint64               `protobuf:"varint,2,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`
+	Annotations   []byte                 `protobuf:"bytes,4,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	StartsAt      int64                  `protobuf:"varint,5,opt,name=starts_at,json=startsAt,proto3" json:"starts_at,omitempty"`
+	EndsAt        int64                  `protobuf:"varint,6,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Report) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Report) GetPages() []uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Report) GetLabels() []byte {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Report) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
+func (x *Report) GetStartsAt() int64 {
+	if x != nil {
+		return x.StartsAt
+	}
+	return 0
+}
+
+func (x *Report) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
 // A Snapshot is the whole state. Every list but a page's deliveries is sorted, so equal states give equal bytes.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1970,7 +2209,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2221,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2234,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -2073,7 +2312,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2324,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2337,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -2125,7 +2364,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2376,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2389,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2182,7 +2421,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2433,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2446,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2261,15 +2500,17 @@ type Group struct {
 	SetBack int64   `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	Paces   []*Pace `protobuf:"bytes,17,rep,name=paces,proto3" json:"paces,omitempty"`
 	// From cluster version 9: the group of a side lane, and the names that this lane has or that a main lane lacks.
-	Of            uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
-	Names         []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
+	Of    uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
+	Names []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
+	// From cluster version 9.
+	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2522,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2535,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2395,6 +2636,13 @@ func (x *Group) GetNames() []uint64 {
 	return nil
 }
 
+func (x *Group) GetDoubtedUntil() int64 {
+	if x != nil {
+		return x.DoubtedUntil
+	}
+	return 0
+}
+
 type Rule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2414,7 +2662,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2674,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2687,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2529,18 +2777,22 @@ type Page struct {
 	EndsAt      int64                  `protobuf:"varint,6,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
 	Deliveries  []*Delivery            `protobuf:"bytes,7,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// The group and the key of the rule that opened it.
-	Group         uint64 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
-	Rule          uint64 `protobuf:"fixed64,9,opt,name=rule,proto3" json:"rule,omitempty"`
-	Settled       bool   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
-	External      []byte `protobuf:"bytes,11,opt,name=external,proto3" json:"external,omitempty"`
-	Stamped       bool   `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	Group    uint64 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
+	Rule     uint64 `protobuf:"fixed64,9,opt,name=rule,proto3" json:"rule,omitempty"`
+	Settled  bool   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	External []byte `protobuf:"bytes,11,opt,name=external,proto3" json:"external,omitempty"`
+	Stamped  bool   `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// The rest is from cluster version 9.
+	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	Held          bool  `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	Listed        bool  `protobuf:"varint,26,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2804,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2817,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Page) GetTenant() string {
@@ -2652,6 +2904,27 @@ func (x *Page) GetStamped() bool {
 	return false
 }
 
+func (x *Page) GetDoubtedUntil() int64 {
+	if x != nil {
+		return x.DoubtedUntil
+	}
+	return 0
+}
+
+func (x *Page) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Page) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 type Delivery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	To       uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -2665,7 +2938,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2950,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2963,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2727,7 +3000,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x9f\x05\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xc7\x06\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -2741,7 +3014,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bannounce\x18\n" +
 	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounce\x121\n" +
 	"\x05asker\x18\f \x01(\v2\x19.tidemark.rulestate.AskerH\x00R\x05asker\x12+\n" +
-	"\x03owe\x18\r \x01(\v2\x17.tidemark.rulestate.OweH\x00R\x03oweB\x04\n" +
+	"\x03owe\x18\r \x01(\v2\x17.tidemark.rulestate.OweH\x00R\x03owe\x127\n" +
+	"\arecover\x18\x18 \x01(\v2\x1b.tidemark.rulestate.RecoverH\x00R\arecover\x127\n" +
+	"\arelease\x18\x19 \x01(\v2\x1b.tidemark.rulestate.ReleaseH\x00R\arelease\x124\n" +
+	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06reportB\x04\n" +
 	"\x02op\"\xf2\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
@@ -2874,7 +3150,20 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"\xca\x03\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"/\n" +
+	"\aRecover\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"7\n" +
+	"\aRelease\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05pages\x18\x02 \x03(\x04R\x05pages\"\xa6\x01\n" +
+	"\x06Report\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x16\n" +
+	"\x06labels\x18\x03 \x01(\fR\x06labels\x12 \n" +
+	"\vannotations\x18\x04 \x01(\fR\vannotations\x12\x1b\n" +
+	"\tstarts_at\x18\x05 \x01(\x03R\bstartsAt\x12\x17\n" +
+	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\"\xca\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -2899,7 +3188,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\x85\x03\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaa\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -2914,7 +3203,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bset_back\x18\x10 \x01(\x03R\asetBack\x12.\n" +
 	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x0e\n" +
 	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
-	"\x05names\x18\x13 \x03(\x06R\x05names\"\xed\x02\n" +
+	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
+	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -2927,7 +3217,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x125\n" +
-	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xd6\x02\n" +
+	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xa7\x03\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2943,7 +3233,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x1a\n" +
 	"\bexternal\x18\v \x01(\fR\bexternal\x12\x18\n" +
-	"\astamped\x18\f \x01(\bR\astamped\"`\n" +
+	"\astamped\x18\f \x01(\bR\astamped\x12#\n" +
+	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x12\x12\n" +
+	"\x04held\x18\x19 \x01(\bR\x04held\x12\x16\n" +
+	"\x06listed\x18\x1a \x01(\bR\x06listed\"`\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
@@ -2962,7 +3255,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -2987,14 +3280,17 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Announce)(nil),     // 20: tidemark.rulestate.Announce
 	(*Announcement)(nil), // 21: tidemark.rulestate.Announcement
 	(*Discard)(nil),      // 22: tidemark.rulestate.Discard
-	(*Snapshot)(nil),     // 23: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 24: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 25: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 26: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 27: tidemark.rulestate.Group
-	(*Rule)(nil),         // 28: tidemark.rulestate.Rule
-	(*Page)(nil),         // 29: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 30: tidemark.rulestate.Delivery
+	(*Recover)(nil),      // 23: tidemark.rulestate.Recover
+	(*Release)(nil),      // 24: tidemark.rulestate.Release
+	(*Report)(nil),       // 25: tidemark.rulestate.Report
+	(*Snapshot)(nil),     // 26: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 27: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 28: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 29: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 30: tidemark.rulestate.Group
+	(*Rule)(nil),         // 31: tidemark.rulestate.Rule
+	(*Page)(nil),         // 32: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 33: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -3010,38 +3306,41 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	20, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
 	19, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
 	5,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
-	3,  // 13: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	7,  // 14: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 15: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
-	10, // 16: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	9,  // 17: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 18: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	9,  // 19: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	12, // 20: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	10, // 21: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	14, // 22: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	21, // 23: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	27, // 24: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	29, // 25: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	21, // 26: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	26, // 27: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	19, // 28: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	24, // 29: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	25, // 30: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 31: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	28, // 32: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	14, // 33: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 34: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	10, // 35: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	12, // 36: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	9,  // 37: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 38: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	30, // 39: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
+	24, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
+	25, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
+	3,  // 16: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	7,  // 17: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 18: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	10, // 19: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	9,  // 20: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 21: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	9,  // 22: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	12, // 23: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	10, // 24: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	14, // 25: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	21, // 26: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	30, // 27: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	32, // 28: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	21, // 29: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	29, // 30: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	19, // 31: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	27, // 32: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	28, // 33: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 34: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	31, // 35: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	14, // 36: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 37: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	10, // 38: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	12, // 39: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	9,  // 40: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 41: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	33, // 42: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -3062,6 +3361,9 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Announce)(nil),
 		(*Op_Asker)(nil),
 		(*Op_Owe)(nil),
+		(*Op_Recover)(nil),
+		(*Op_Release)(nil),
+		(*Op_Report)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3069,7 +3371,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
