@@ -34,6 +34,8 @@ type Selection struct {
 	SureTime int64
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// KeepTallies has Read give tallies as they are, among the histograms. It is for copying series, each half apart.
+	KeepTallies bool
 	// Downsampled lets Read give downsampled points where they meet this need.
 	Downsampled downsample.Need
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
@@ -42,8 +44,19 @@ type Selection struct {
 	Reserve func(bytes int) error
 
 	withoutBlocks bool
+	// onlyLocalBlocks passes over the blocks whose points are only in the bucket, or lost.
+	onlyLocalBlocks bool
+	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.
+	narrow bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
 	wantsEvicted func(model.SeriesID) bool
+}
+
+func (sel *Selection) skips(b *sealedBlock) bool {
+	if sel.onlyLocalBlocks {
+		return b.LossRecord || !b.bytes.IsLocal()
+	}
+	return sel.withoutBlocks
 }
 
 func (sel *Selection) reserve(bytes int) error {
@@ -231,7 +244,7 @@ func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched ma
 	p.tenant = t.number
 	q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
 	for _, b := range served.blocks {
-		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.withoutBlocks {
+		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.skips(b) {
 			continue
 		}
 		index, err := b.open()
