@@ -16,7 +16,8 @@ A lane learns of a recovery from the answer that might show its hole, and logs t
 
 ## What we guessed wrong
 
-- **That only a spell which began before the recovery is in doubt.** On real nodes `count_over_time(pulse[3s]) < 3` paged. It began as the first new points came into its range. The doubt now lasts for the group's longest range, up to a minute.
+- **That only a spell which began before the recovery is in doubt.** On real nodes `count_over_time(pulse[3s]) < 3` paged. It began as the first new points came into its range.
+- **That the doubt should then last for the group's longest range,** up to a minute. The story `recover`, with seed 56, missed 15 pages that way, some of which began 40 s after the cluster was whole again. It now lasts for two windows.
 - **That a listed spell needs no word.** Alertmanager may have it firing from before the loss, for six hours more. So the last spell of each alert is sent as resolved.
   At first that waited for the group's windows, and an older test showed that it then never came during a hold. An early pass now suffices.
 - **That there can be one report.** A tenant's groups live on several partitions, and Alertmanager keeps only the last annotations of a label set. So each partition reports by itself, with a label of its own. They come together, and the usual routes make one notification of them.

@@ -13,8 +13,10 @@ import (
 // recovery, and releases the pages that still fire once the lane has caught up. Package notify reports the others.
 
 const (
-	// longestDoubt bounds how long after a recovery a spell may begin and be held, because its range covers the loss.
-	longestDoubt = time.Minute
+	// A spell is also held if it begins in the first windows after a recovery, up to longestDoubt. A count over the lost
+	// time is too low only once a series has its first new point.
+	doubtedWindows = 2
+	longestDoubt   = time.Minute
 	// recoverySettles is how far beyond that a lane must be, so that the senders' first points have ended the absences.
 	recoverySettles = 30 * time.Second
 	// longestHeld bounds that wait for a lane that never catches up, or whose tenant waits for late data.
@@ -34,7 +36,7 @@ func (s *step) withRecovery(ops ...rulestate.Op) []rulestate.Op {
 	if at == 0 || state == nil || s.cfg.writesV8() || s.hasWrongDate(at) {
 		return ops
 	}
-	until := at + min(s.work.group.Back(), longestDoubt).Milliseconds()
+	until := at + min(doubtedWindows*s.work.group.Interval, longestDoubt).Milliseconds()
 	if until <= state.DoubtedUntil || until < state.Next {
 		return ops
 	}

@@ -300,13 +300,3 @@ func (g *Group) Keys() []rulestate.RuleKey {
 	}
 	return keys
 }
-
-// Back returns how far before a window the rules read, by their ranges and offsets.
-func (g *Group) Back() (back time.Duration) {
-	for _, r := range g.Rules {
-		for _, s := range r.reads {
-			back = max(back, s.reach)
-		}
-	}
-	return back
-}
