@@ -44,10 +44,10 @@ func pagedOrListed(heard string) string {
 }
 
 // worldAfterALoss is at 600 s, when partition 1 is recovered. Nothing has run since 200 s, and the rules live elsewhere.
-// Host a has lost its points until 500 s. Host b has died at 300 s, and host c stops from 601 s to 700 s.
+// Host a has lost its points until 500 s. Host b has died at 300 s, and host c stops from 621 s to 700 s.
 func worldAfterALoss(w *world) *world {
 	w.send(`up{host="a"} 0-200=1` + "\n" + `up{host="a"} 500-2000=1` + "\n" + `up{host="b"} 0-300=1`)
-	w.send(`up{host="c"} 0-601=1` + "\n" + `up{host="c"} 700-2000=1`)
+	w.send(`up{host="c"} 0-621=1` + "\n" + `up{host="c"} 700-2000=1`)
 	for _, host := range []string{"a", "b", "c"} {
 		w.load(fmt.Sprintf(`{name: %s, interval: 10s, rules: [{alert: Dead, expr: 'absent(up{host=%[1]q})'}]}`, host), 0)
 	}
@@ -62,7 +62,7 @@ func worldAfterALoss(w *world) *world {
 func TestAfterALossOnlyTheAbsencesThatGoOnPage(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := worldAfterALoss(newWorld(t, "http://a"))
-		assert.Regexp(t, `^a: Dead{host="c"} fires from 6[01]\ds\n$`, rulePages(w.runTo(630)), "a new page waits")
+		assert.Regexp(t, `^a: Dead{host="c"} fires from 6[23]\ds\n$`, rulePages(w.runTo(650)), "a new page waits")
 		w.restart(1)
 		w.elect(0, 1, false)
 		pages := w.runTo(690)
@@ -103,7 +103,7 @@ func TestAHoldAfterARecoveryKeepsNoFiringPageBackForLong(t *testing.T) {
 		w.runTo(600)
 		w.resetPartition()
 		assert.Contains(t, w.runTo(690), `High{host="a"} fires from 400s`, "a missed page")
-		assert.Contains(t, w.runTo(1230), `Total{} fires from 250s`, "a missed page")
+		assert.Contains(t, w.runTo(1260), `Total{} fires from 250s`, "a missed page")
 	})
 }
 

@@ -8,6 +8,7 @@ After a recovery, a spell that is over is [listed in a report](../one-report-aft
 | `TestAResetAmidFaultsLosesNoPage` | Also demands that no rule's alert is left firing | A list resolves nothing. |
 | `TestAPartitionThatIsResetRepeatsNoOldPage` | Lost its mark. It forbids a page and a resolution, and demands the listing | It forbade the alert's name anywhere. |
 | `TestPointsThatARecoveryLostAreNotTakenForAnAbsence`, in `test/cluster` | Lost its mark. It watches an Alertmanager, where it read `ALERTS` | The promise is about pages, and `ALERTS` keeps what the report names. |
+| Two new ones in `recovered_test.go` | A breach begins 20 s later, and a deadline is 30 s later, than when they were first written | The doubt grew by two windows. The deadline is the documented eleven minutes. |
 | The judge of `test/promises` | A spell counts as told if that destination got a report with its labels, start and end, and it began before the recovery was over | As in the first row. |
 
 Second reading: pending.
