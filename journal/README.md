@@ -124,6 +124,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [How does history come in and leave?](import-and-export.md) | Prometheus's files and remote read, in parts of two hours | Its read-only database; text |
 | [Where does metric metadata live?](metadata.md) | In the tenant's first partition | The catalog; memory; series |
+| [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md) | Strict durations, saves that remember their tries, and the whole view in the address | |
 | [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |
 | [Where do dashboards live?](dashboards.md) | In the tenant's first partition, converted at import | The catalog; the bucket; the foreign format |
 

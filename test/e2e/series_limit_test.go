@@ -84,14 +84,16 @@ remote_write: [{url: "%s/api/v1/write", authorization: {credentials: %q}}]
 	pager.await(t, "Busy firing")
 	require.Len(t, s.query("last_over_time(session_bytes[1h])"), room)
 
-	// Undoing it brings the refusals back, and one click ends them as the command did.
+	// Undoing it brings the refusals back, and the button ends them as the command did.
 	b.click("button.allow")
 	await(t, "the undoing", func() bool { return !strings.Contains(asTenant("status"), "are rejected") })
 	sessions.Store(flood)
 	newReader(t, "http://"+address, "").awaits("count(session_bytes)", fmt.Sprint(flood))
 	load.Store(0)
 	b.sees("button.reject", "Reject new series of session_bytes")
+	eval[any](b, `window.confirm = question => (window.asked = question, true), 0`)
 	b.click("button.reject")
+	require.Contains(t, eval[string](b, "window.asked"), "lost for good")
 	pager.await(t, "Busy resolved")
 	pager.await(t, "TidemarkSeriesLimit resolved")
 }

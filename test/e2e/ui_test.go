@@ -135,7 +135,7 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 		stalled = tenant.Partitions[1]
 	}
 	s.stall(stalled, time.Hour)
-	b.sees("h1", fmt.Sprintf("Partition %d is behind", stalled))
+	b.sees("h1", fmt.Sprintf("Partition %d has no leader", stalled))
 	b.sees(".map .shown:not(.lag0)", strconv.Itoa(stalled))
 	b.sees(".held", fmt.Sprint("Partition ", stalled))
 	require.Equal(t, []string{"default"}, b.texts(".held > a"))

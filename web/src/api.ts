@@ -39,6 +39,7 @@ export interface Tenant {
   max_rules: number;
   lateness_seconds: number;
   retention_days: number;
+  external_labels: Labels | null;
   overridden: string[];
   partition_ids: number[];
   usage: { series: number; points: number; bytes: number; rules: number };

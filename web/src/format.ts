@@ -36,12 +36,41 @@ const unitSeconds: Record<string, number> = {
   y: 31536000,
 };
 
-/** The seconds in a duration like "1h30m" or "90". It is 0 for anything else. */
+/** The seconds in a duration that a program wrote, like "1h30m", "90" or "6M" for months. It is 0 for anything else. */
 export function seconds(duration: string) {
   const text = duration.replaceAll(" ", "");
   if (!/^(\d+(\.\d+)?|(\d+(ms|[smhdwMy]))+)$/.test(text)) return 0;
   return [...text.matchAll(/([\d.]+)(\D*)/g)].reduce((sum, [, n, unit]) => sum + +n * (unitSeconds[unit] ?? 1), 0);
 }
+
+const unitWords = {
+  y: /^(y|years?)$/i,
+  w: /^(w|weeks?)$/i,
+  d: /^(d|days?)$/i,
+  h: /^(h|hrs?|hours?)$/i,
+  m: /^(m|[Mm]in(ute)?s?)$/,
+  s: /^(s|sec(ond)?s?)$/i,
+  ms: /^ms$/,
+};
+
+/**
+ * Turns a duration that a person typed, like "5 min" or "1.5h", into Prometheus's form. It is undefined for what has no
+ * single meaning, such as "2", or "5M", which other tools take for months.
+ */
+export function duration(typed: string) {
+  if (/^(0|(\d+y)?(\d+w)?(\d+d)?(\d+h)?(\d+m)?(\d+s)?(\d+ms)?)$/.test(typed)) return typed;
+  const parts = [...typed.matchAll(/(\d*\.?\d+) *([a-z]+) */giy)];
+  const sizeOf = (word: string) => unitSeconds[Object.entries(unitWords).find(([, is]) => is.test(word))?.[0] ?? ""];
+  const ms = Math.round(parts.reduce((sum, [, n, word]) => sum + +n * sizeOf(word) * 1000, 0));
+  if (parts.map(([whole]) => whole).join("") !== typed || !Number.isSafeInteger(ms)) return undefined;
+  const unit = ["d", "h", "m", "s"].find((unit) => ms % (unitSeconds[unit] * 1000) === 0);
+  return unit ? ms / 1000 / unitSeconds[unit] + unit : `${ms}ms`;
+}
+
+/** The browser's time zone, in which all times are shown, like "UTC" or "GMT+1". */
+export const zone = () =>
+  new Intl.DateTimeFormat("en", { timeZoneName: "short" }).formatToParts().find((p) => p.type === "timeZoneName")!
+    .value;
 
 /** Local time, like "2027-01-01 14:30:05". */
 export const moment = (t: number) => new Date(t * 1000).toLocaleString("sv");

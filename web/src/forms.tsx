@@ -1,9 +1,9 @@
 // What the pages that change things are made of.
 
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Failure } from "./api";
-import { sentence } from "./format";
+import { duration, sentence } from "./format";
 import { Notice, type Titled } from "./parts";
 import "./forms.css";
 
@@ -15,7 +15,15 @@ export const Refused = ({ failure }: { failure?: Failure }) =>
     </Notice>
   );
 
-const Field = ({ label, wide, children }: { label: string; wide?: boolean; children: ComponentChildren }) => (
+const Field = ({
+  label,
+  wide,
+  children,
+}: {
+  label: ComponentChildren;
+  wide?: boolean;
+  children: ComponentChildren;
+}) => (
   <label class={wide ? "field wide" : "field"}>
     <span class="muted small">{label}</span>
     {children}
@@ -32,12 +40,19 @@ export function Input({
   wide,
   placeholder,
   list,
-}: InputProps & { placeholder?: string; list?: string }) {
+  mistake,
+}: InputProps & { placeholder?: string; list?: string; mistake?: string }) {
   // The element keeps what is being typed, whatever is drawn meanwhile.
   const input = useRef<HTMLInputElement>(null);
   useLayoutEffect(() => void (input.current!.value = `${value ?? ""}`), [value]);
+  // A line of its own would move the button that the user is about to click.
+  const marked = mistake && (
+    <span class="mistake bad toned" role="alert">
+      {label}: {mistake}
+    </span>
+  );
   return (
-    <Field label={label} wide={wide}>
+    <Field label={marked || label} wide={wide}>
       <input
         ref={input}
         name={label}
@@ -46,9 +61,20 @@ export function Input({
         type="text"
         placeholder={placeholder}
         list={list!}
+        aria-invalid={!!mistake}
       />
     </Field>
   );
+}
+
+/** Hands over a duration in Prometheus's form. Any other text is handed over as it is, and marked as a mistake. */
+export function DurationInput({ set, ...rest }: InputProps & { placeholder?: string }) {
+  const [mistake, setMistake] = useState("");
+  const take = (text: string) => {
+    setMistake(duration(text) === undefined ? "like 30s, 5m or 2h" : "");
+    set(duration(text) ?? text);
+  };
+  return <Input {...rest} set={take} mistake={mistake} />;
 }
 
 export const Select = ({

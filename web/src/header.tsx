@@ -5,7 +5,20 @@ import { count, span } from "./format";
 import { useLive, type Live } from "./live";
 import { Status } from "./parts";
 
-export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<Watermark> }) {
+export function WatermarkStatus({
+  live: { value, failure, at },
+  noTenant,
+}: {
+  live: Live<Watermark>;
+  noTenant: boolean;
+}) {
+  if (noTenant) {
+    return (
+      <Link class="tide" to={page("/tenant")}>
+        <Status tone="warn">No such tenant</Status>
+      </Link>
+    );
+  }
   const cause = value?.held_by[0];
   const behind = value?.watermark ? `${span(at - value.watermark)} behind` : "unknown";
   return (
@@ -28,11 +41,13 @@ export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<W
   );
 }
 
+const tenantsListed = 50;
+
 /** Takes any name. Only an administrator is also offered a list, of those that begin with what has been typed. */
 export function TenantPicker({ current }: { current: string }) {
   const [wanted, setWanted] = useState(false);
   const [prefix, setPrefix] = useState("");
-  const path = `/admin/tenants?allow_stale=true&limit=50&prefix=${encodeURIComponent(prefix)}`;
+  const path = `/admin/tenants?allow_stale=true&limit=${tenantsListed + 1}&prefix=${encodeURIComponent(prefix)}`;
   const tenants = useLive(`${wanted} ${prefix}`, 0, async (signal) => (wanted ? call<Tenant[]>(path, signal) : []));
   return (
     <label class="picker" onPointerEnter={() => setWanted(true)}>
@@ -51,10 +66,13 @@ export function TenantPicker({ current }: { current: string }) {
         }}
       />
       <datalist id="tenants">
-        {tenants.value?.map((t) => (
+        {tenants.value?.slice(0, tenantsListed).map((t) => (
           <option value={t.id}>{count(t.usage.series)} series</option>
         ))}
       </datalist>
+      {(tenants.value?.length ?? 0) > tenantsListed && (
+        <span class="cut muted small">The first {tenantsListed}. Type to find others.</span>
+      )}
     </label>
   );
 }

@@ -8,7 +8,7 @@ import "./style.css";
 
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { Link, here, page, tenantID } from "./address";
+import { Link, go, here, page, tenantID } from "./address";
 import { Alerts } from "./alerting/alerts";
 import { Receivers } from "./alerting/receivers";
 import { RuleEditor } from "./alerting/rule";
@@ -18,7 +18,7 @@ import { token, type Failure, type Tenant, type Watermark } from "./api";
 import { Dashboards } from "./dashboards/dashboards";
 import { Explore } from "./explore/explore";
 import { fromPrometheus } from "./explore/prometheus";
-import { sentence } from "./format";
+import { sentence, zone } from "./format";
 import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
@@ -54,6 +54,9 @@ function App() {
 function Frame() {
   const watermark = useGet<Watermark>("/api/v1/watermark", 2);
   const tenant = useGet<Tenant>("/api/v1/status/tenant", 5);
+  // Another's token may imply another tenant, so a link must name the one that this token implies.
+  const implied = token.get() && !tenantID() && tenant.value?.id;
+  useEffect(() => void (implied && go(here({ tenant: implied }), "replaceState")), [implied]);
   const denial = [401, 403].includes(watermark.failure?.status ?? 0) ? watermark.failure : undefined;
   return (
     <>
@@ -70,7 +73,8 @@ function Frame() {
                 </Link>
               ))}
             </nav>
-            <WatermarkStatus live={watermark} />
+            <WatermarkStatus live={watermark} noTenant={tenant.failure?.status === 404} />
+            <span class="zone muted small">Times in {zone()}</span>
             <TenantPicker current={tenantID() || tenant.value?.id || "default"} />
           </>
         )}
@@ -87,7 +91,7 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
     case "/dashboards":
       return <Dashboards lateness={watermark.value?.lateness_seconds ?? Infinity} />;
     case "/alerts":
-      return <Alerts watermark={watermark} />;
+      return <Alerts watermark={watermark} tenant={tenant.value} />;
     case "/rule":
       return <RuleEditor />;
     case "/silences":

@@ -1,11 +1,12 @@
 import { useState } from "preact/hooks";
 import { Link, go, here, page, param, tenantID } from "../address";
-import type { Answer, Labels, Watermark } from "../api";
+import type { Answer, Labels, Tenant, Watermark } from "../api";
 import { clock, count, plural, quantity, sentence, span } from "../format";
 import { useGet, type Live } from "../live";
 import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
 import { SeriesLimit } from "../pages/limit";
 import { matchersFor } from "./matchers";
+import { useSuppression, type Suppression } from "./suppressed";
 import { Tabs } from "./tabs";
 import "./alerts.css";
 
@@ -46,7 +47,12 @@ const tones = {
   recording: "quiet",
 } satisfies Record<string, Tone>;
 const states = Object.keys(tones);
-const stateOf = (r: Rule) => (r.lastError ? "failing" : (r.state ?? "recording"));
+/** A rule that fails may have alerts all the same, and then counts under both states. */
+function statesOf({ lastError, state }: Rule): (keyof typeof tones)[] {
+  if (!lastError) return [state ?? "recording"];
+  return state === "firing" ? [state, "failing"] : state === "pending" ? ["failing", state] : ["failing"];
+}
+const stateOf = (r: Rule) => statesOf(r)[0];
 const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stateOf(r))));
 
 const awaited: Record<string, string> = {
@@ -63,7 +69,7 @@ const awaited: Record<string, string> = {
 const groupsAtOnce = 30;
 const alertsAtOnce = 20;
 
-export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
+export function Alerts({ watermark, tenant }: { watermark: Live<Watermark>; tenant?: Tenant }) {
   const live = useGet<Answer<{ groups: Group[] }>>("/api/v1/rules", 5);
   return (
     <>
@@ -79,7 +85,12 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
             <SeriesLimit watermark={watermark.value} />
             <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
             {answer.data.groups.length > 0 ? (
-              <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
+              <Groups
+                groups={answer.data.groups}
+                watermark={watermark.value?.watermark ?? 0}
+                at={live.at}
+                tenant={tenant}
+              />
             ) : (
               <Empty title="This tenant has no rules">
                 <p>Write an alert here, or send Prometheus's rule groups as they are:</p>
@@ -114,12 +125,24 @@ function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
   );
 }
 
-function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number; at: number }) {
+function Groups({
+  groups,
+  watermark,
+  at,
+  tenant,
+}: {
+  groups: Group[];
+  watermark: number;
+  at: number;
+  tenant?: Tenant;
+}) {
+  const suppression = useSuppression(tenant);
   const [most, setMost] = useState(groupsAtOnce);
   const [state, search] = [param("state"), param("search")];
-  const all = groups.flatMap((g) => g.rules.map(stateOf));
+  const all = groups.flatMap((g) => g.rules);
+  const isIn = (state: string) => (r: Rule) => statesOf(r).some((s) => s === state);
   const wanted = (g: Group, r: Rule) =>
-    (!state || stateOf(r) === state) &&
+    (!state || isIn(state)(r)) &&
     `${g.file} ${g.name} ${r.name} ${r.query}`.toLowerCase().includes(search.toLowerCase());
   const found = groups
     .map((g) => ({ ...g, rules: g.rules.map((r, index) => ({ ...r, index })).filter((r) => wanted(g, r)) }))
@@ -133,10 +156,10 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
             All <small>{count(all.length)}</small>
           </Link>
           {states
-            .filter((s) => s === "firing" || s === state || all.some((is) => is === s))
+            .filter((s) => s === "firing" || s === state || all.some(isIn(s)))
             .map((s) => (
               <Link to={here({ state: s })} current={s === state}>
-                {sentence(s)} <small>{count(all.filter((is) => is === s).length)}</small>
+                {sentence(s)} <small>{count(all.filter(isIn(s)).length)}</small>
               </Link>
             ))}
         </div>
@@ -164,6 +187,7 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
           {g.rules.map((r) => (
             <RuleRow
               rule={r}
+              suppression={suppression}
               held={!!g.tidemark.waiting_for}
               editor={page("/rule", { namespace: g.file, group: g.name, index: r.index })}
             />
@@ -240,12 +264,27 @@ function Early({ early }: { early: Rule["tidemark"] }) {
   );
 }
 
-function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: string }) {
+function RuleRow({
+  rule,
+  held,
+  editor,
+  suppression,
+}: {
+  rule: Rule;
+  held: boolean;
+  editor: string;
+  suppression: Suppression;
+}) {
+  const [most, setMost] = useState(alertsAtOnce);
   const state = stateOf(rule);
-  const alerts = rule.alerts ?? [];
+  const alerts = (rule.alerts ?? [])
+    .map((a) => ({ ...a, suppressed: suppression(a.labels) }))
+    .sort((a, b) => +!!a.suppressed - +!!b.suppressed);
+  const firing = alerts.filter((a) => a.state === "firing");
+  const pagesNobody = state === "firing" && firing.length > 0 && firing.every((a) => a.suppressed);
   return (
     <div class="rule">
-      <Status tone={tones[state]}>{state}</Status>
+      <Status tone={pagesNobody ? "quiet" : tones[state]}>{state}</Status>
       <div>
         <Link class="edit" to={editor}>
           Edit
@@ -256,8 +295,8 @@ function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: st
         </Link>
         {rule.lastError && <p class="bad toned">{rule.lastError}</p>}
         {held && <Early early={rule.tidemark} />}
-        {alerts.slice(0, alertsAtOnce).map(({ labels: { alertname: _, ...labels }, ...a }) => (
-          <div class={`alert ${tones[a.state]}`}>
+        {alerts.slice(0, most).map(({ labels: { alertname: _, ...labels }, ...a }) => (
+          <div class={`alert ${a.suppressed ? "quiet" : tones[a.state]}`}>
             <div>
               {Object.entries(a.annotations).map(([name, text]) => (
                 <p title={name}>{text}</p>
@@ -267,7 +306,8 @@ function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: st
             <div class="muted number">
               <b class="toned">{quantity(+a.value)}</b>
               <p>
-                {a.state}, active since {clock(Date.parse(a.activeAt) / 1000)} ·{" "}
+                {a.state}
+                {a.suppressed && ` but ${a.suppressed}`}, active since {clock(Date.parse(a.activeAt) / 1000)} ·{" "}
                 <Link to={page("/silences", { matchers: matchersFor({ alertname: rule.name, ...labels }) })}>
                   Silence
                 </Link>
@@ -275,10 +315,10 @@ function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: st
             </div>
           </div>
         ))}
-        {alerts.length > alertsAtOnce && (
-          <Link to={page("/", { view: "table", query: `ALERTS{alertname=${JSON.stringify(rule.name)}}` })}>
+        {alerts.length > most && (
+          <button class="all-alerts" onClick={() => setMost(Infinity)}>
             All {count(alerts.length)} alerts
-          </Link>
+          </button>
         )}
       </div>
     </div>

@@ -1,4 +1,4 @@
-import { Link, page } from "../address";
+import { page } from "../address";
 import { now } from "../api";
 import { clock, count, plural, span } from "../format";
 import { ask, gridOf, maxSteps, type Result, type Series } from "../graph/result";
@@ -131,8 +131,11 @@ function Timeline({ expr, episodes, from, until }: { expr: string; episodes: Epi
     <div class="timeline">
       <span class="hatched" style={between(until, from + day)} />
       {episodes.map(({ active, firing, end }) => (
-        <Link
-          to={page("/", {
+        // A new tab leaves the unsaved rule in this one. Only a tab that has an opener inherits the token.
+        <a
+          target="_blank"
+          rel="opener"
+          href={page("/", {
             query: expr,
             range: Math.ceil(end - active + 1200),
             end: Math.round(Math.min(end + 600, from + day)),
@@ -141,7 +144,7 @@ function Timeline({ expr, episodes, from, until }: { expr: string; episodes: Epi
         >
           <span class="warn" style={between(active, firing ?? end)} />
           {firing !== undefined && <span class="bad" style={between(firing, end)} />}
-        </Link>
+        </a>
       ))}
     </div>
   );

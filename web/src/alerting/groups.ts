@@ -18,6 +18,13 @@ export interface Place {
   group: string;
 }
 
+export interface Edit {
+  old?: Rule;
+  rule?: Rule;
+  /** What earlier tries sent in place of old. One whose answer was lost may have been saved. saveRule adds to it. */
+  sent: (Rule | undefined)[];
+}
+
 const root = ({ namespace }: Place) => `/prometheus/config/v1/rules/${encodeURIComponent(namespace)}`;
 const path = (place: Place) => `${root(place)}/${encodeURIComponent(place.group)}`;
 
@@ -44,13 +51,7 @@ const changedMeanwhile = () =>
  * Replaces a rule, adds one if there is no old one, or removes it if there is no new one. The group is fetched
  * afresh, so that others' changes to its other rules are kept. An interval is given only to a new group.
  */
-export async function saveRule(
-  tenant: string,
-  place: Place,
-  old: Rule | undefined,
-  rule: Rule | undefined,
-  interval: string,
-) {
+export async function saveRule(tenant: string, place: Place, { old, rule, sent }: Edit, interval: string) {
   const group = (await fetchGroup(place, tenant)) ?? parse("");
   if (!group.has("name")) {
     group.set("name", place.group);
@@ -58,8 +59,11 @@ export async function saveRule(
   }
   if (!(group.get("rules") instanceof YAMLSeq)) group.set("rules", new YAMLSeq());
   const before = rulesOf(group);
-  const index = old ? before.findIndex((r) => same(r, old)) : before.length;
-  if (index < 0) throw changedMeanwhile();
+  const found = [old, ...sent].map((own) => before.findIndex((r) => same(r, own))).find((i) => i >= 0);
+  if (found === undefined && old && !sent.includes(undefined)) throw changedMeanwhile();
+  if (found === undefined && !rule) return;
+  const index = found ?? before.length;
+  sent.push(rule);
   const wanted = { ...group.toJS(), rules: rule ? before.toSpliced(index, 1, rule) : before.toSpliced(index, 1) };
   if (wanted.rules.length === 0) return request(path(place), { method: "DELETE" }, tenant);
 

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { call, request, unlessMissing } from "../api";
 import { clock, sentence } from "../format";
+import { useLeavingGuard } from "../leaving";
 import { useAction, useLive } from "../live";
 import { Refused } from "../forms";
 import { Await, Notice, Panel, Status } from "../parts";
@@ -37,7 +38,7 @@ export function Receivers() {
         <Await live={health}>
           {(receivers) =>
             receivers.length > 0 && (
-              <Panel title="Receivers">
+              <Panel title="Receivers" note="They get this tenant's pages, and the cluster's Alertmanager does not.">
                 {receivers.map((receiver) => (
                   <Health key={receiver.name} {...receiver} />
                 ))}
@@ -81,6 +82,7 @@ function Health({ name, integrations = [] }: Receiver) {
 function Form({ saved, done }: { saved?: string; done: () => void }) {
   const [text, setText] = useState(saved ?? example);
   const { run, busy, failure } = useAction();
+  useLeavingGuard(text !== (saved ?? example) && !busy);
   const change = (init: RequestInit) =>
     run(async (tenant) => {
       if (
@@ -94,9 +96,9 @@ function Form({ saved, done }: { saved?: string; done: () => void }) {
   return (
     <>
       {saved === undefined && (
-        <Notice tone="quiet" title="This tenant has no receivers">
-          Its alerts go only to the Alertmanager that an administrator has named, if there is one. Here is an example to
-          start from.
+        <Notice tone="warn" title="Saving takes this tenant's pages away from the cluster's Alertmanager.">
+          The tenant has no receivers, so its alerts go to the Alertmanager that an administrator has named, if there is
+          one. Put everyone who should be paged into this example before you save it.
         </Notice>
       )}
       <Panel
@@ -124,7 +126,8 @@ function Form({ saved, done }: { saved?: string; done: () => void }) {
         {saved !== undefined && (
           <button
             onClick={() =>
-              confirm("Delete all routes and receivers? They will get no more pages.") && change({ method: "DELETE" })
+              confirm("Delete all routes and receivers? Pages then go to the cluster's Alertmanager, if it has one.") &&
+              change({ method: "DELETE" })
             }
           >
             Delete

@@ -1,13 +1,14 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { Link, go, page, param } from "../address";
 import { Failure, type Labels } from "../api";
 import { Editor } from "../explore/editor";
-import { seconds } from "../format";
+import { duration, seconds } from "../format";
+import { useLeavingGuard } from "../leaving";
 import { useAction, useLive } from "../live";
-import { Input, Refused } from "../forms";
+import { DurationInput, Input, Refused } from "../forms";
 import { Await } from "../parts";
 import { Backtest } from "./backtest";
-import type { Place, Rule } from "./groups";
+import type { Edit, Place, Rule } from "./groups";
 
 /** The YAML library is fetched only by those who edit rules. */
 const groups = () => import("./groups");
@@ -28,9 +29,10 @@ export function RuleEditor() {
 }
 
 function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
-  const [rule, setRule] = useState(
+  const [initial] = useState<Rule>(
     old ?? { alert: "", expr: param("query"), for: "5m", labels: { severity: "page" }, annotations: { summary: "" } },
   );
+  const [rule, setRule] = useState(initial);
   const [place, setPlace] = useState(initialPlace);
   const [newInterval, setNewInterval] = useState(defaultInterval);
   const { value: existing } = useLive(JSON.stringify(place), 0, async () => (await groups()).loadRule(place, 0));
@@ -38,9 +40,16 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   const { run, busy, failure } = useAction();
   const change = (changes: Partial<Rule>) => setRule({ ...rule, ...changes });
   const recording = rule.record !== undefined;
+  useLeavingGuard(rule !== initial && !busy);
+  const durations = { For: rule.for, "Keep firing for": rule.keep_firing_for, "The new group runs every": interval };
+  const [unclearField] = Object.entries(durations).find(([, text = ""]) => duration(text) === undefined) ?? [];
+  const sent = useRef<Edit["sent"]>([]);
   const store = (rule?: Rule) =>
     run(
-      async (tenant) => (await groups()).saveRule(tenant, place, old, rule, interval),
+      async (tenant) => {
+        if (rule && unclearField) throw new Failure(400, `“${unclearField}” needs a duration like 30s, 5m or 2h`);
+        await (await groups()).saveRule(tenant, place, { old, rule, sent: sent.current }, interval);
+      },
       () => go(page("/alerts")),
     );
   const timing = {
@@ -84,8 +93,13 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
         />
         {!recording && (
           <>
-            <Input label="For" placeholder="0s" value={rule.for} set={(text) => change({ for: text || undefined })} />
-            <Input
+            <DurationInput
+              label="For"
+              placeholder="0s"
+              value={rule.for}
+              set={(text) => change({ for: text || undefined })}
+            />
+            <DurationInput
               label="Keep firing for"
               placeholder="0s"
               value={rule.keep_firing_for}
@@ -106,7 +120,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
               set={(name) => setPlace({ ...place, group: name || initialPlace.group })}
             />
             {!existing?.rule && (
-              <Input
+              <DurationInput
                 label="The new group runs every"
                 value={newInterval}
                 set={(text) => setNewInterval(text || defaultInterval)}
@@ -115,7 +129,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
           </>
         )}
       </div>
-      {!recording && rule.expr && <Backtest expr={rule.expr} timing={timing} />}
+      {!recording && rule.expr && !unclearField && <Backtest expr={rule.expr} timing={timing} />}
       <div class="pairs">
         <Pairs what="Label" pairs={rule.labels} set={(labels) => change({ labels })} />
         {!recording && (

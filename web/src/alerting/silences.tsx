@@ -1,9 +1,9 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { Link, go, here, page, param, params } from "../address";
 import { Failure, call, now, request, type Labels } from "../api";
-import { clock, plural, seconds, span } from "../format";
+import { clock, duration, plural, seconds, span } from "../format";
 import { useAction, useLive } from "../live";
-import { Input, Refused } from "../forms";
+import { DurationInput, Input, Refused } from "../forms";
 import { Await, Empty, Notice, Panel, SeriesName, Status } from "../parts";
 import { parseMatchers, printMatcher, type Matcher } from "./matchers";
 import { Tabs } from "./tabs";
@@ -98,6 +98,12 @@ function SilenceRow({ silence, expire }: { silence: Silence; expire: () => void 
   );
 }
 
+/** The silence that an earlier try has made, though its answer was lost. It is known by the millisecond of its end. */
+async function madeBy(author: string, ends: number[], tenant: string) {
+  const silences: Silence[] = await (await request(`${api}/silences`, {}, tenant)).json();
+  return silences.find((s) => s.createdBy === author && ends.includes(Date.parse(s.endsAt)));
+}
+
 function Form({ done }: { done: () => void }) {
   const [text, setText] = useState(param("matchers"));
   const [length, setLength] = useState("2h");
@@ -105,15 +111,30 @@ function Form({ done }: { done: () => void }) {
   const [comment, setComment] = useState("");
   const { run, busy, failure } = useAction();
   const matchers = parseMatchers(text);
+  const ends = useRef<number[]>([]);
   const create = () =>
     run(
-      async () => {
-        if (!matchers || !seconds(length) || !createdBy || !comment)
-          throw new Failure(400, "a silence needs matchers, a length like 2h, your name and a reason");
+      async (tenant) => {
+        if (!seconds(duration(length) ?? "")) throw new Failure(400, "“For” needs a duration like 30m or 2h");
+        if (!matchers || !createdBy || !comment)
+          throw new Failure(400, "a silence needs matchers, your name and a reason");
+        const earlier = ends.current.length > 0 ? await madeBy(createdBy, ends.current, tenant) : undefined;
         // Without a start it begins at once, whatever the clocks show and however slow the request is.
         const endsAt = new Date((now() + seconds(length)) * 1000);
-        const body = JSON.stringify({ matchers, endsAt, createdBy, comment });
-        await request(`${api}/silences`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
+        ends.current.push(endsAt.getTime());
+        const body = JSON.stringify({
+          id: earlier?.id,
+          startsAt: earlier?.startsAt,
+          matchers,
+          endsAt,
+          createdBy,
+          comment,
+        });
+        await request(
+          `${api}/silences`,
+          { method: "POST", headers: { "Content-Type": "application/json" }, body },
+          tenant,
+        );
         localStorage.setItem("author", createdBy);
       },
       () => {
@@ -122,10 +143,10 @@ function Form({ done }: { done: () => void }) {
       },
     );
   return (
-    <section class="panel stack form">
+    <form class="panel stack form" onSubmit={(e) => (e.preventDefault(), create())}>
       <div class="row controls">
         <Input wide label="Matchers" placeholder='alertname="DiskFull", instance=~"db-.*"' value={text} set={setText} />
-        <Input label="For" value={length} set={setLength} />
+        <DurationInput label="For" value={length} set={setLength} />
       </div>
       <div class="row controls">
         <Input wide label="Reason" value={comment} set={setComment} />
@@ -138,21 +159,22 @@ function Form({ done }: { done: () => void }) {
       )}
       {failure?.status === 412 ? (
         <Notice tone="bad" title="This tenant has no receivers">
-          So there is nothing to silence here. <Link to={page("/receivers")}>Set them up</Link>, or make the silence in
-          the Alertmanager that gets your alerts.
+          Make the silence in the Alertmanager that gets your alerts. If you{" "}
+          <Link to={page("/receivers")}>set up receivers</Link> instead, the cluster's Alertmanager gets no more of this
+          tenant's pages.
         </Notice>
       ) : (
         <Refused failure={failure} />
       )}
       <div class="row">
-        <button class="primary save" disabled={busy} onClick={create}>
+        <button class="primary save" disabled={busy}>
           Silence
         </button>
         <Link class="button" to={here({ matchers: "" })}>
           Cancel
         </Link>
       </div>
-    </section>
+    </form>
   );
 }
 

@@ -1,8 +1,10 @@
-import { useEffect, useRef, useState } from "preact/hooks";
-import { Link, go, here, numberParam, page, param, params } from "../address";
+import { useRef, useState } from "preact/hooks";
+import { Link, go, here, numberParam, page, params } from "../address";
+import { Failure, unlessMissing } from "../api";
 import { seconds } from "../format";
 import { gridOf, stepFor } from "../graph/result";
 import { TimeControls } from "../graph/time";
+import { useLeavingGuard } from "../leaving";
 import { useAction, useLive } from "../live";
 import { Refused } from "../forms";
 import { Await, Empty, Notice } from "../parts";
@@ -10,8 +12,8 @@ import { SettingsForm } from "./forms";
 import type { Dashboard, Row } from "./model";
 import { Pickers, ShortOptions } from "./pickers";
 import { RowOf, editorOf } from "./rows";
-import { remove, save, unsaved, type Versioned } from "./store";
-import { resolve, type Resolved } from "./variables";
+import { load, remove, unsaved, useSave, type Versioned } from "./store";
+import { resolve, sharedName, type Resolved } from "./variables";
 
 interface Props {
   loaded: Versioned;
@@ -98,27 +100,6 @@ interface EditingProps {
   setDraft: (draft?: Dashboard) => void;
 }
 
-/** Asks before the tab is closed, or another page or tenant is shown, while there are changes to lose. */
-function useLeavingGuard(changed: boolean) {
-  const left = useRef(false);
-  useEffect(() => {
-    if (!changed) return;
-    const ended = new AbortController();
-    // The address has changed already, so it is put back if the answer is no.
-    const subject = () => JSON.stringify([location.pathname, ...["tenant", "id", "new"].map(param)]);
-    const edited = subject();
-    let address = location.href;
-    const ask = () => {
-      if (subject() === edited) address = location.href;
-      else if (!left.current && !confirm("Discard your changes?")) history.pushState(null, "", address);
-    };
-    addEventListener("beforeshow", ask, { signal: ended.signal });
-    addEventListener("beforeunload", (e) => e.preventDefault(), { signal: ended.signal });
-    return () => ended.abort();
-  }, [changed]);
-  return () => (left.current = true);
-}
-
 function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const [settingsOpen, setSettingsOpen] = useState(false);
   const { run, busy, failure } = useAction();
@@ -128,15 +109,31 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
     setDraft(undefined);
     go(id ? here({ id, new: "", add: "", view: "" }) : page("/dashboards"), "replaceState");
   };
+  const save = useSave();
   const store = (version: Versioned, overwrite = false) =>
     run(
-      () => save(version, overwrite),
+      async (tenant) => {
+        const name = sharedName(draft.variables);
+        if (name) throw new Failure(400, `two variables are named ${name}; rename one in Settings`);
+        return save(tenant, version, overwrite);
+      },
       (stored) => {
         setSaved(stored);
-        leave(version.id);
+        leave(stored.id);
       },
     );
-  const edited = saved.id ? { ...saved, dashboard: draft } : unsaved(draft);
+  const edited = { ...saved, dashboard: draft };
+  // After a conflict, the version that was opened is no longer the saved one.
+  const discard = () =>
+    failure?.status === 412
+      ? run(
+          () => load(saved.id).catch(unlessMissing),
+          (theirs) => {
+            if (theirs) setSaved(theirs);
+            leave(theirs?.id ?? "");
+          },
+        )
+      : leave(saved.id);
   const erase = () =>
     confirm(`Delete “${draft.title}” for everyone?`) &&
     run(
@@ -149,7 +146,9 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
       <button class="settings-button" onClick={() => setSettingsOpen(true)}>
         Settings
       </button>
-      <button onClick={() => leave(saved.id)}>Discard</button>
+      <button class="discard" onClick={discard}>
+        Discard
+      </button>
       <button class="primary save" disabled={busy} onClick={() => store(edited)}>
         Save
       </button>

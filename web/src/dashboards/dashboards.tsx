@@ -7,7 +7,7 @@ import { Await, Empty, Notice, Panel } from "../parts";
 import { Board, Stale } from "./board";
 import { convert, type Imported } from "./import";
 import { newPanel, type Dashboard } from "./model";
-import { list, load, save, unsaved } from "./store";
+import { list, load, unsaved, useSave } from "./store";
 import "./dashboards.css";
 
 export function Dashboards({ lateness }: { lateness: number }) {
@@ -124,9 +124,10 @@ function Import({ close }: { close: () => void }) {
 function Report({ dashboard, leftOut }: Imported) {
   const { run, busy, failure } = useAction();
   const { title, rows = [], variables = [] } = dashboard;
+  const save = useSave();
   const accept = () =>
     run(
-      () => save(unsaved(dashboard)),
+      (tenant) => save(tenant, unsaved(dashboard)),
       ({ id }) => go(page("/dashboards", { id })),
     );
   return (

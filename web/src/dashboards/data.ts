@@ -16,7 +16,7 @@ import {
 } from "../graph/result";
 import { formatter } from "../graph/units";
 import { regexOf, type Override, type Panel } from "./model";
-import { inQuery, inText, type Resolved } from "./variables";
+import { inQuery, inText, matcherHints, type Resolved } from "./variables";
 
 /** What all the panels of a page share. */
 export interface View {
@@ -37,13 +37,15 @@ export interface Data {
   watermark: number;
   cut: boolean;
   remarks: string[];
+  /** Advice on queries that cannot match what their variables stand for. */
+  hints: string[];
 }
 
 export const maxSeries = 500;
 
 export const isOverTime = ({ type }: Panel) => type === "timeseries" || type === "heatmap";
 
-export function fetchResults(panel: Panel, scope: Resolved[], view: View, signal: AbortSignal) {
+export async function fetchResults(panel: Panel, scope: Resolved[], view: View, signal: AbortSignal) {
   const interval = seconds(inText(panel.interval ?? "", scope)) || view.interval;
   const grid = gridOf(view.range, view.end, Math.max(stepFor(view.range), Math.ceil(interval)));
   const queries = (panel.queries ?? []).filter((q) => q.expr);
@@ -89,6 +91,7 @@ export function dataOf(panel: Panel, results: Result[], scope: Resolved[]): Data
     complete: results.every((r) => r.answer.tidemark.complete),
     watermark: Math.min(...results.map((r) => r.answer.tidemark.watermark)),
     cut: results.some((r) => r.cut),
+    hints: [...new Set(panel.queries!.flatMap((q) => matcherHints(q.expr ?? "", scope)))],
     // PromQL's hints are for whoever writes a query, who sees them in Explore.
     remarks: [...new Set(results.flatMap((r) => remarksOf(r.answer)))].filter((r) => !r.startsWith("PromQL info")),
   };

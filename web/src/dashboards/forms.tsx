@@ -1,14 +1,14 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Editor } from "../explore/editor";
-import { seconds, span } from "../format";
+import { duration, seconds, span } from "../format";
 import { statisticNames, type Statistic } from "../graph/line";
 import { units } from "../graph/units";
-import { Check, Dialog, Input, Select } from "../forms";
+import { Check, Dialog, DurationInput, Input, Select } from "../forms";
 import { Notice, type Tone } from "../parts";
 import { isOverTime, type View } from "./data";
 import { columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
 import { Tile } from "./tile";
-import type { Resolved } from "./variables";
+import { sharedName, type Resolved } from "./variables";
 
 const numberOf = (text: string) => (text === "" || isNaN(+text) ? undefined : +text);
 const within = (text: string, most: number) => Math.min(most, Math.max(1, Math.round(+text) || 1));
@@ -169,16 +169,16 @@ export function SettingsForm({ dashboard, set, close }: SettingsProps) {
           value={dashboard.title}
           set={(title) => change({ title: title || dashboard.title })}
         />
-        <Input
+        <DurationInput
           label="Opens on the last"
           value={span(dashboard.range ?? 3600)}
-          set={(text) => change({ range: seconds(text) || undefined })}
+          set={(text) => duration(text) !== undefined && change({ range: seconds(text) || undefined })}
         />
-        <Input
+        <DurationInput
           label="Points arrive every"
           placeholder="15s"
           value={dashboard.interval}
-          set={(interval) => change({ interval })}
+          set={(interval) => duration(interval) !== undefined && change({ interval })}
         />
       </div>
       <h3>Variables</h3>
@@ -186,6 +186,7 @@ export function SettingsForm({ dashboard, set, close }: SettingsProps) {
         <div class="row controls">
           <VariableFields
             variable={variable}
+            shared={variable.name === sharedName(variables)}
             set={(changes) => change({ variables: variables.with(i, { ...variable, ...changes }) })}
           />
           <button
@@ -208,7 +209,15 @@ export function SettingsForm({ dashboard, set, close }: SettingsProps) {
   );
 }
 
-function VariableFields({ variable, set }: { variable: Variable; set: (changes: Partial<Variable>) => void }) {
+function VariableFields({
+  variable,
+  shared,
+  set,
+}: {
+  variable: Variable;
+  shared: boolean;
+  set: (changes: Partial<Variable>) => void;
+}) {
   const setOptions = (text: string) =>
     set(
       /^\w+\(/.test(text)
@@ -217,7 +226,12 @@ function VariableFields({ variable, set }: { variable: Variable; set: (changes: 
     );
   return (
     <>
-      <Input label="Name" value={variable.name} set={(name) => set({ name: name.replace(/\W/g, "") })} />
+      <Input
+        label="Name"
+        mistake={shared ? "used twice" : ""}
+        value={variable.name}
+        set={(name) => set({ name: name.replace(/\W/g, "") })}
+      />
       <Input
         wide
         label="Options"

@@ -4,6 +4,7 @@ import { units } from "../graph/units";
 import type { Tone } from "../parts";
 import type { Foreign, LeaveOut } from "./import";
 import { columns, type Override, type Panel } from "./model";
+import { unknownFormats } from "./variables";
 
 const types: Record<string, Panel["type"]> = {
   timeseries: "timeseries",
@@ -38,8 +39,6 @@ export function convertPanel(p: Foreign, omit: LeaveOut): Panel | undefined {
   const targets = shown.filter((t) => t.expr && (t.datasource?.type ?? p.datasource?.type) !== "loki");
   if (targets.length < shown.length) omit("Queries that are not PromQL");
   if (shown.length < p.targets?.length) omit("Queries that were switched off");
-  if (p.transformations?.length) omit("Transformations");
-  if (p.timeFrom || p.timeShift) omit("A panel's own time range");
 
   // Older panels keep in their axis, or in themselves, what newer ones have in fieldConfig.
   const [axis = {}] = p.yaxes ?? [];
@@ -50,7 +49,8 @@ export function convertPanel(p: Foreign, omit: LeaveOut): Panel | undefined {
     decimals: p.decimals,
     ...p.fieldConfig?.defaults,
   };
-  if (p.links?.length || field.links?.length) omit("Links");
+  for (const [what, used] of Object.entries(unsupported(p, field, targets))) if (used) omit(what);
+  for (const format of targets.flatMap((t) => unknownFormats(t.expr))) omit(`The variable format ${format}`);
   const panel: Panel = {
     type,
     title: p.title,
@@ -70,12 +70,38 @@ export function convertPanel(p: Foreign, omit: LeaveOut): Panel | undefined {
     decimals: numberOf(field.decimals),
     min: numberOf(field.min),
     max: numberOf(field.max),
-    mappings: mappingsOf(field.mappings ?? [], omit),
+    mappings: mappingsOf([...oldMappings(p), ...(field.mappings ?? [])], omit),
     overrides: overridesOf(p, targets, omit),
   };
   if (type === "heatmap") return panel;
   return { ...panel, ...(type === "timeseries" ? graphOptions(p, field, omit) : figureOptions(p, field, omit)) };
 }
+
+/** What changes a reading and has no place in a Panel, with whether this panel uses it. */
+function unsupported(p: Foreign, field: Foreign, targets: Foreign[]) {
+  const { reduceOptions: reduced = {}, textMode, footer, calculate } = p.options ?? {};
+  const type = types[p.type];
+  return {
+    Transformations: p.transformations?.length || (field.custom?.transform ?? "none") !== "none",
+    "A panel's own time range": p.timeFrom || p.timeShift,
+    Links: p.links?.length || field.links?.length,
+    "The choice of a label or field to show": reduced.fields || p.tableColumn,
+    "Names shown in place of values": textMode === "name",
+    "Names made from fields": field.displayName,
+    "Statistics after the first": reduced.calcs?.length > 1 || p.columns?.length,
+    "Values before a series' last": (reduced.values || type === "table") && targets.some((t) => !t.instant),
+    "Text before or after a number": p.prefix || p.postfix,
+    "Text for missing values": saysMoreThanMissing(field.noValue),
+    "Gaps drawn as zero": p.nullPointMode === "null as zero",
+    "Axes other than time": (p.xaxis?.mode ?? "time") !== "time",
+    "Totals of tables": footer?.show,
+    "Styles of columns": p.styles?.length,
+    "Buckets counted from values": type === "heatmap" && (calculate || p.dataFormat === "timeseries"),
+    "Differences between buckets": type !== "heatmap" && targets.some((t) => t.format === "heatmap"),
+  };
+}
+
+const saysMoreThanMissing = (text = "") => !/^(|-|n\/a|no data)$/i.test(text);
 
 function unitOf(unit: string | undefined, omit: LeaveOut) {
   if (!unit || unit in units) return unit || undefined;
@@ -105,7 +131,10 @@ function graphOptions(p: Foreign, { custom = {}, thresholds }: Foreign, omit: Le
 }
 
 function figureOptions(p: Foreign, field: Foreign, omit: LeaveOut): Partial<Panel> {
-  const [reduce] = statisticsOf(p.options?.reduceOptions?.calcs ?? (p.valueName ? [p.valueName] : []), omit);
+  const [reduce] = statisticsOf(
+    p.options?.reduceOptions?.calcs ?? (p.type === "singlestat" ? [p.valueName ?? "avg"] : []),
+    omit,
+  );
   if (typeof p.thresholds === "string" && p.thresholds) omit("Thresholds of the oldest form");
   const uncoloured =
     p.options?.colorMode === "none" || p.type === "table" || (field.color?.mode ?? "thresholds") !== "thresholds";
@@ -133,12 +162,31 @@ function toneOf(colour = ""): Tone {
   return green - blue > (red - blue) / 4 ? "warn" : "bad";
 }
 
+/** The oldest panels keep both kinds of mapping, and use one. Their successors number the kinds in the same way. */
+const [exactValue, rangeOfValues] = [1, 2];
+
+const oldMappings = ({ mappingType: type = exactValue, valueMaps, rangeMaps }: Foreign): Foreign[] =>
+  ((type === rangeOfValues ? rangeMaps : valueMaps) ?? []).map((mapping: Foreign) => ({ ...mapping, type }));
+
 function mappingsOf(mappings: Foreign[], omit: LeaveOut) {
   const texts: Record<string, string> = {};
-  for (const { type, options = {} } of mappings) {
+  const add = (value: string, { text, color }: Foreign = {}) => {
+    const number = numberOf(value);
+    if (number === undefined) {
+      if (saysMoreThanMissing(text)) omit("Text for what is not a number");
+      return;
+    }
+    if (text) texts[number] ??= text;
+    if (color) omit("Colours for exact values");
+  };
+  for (const { type, options = {}, value, text } of mappings) {
     if (type === "value") {
-      for (const [value, { text }] of Object.entries<Foreign>(options)) if (text) texts[value] = text;
-    } else if (type !== "special") {
+      for (const [value, result] of Object.entries<Foreign>(options)) add(value, result);
+    } else if (type === exactValue) {
+      add(value, { text });
+    } else if (type === "special") {
+      add(options.match, options.result);
+    } else {
       omit("Text for ranges of values");
     }
   }
@@ -207,6 +255,9 @@ function overridesOf(p: Foreign, targets: Foreign[], omit: LeaveOut) {
   const overrides = given.flatMap(({ matcher, properties = [] }): Override[] => {
     const which = matcherOf(matcher, targets);
     if (!which) omit(`Overrides that match ${matcher.id}`);
+    // Other tools make up a name for a series without a legend, and here it has none to match.
+    const unnamed = targets.some((t) => !t.legendFormat || t.legendFormat === "__auto");
+    if (which?.match && unnamed) omit("Overrides of series that have no legend");
     return which ? [Object.assign(which, ...properties.map((property: Foreign) => propertyOf(property, omit)))] : [];
   });
   return overrides.length > 0 ? overrides : undefined;

@@ -84,11 +84,14 @@ function convertVariable(v: Foreign, omit: LeaveOut): Variable | undefined {
   };
   switch (v.type) {
     case "query":
+      // Even numbers are the falling orders. Without a saved value, the order decides which option is shown first.
+      if (v.sort > 0 && v.sort % 2 === 0) omit("The falling order of options");
       return { ...variable, query, regex: v.regex || undefined };
     case "interval":
     case "custom":
       if (v.auto) omit("The automatic interval");
       // An option may be written "text : value".
+      if (query.includes(" : ")) omit("The names of options, which show their values");
       return {
         ...variable,
         options: query.split(/(?<!\\),/).map((o) => o.split(" : ").at(-1)!.trim().replaceAll("\\,", ",")),

@@ -1,5 +1,5 @@
 import { go, here } from "../address";
-import { count } from "../format";
+import { count, sentence } from "../format";
 import { Check, Input, Menu, Select } from "../forms";
 import { Incomplete, Notice } from "../parts";
 import { all, maxOptions, uses, type Resolved } from "./variables";
@@ -55,6 +55,14 @@ export function ShortOptions({ scope }: { scope: Resolved[] }) {
   const cut = scope.find((r) => r.cut);
   return (
     <>
+      {scope.map(
+        ({ variable, mistake }) =>
+          mistake && (
+            <Notice tone="bad" title={`The variable ${variable.name} has a mistake`}>
+              {sentence(mistake)}
+            </Notice>
+          ),
+      )}
       {incomplete && <Incomplete answer={incomplete} />}
       {cut && (
         <Notice tone="warn" title={`Only the first ${count(maxOptions)} values of ${cut.variable.name}`}>

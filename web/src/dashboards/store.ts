@@ -1,4 +1,5 @@
-import { request } from "../api";
+import { useRef } from "preact/hooks";
+import { request, unlessMissing } from "../api";
 import type { Dashboard } from "./model";
 
 /** A dashboard, and the version that it was loaded from. That is empty for one that has never been saved. */
@@ -16,8 +17,8 @@ const condition = (etag: string): HeadersInit => (etag ? { "If-Match": etag } : 
 
 const isStale = (response: Response) => response.headers.has("X-Tidemark-Stale");
 
-export async function load(id: string, signal?: AbortSignal): Promise<Versioned> {
-  const response = await request(path(id), { signal });
+export async function load(id: string, signal?: AbortSignal, tenant?: string): Promise<Versioned> {
+  const response = await request(path(id), signal && { signal }, tenant);
   return { id, etag: response.headers.get("ETag") ?? "", dashboard: await response.json(), stale: isStale(response) };
 }
 
@@ -28,17 +29,33 @@ export async function list(signal: AbortSignal) {
 }
 
 /** Fails with 412 if someone else has saved it meanwhile, unless it is told to overwrite that. */
-export async function save({ id, etag, dashboard }: Versioned, overwrite = false): Promise<Versioned> {
+async function save(tenant: string, { id, etag, dashboard }: Versioned, overwrite: boolean): Promise<Versioned> {
   const headers = overwrite ? {} : condition(etag);
-  const response = await request(path(id), { method: "PUT", headers, body: JSON.stringify(dashboard) });
+  const response = await request(path(id), { method: "PUT", headers, body: JSON.stringify(dashboard) }, tenant);
   return { id, etag: response.headers.get("ETag") ?? "", dashboard };
 }
+
+/**
+ * Gives a function that saves a dashboard, as a new one if it has no id. A try whose answer was lost may have been
+ * saved, so the next try replaces that, and neither makes a second dashboard nor takes it for another's change.
+ */
+export function useSave() {
+  const tries = useRef({ newID: "", sent: new Set<string>() }).current;
+  return async (tenant: string, { id, etag, dashboard }: Versioned, overwrite = false) => {
+    id ||= tries.newID ||= idFor(dashboard);
+    const stored = tries.sent.size > 0 && (await load(id, undefined, tenant).catch(unlessMissing));
+    if (stored && tries.sent.has(JSON.stringify(stored.dashboard))) etag = stored.etag;
+    tries.sent.add(JSON.stringify(dashboard));
+    return save(tenant, { id, etag, dashboard }, overwrite);
+  };
+}
+
+export const unsaved = (dashboard: Dashboard): Versioned => ({ id: "", etag: "", dashboard });
 
 export const remove = ({ id, etag }: Versioned) => request(path(id), { method: "DELETE", headers: condition(etag) });
 
 /** Gives a new dashboard an id that reads well in an address, and is unlikely to be taken. */
-export function unsaved(dashboard: Dashboard): Versioned {
+function idFor(dashboard: Dashboard) {
   const words = dashboard.title.toLowerCase().match(/[a-z\d]+/g) ?? [];
-  const id = [words.join("-").slice(0, 40), Math.random().toString(36).slice(2, 7)].filter(Boolean).join("-");
-  return { id, etag: "", dashboard };
+  return [words.join("-").slice(0, 40), Math.random().toString(36).slice(2, 7)].filter(Boolean).join("-");
 }

@@ -37,7 +37,8 @@ interface Props {
 export function Tile({ panel, scope, view, children }: Props) {
   const element = useRef<HTMLElement>(null);
   const { queries = [], type, interval } = panel;
-  const key = JSON.stringify([queries, type, interval, view.range, view.end, view.interval, scope.map(valuesOf)]);
+  const values = scope.map((r) => r.mistake ?? valuesOf(r));
+  const key = JSON.stringify([queries, type, interval, view.range, view.end, view.interval, values]);
   const every = view.end ? 0 : Math.max(15, view.range / 500);
   const live = useLive(
     key,
@@ -67,7 +68,7 @@ export function Tile({ panel, scope, view, children }: Props) {
       {children}
       <div class={failure && data ? "body stale" : "body"}>
         {data ? (
-          <Figure panel={panel} data={data} />
+          <Figure title={title} panel={panel} data={data} />
         ) : failure ? (
           <p class="message bad toned">{sentence(failure.message)}</p>
         ) : (
@@ -92,7 +93,7 @@ const slack = 5;
 
 /** Says how far the panel can be trusted. */
 function Mark({ data, behind, lateness }: { data: Data; behind: number; lateness: number }) {
-  const { complete, watermark, grid, cut, remarks } = data;
+  const { complete, watermark, grid, cut, remarks, hints, lines } = data;
   const settled = watermark >= grid.end;
   const held = !settled && behind > lateness + slack;
   const meaning = !complete
@@ -129,6 +130,12 @@ function Mark({ data, behind, lateness }: { data: Data; behind: number; lateness
         )}
       </span>
       {cut && <span class="warn toned">only the first {count(maxSeries)} series of a query</span>}
+      {lines.length > 0 &&
+        hints.map((hint) => (
+          <span class="warn toned" title={hint}>
+            {hint}
+          </span>
+        ))}
       {remarks.length > 0 && (
         <span class="remarks" title={remarks.join("\n")}>
           {remarks.some((r) => r.startsWith("late:"))
@@ -142,11 +149,11 @@ function Mark({ data, behind, lateness }: { data: Data; behind: number; lateness
   );
 }
 
-function Figure({ panel, data }: { panel: Panel; data: Data }) {
+function Figure({ title, panel, data }: { title: string; panel: Panel; data: Data }) {
   // The JSON may have been written by hand, and one bad panel should not take the others with it.
   const [error] = useErrorBoundary();
   if (error) return <p class="message bad toned">This panel's JSON has a mistake: {error.message}</p>;
-  if (data.lines.length === 0) return <p class="message muted">No data</p>;
+  if (data.lines.length === 0) return <p class="message muted">{["No data", ...data.hints.slice(0, 1)].join(". ")}</p>;
   const { unit, min, max, shares, axisLabel, legend } = panel;
   switch (panel.type) {
     case "heatmap":
@@ -161,7 +168,13 @@ function Figure({ panel, data }: { panel: Panel; data: Data }) {
       return <Table panel={panel} lines={data.lines} />;
     default:
       return (
-        <Graph lines={data.lines} grid={data.grid} trust={data} {...{ unit, min, max, shares, axisLabel, legend }} />
+        <Graph
+          id={title}
+          lines={data.lines}
+          grid={data.grid}
+          trust={data}
+          {...{ unit, min, max, shares, axisLabel, legend }}
+        />
       );
   }
 }

@@ -1,7 +1,7 @@
 // A variable's value is in the address, as var-NAME. A variable may use those before it.
 
 import { params } from "../address";
-import { call, type Answer, type Labels } from "../api";
+import { Failure, call, type Answer, type Labels } from "../api";
 import { literal } from "../format";
 import { ask, type Grid } from "../graph/result";
 import { regexOf, type Variable } from "./model";
@@ -17,6 +17,8 @@ export interface Resolved {
   answer?: Answer<unknown>;
   /** Whether there are more options than these. */
   cut?: boolean;
+  /** What is wrong with its definition. No query that uses it is run. */
+  mistake?: string;
 }
 
 export const maxOptions = 2000;
@@ -36,15 +38,23 @@ function fill(text: string, lookUp: (name: string, format?: string) => string | 
   );
 }
 
+const allowsSeveral = (variable: Variable) => variable.multi || variable.all !== undefined;
+
+/** The formats in a text, as in ${name:json}, that inMatcher does not know. */
+export const unknownFormats = (text: string) =>
+  [...text.matchAll(reference)]
+    .map((m) => m[3])
+    .filter((f) => f && !["pipe", "raw", "csv", "text", "regex"].includes(f));
+
 /** A variable as it goes between the quotes of a matcher. One that can have several values is a regular expression. */
 function inMatcher(resolved: Resolved, format?: string) {
   const { variable, picked } = resolved;
   if (picked.includes(all) && variable.all) return variable.all;
   const values = valuesOf(resolved);
   if (format === "pipe") return values.join("|");
-  if (format === "raw" || format === "csv" || format === "text" || (variable.hidden && !variable.query))
-    return values.join(",");
-  const several = variable.multi || variable.all !== undefined || format === "regex";
+  const several = allowsSeveral(variable) || format === "regex";
+  const constant = variable.hidden && !variable.query && !several;
+  if (format === "raw" || format === "csv" || format === "text" || constant) return values.join(",");
   const text = several ? values.map(literal).join("|") : (values[0] ?? "");
   const quoted = JSON.stringify(text).slice(1, -1);
   return several && values.length > 1 ? `(${quoted})` : quoted;
@@ -67,8 +77,19 @@ export function inQuery(text: string, scope: Resolved[], { start, end, step }: G
   ]);
   return fill(text, (name, format) => {
     const resolved = named(scope, name);
+    if (resolved?.mistake) throw new Failure(400, `it uses $${name}, which has a mistake`);
     return resolved ? inMatcher(resolved, format) : builtIn.get(name);
   });
+}
+
+/** Advice for each variable that a query compares with = or != while it stands for a regular expression. */
+export function matcherHints(text: string, scope: Resolved[]) {
+  const isPattern = (r: Resolved) => allowsSeveral(r.variable) && inMatcher(r) !== valuesOf(r).join();
+  return [...text.matchAll(/(!?=)\s*["']([^"']*)/g)].flatMap(([, operator, value]) =>
+    scope
+      .filter((r) => uses(value, r.variable.name) && isPattern(r))
+      .map((r) => `Match $${r.variable.name} with ${operator[0]}~, since it can have several values.`),
+  );
 }
 
 /** Puts variables into a title or a legend. */
@@ -125,9 +146,19 @@ async function resolveOne(variable: Variable, before: Resolved[], grid: Grid, si
   return { variable, options, picked, answer, cut: found.length > maxOptions };
 }
 
+/** A name that two variables have, if there is one. */
+export const sharedName = (variables: Variable[] = []) =>
+  variables.map((v) => v.name).find((name, i, names) => names.indexOf(name) < i);
+
 export async function resolve(variables: Variable[], grid: Grid, signal: AbortSignal) {
   const scope: Resolved[] = [];
-  for (const variable of variables) scope.push(await resolveOne(variable, scope, grid, signal));
+  for (const variable of variables) {
+    const mistaken = (failure: Failure): Resolved => {
+      if (failure.status !== 400 && failure.status !== 422) throw failure;
+      return { variable, options: [], picked: [], mistake: failure.message };
+    };
+    scope.push(await resolveOne(variable, scope, grid, signal).catch(mistaken));
+  }
   return scope;
 }
 

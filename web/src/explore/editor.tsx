@@ -75,7 +75,7 @@ const look = [
 interface Props {
   query: string;
   run: (query: string) => void;
-  /** Whether it is a field of a form. It then has no button, and runs whenever the user leaves it. */
+  /** Whether it is a field of a form. It then has no button. */
   field?: boolean;
   /** Whether the query may hold a dashboard's variables, which the linter would take for mistakes. */
   template?: boolean;
@@ -89,7 +89,10 @@ export function Editor({ query, run, field, template, children }: Props) {
   // The view is made once, and must not go on calling the first render's function.
   const latest = useRef(run);
   latest.current = run;
-  const submit = () => (latest.current(view.current!.state.doc.toString().trim()), true);
+  const typed = () => view.current!.state.doc.toString().trim();
+  const submit = () => (latest.current(typed()), true);
+  // Whatever the user goes on to click must act on the query that is shown.
+  const submitChanges = () => typed() !== query && submit();
 
   useLayoutEffect(() => {
     // In a shadow root CodeMirror styles itself without a <style> element, which the policy would refuse.
@@ -116,7 +119,11 @@ export function Editor({ query, run, field, template, children }: Props) {
       ],
     });
     if (!query && !field) view.current.focus();
-    return () => view.current!.destroy();
+    return () => {
+      // Destroying the view takes its focus, which must not run the query on the next page.
+      latest.current = () => {};
+      view.current!.destroy();
+    };
   }, []);
 
   useLayoutEffect(() => {
@@ -127,7 +134,7 @@ export function Editor({ query, run, field, template, children }: Props) {
 
   return (
     <div class="query">
-      <div class="editor" ref={host} onFocusOut={field ? submit : undefined} />
+      <div class="editor" ref={host} onFocusOut={submitChanges} />
       {children}
       {!field && (
         <button class="primary" onClick={submit}>

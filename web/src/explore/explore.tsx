@@ -56,6 +56,7 @@ export function Explore() {
       </div>
       {all.map((asked, i) => (
         <Query
+          index={i}
           asked={asked}
           settings={settings}
           changed={(change) => addressOf(all.with(i, { ...asked, ...change }))}
@@ -81,6 +82,7 @@ function StepControl({ range, step }: Settings) {
 }
 
 interface QueryProps {
+  index: number;
   asked: Asked;
   settings: Settings;
   /** These give the page's address with this query changed, or without it. */
@@ -88,7 +90,7 @@ interface QueryProps {
   removed?: string;
 }
 
-function Query({ asked: { query, view }, settings, changed, removed }: QueryProps) {
+function Query({ index, asked: { query, view }, settings, changed, removed }: QueryProps) {
   const [runs, setRuns] = useState(0);
   const run = (typed: string) => {
     remember(typed);
@@ -125,7 +127,7 @@ function Query({ asked: { query, view }, settings, changed, removed }: QueryProp
               <Link to={page("/rule", { query })}>Alert on it</Link>
             </div>
           </div>
-          <Outcome key={runs} query={query} view={view} settings={settings} />
+          <Outcome key={runs} id={`${index}`} query={query} view={view} settings={settings} />
         </>
       )}
     </div>

@@ -20,7 +20,17 @@ export interface Settings {
 export const maxSeries = 8000;
 
 /** One query's answer, and how far it can be trusted. */
-export function Outcome({ query, view, settings }: { query: string; view: string; settings: Settings }) {
+export function Outcome({
+  id,
+  query,
+  view,
+  settings,
+}: {
+  id: string;
+  query: string;
+  view: string;
+  settings: Settings;
+}) {
   const { range, end, step, most } = settings;
   const instant = view === "table";
   const live = useLive(JSON.stringify([query, instant, settings]), end ? 0 : Math.max(5, range / 500), (signal) =>
@@ -65,7 +75,7 @@ export function Outcome({ query, view, settings }: { query: string; view: string
               ) : view === "heatmap" ? (
                 <Heatmap series={series} grid={result.grid} watermark={answer.tidemark.watermark} />
               ) : (
-                <Lines result={result} stacked={view === "stacked"} />
+                <Lines id={id} result={result} stacked={view === "stacked"} />
               )}
             </section>
           </>
@@ -75,12 +85,12 @@ export function Outcome({ query, view, settings }: { query: string; view: string
   );
 }
 
-function Lines({ result: { answer, series, grid }, stacked }: { result: Result; stacked: boolean }) {
+function Lines({ id, result: { answer, series, grid }, stacked }: { id: string; result: Result; stacked: boolean }) {
   const lines = useMemo(
     () => series.map((s) => ({ labels: s.metric, values: columnOf(s, grid), format: quantity, stacked })),
     [series, stacked],
   );
-  return <Graph lines={lines} grid={grid} trust={answer.tidemark} legend={["min", "mean", "max", "last"]} />;
+  return <Graph id={id} lines={lines} grid={grid} trust={answer.tidemark} legend={["min", "mean", "max", "last"]} />;
 }
 
 function Trust({ result: { answer, grid } }: { result: Result }) {

@@ -1,5 +1,6 @@
-import { useMemo, useRef, useState } from "preact/hooks";
+import { useMemo, useRef } from "preact/hooks";
 import type uPlot from "uplot";
+import { go, here, param } from "../address";
 import { clock } from "../format";
 import { Legend } from "./legend";
 import { LineName, colourOf, type Line, type Statistic } from "./line";
@@ -19,6 +20,8 @@ export interface Look {
 }
 
 interface Props extends Look {
+  /** Tells it from the page's other graphs in the address, which names the series that is picked. */
+  id: string;
   lines: Line[];
   grid: Grid;
   trust: { complete: boolean; watermark: number };
@@ -80,9 +83,10 @@ function widthOf({ stacked, values }: Line, lines: number) {
 
 const powersOfTwo = Array.from({ length: 70 }, (_, i) => 2 ** (i - 6));
 
-export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: Props) {
+export function Graph({ id, lines, grid, trust: { complete, watermark }, ...look }: Props) {
   const chart = useRef<uPlot | null>(null);
-  const [picked, setPicked] = useState("");
+  const picked = param(`only-${id}`);
+  const setPicked = (name: string) => go(here({ [`only-${id}`]: name }), "replaceState");
   const names = useMemo(() => lines.map((l) => JSON.stringify([l.name, l.labels])), [lines]);
   const only = names.indexOf(picked);
   const times = useMemo(() => timesOf(grid), [grid]);

@@ -3,7 +3,7 @@ import { Link, go, here, param } from "../address";
 import { call, type Tenant } from "../api";
 import { bytes, clock, count, plural, span } from "../format";
 import { useLive } from "../live";
-import { Await, Empty, Panel, Status, type Tone } from "../parts";
+import { Await, Empty, Notice, Panel, Status, type Tone } from "../parts";
 import { HeldTenants } from "./held";
 import "./cluster.css";
 
@@ -33,22 +33,41 @@ interface Partition {
 }
 
 /** A partition's lag is how far its watermark is behind, beyond the default lateness. */
-type Measured = Partition & { lag: number; level: number };
+type Measured = Partition & { lag: number; level: number; led: boolean };
 
 const levels = [
   { below: 5, name: "on time" },
   { below: 15, name: "5s" },
   { below: 60, name: "15s" },
   { below: Infinity, name: "over 1m" },
-  { below: NaN, name: "no answer" },
+  { below: NaN, name: "no leader" },
 ];
 
-function measure(p: Partition, onTime: number): Measured {
+/** Only a node itself says which release it runs. One that answers may still be unready, for want of the others. */
+const answers = (n: Node) => n.release !== "";
+
+function measure(p: Partition, onTime: number, nodes: Node[]): Measured {
+  const led = nodes.some((n) => n.id === p.leader && answers(n));
   const lag = p.watermark ? onTime - p.watermark : Infinity;
-  return { ...p, lag, level: p.watermark ? levels.findIndex((l) => lag < l.below) : levels.length - 1 };
+  return { ...p, lag, led, level: led && p.watermark ? levels.findIndex((l) => lag < l.below) : levels.length - 1 };
 }
 
-const lagText = (p: Measured) => (p.watermark ? (p.level ? `${span(p.lag)} late` : "on time") : "no answer");
+function lagText(p: Measured) {
+  if (!p.watermark) return "no answer";
+  if (!p.led) return "no leader";
+  return p.level ? `${span(p.lag)} late` : "on time";
+}
+
+function headline(partitions: Measured[]) {
+  const [leaderless, late] = [partitions.filter((p) => !p.led), partitions.filter((p) => p.level > 0)];
+  const said = (some: Measured[], ofOne: string, ofSeveral: string) =>
+    some.length === 1
+      ? `Partition ${some[0].id} ${ofOne}`
+      : `${count(some.length)} of ${count(partitions.length)} partitions ${ofSeveral}`;
+  if (leaderless.length > 0) return said(leaderless, "has no leader", "have no leader");
+  return late.length > 0 ? said(late, "is behind", "are behind") : "Every partition is on time";
+}
+
 const hostOf = (n: Node) => n.url.replace(/^\w+:\/\//, "");
 const toneOf = (n: Node): Tone =>
   n.state === "up" ? "good" : n.state === "down" || n.state === "dead" ? "bad" : "warn";
@@ -74,7 +93,7 @@ export function Cluster({ tenant }: { tenant?: Tenant }) {
         <ClusterMap
           nodes={nodes}
           tenant={tenant}
-          partitions={partitions.map((p) => measure(p, live.at - live.took - defaults.lateness_seconds))}
+          partitions={partitions.map((p) => measure(p, live.at - live.took - defaults.lateness_seconds, nodes))}
         />
       )}
     </Await>
@@ -86,7 +105,7 @@ function ClusterMap({ nodes, partitions, tenant }: { nodes: Node[]; partitions: 
   const [leader, setLeader] = useState("");
   const late = partitions.filter((p) => p.level > 0).sort((a, b) => b.lag - a.lag || a.id - b.id);
   const shown = partitions[pointed ?? parseInt(param("partition"))] ?? late[0];
-  const up = nodes.filter((n) => n.state === "up").length;
+  const answering = nodes.filter(answers).length;
   const classes = (p: Measured) =>
     [
       `lag${p.level}`,
@@ -99,15 +118,22 @@ function ClusterMap({ nodes, partitions, tenant }: { nodes: Node[]; partitions: 
   return (
     <>
       <h1>
-        {late.length === 0
-          ? "Every partition is on time"
-          : late.length === 1
-            ? `Partition ${late[0].id} is behind`
-            : `${count(late.length)} of ${count(partitions.length)} partitions are behind`}
+        {headline(partitions)}
         <small>
-          {up} of {plural(nodes.length, "node")} up
+          {answering} of {plural(nodes.length, "node")} answering
         </small>
       </h1>
+      {partitions.some((p) => !p.led) ? (
+        <Notice tone="bad" title="A partition without a leader takes no writes.">
+          Queries that need it are incomplete, and its alerts wait, until most of its replicas work again.
+        </Notice>
+      ) : (
+        nodes.some((n) => n.state === "down") && (
+          <Notice tone="warn" title="Writes and queries still work.">
+            Every partition has a leader among the nodes that answer.
+          </Notice>
+        )
+      )}
       <Panel title={plural(partitions.length, "partition")} note="Coloured by how late each one's watermark is">
         <div class="cluster-map">
           <div>
@@ -180,17 +206,13 @@ function Summary({ partitions }: { partitions: Partition[] }) {
 }
 
 function Details({ partition: p, nodes }: { partition: Measured; nodes: Node[] }) {
-  const led = nodes.some((n) => n.id === p.leader);
   const moves = (n: Node) => (p.moving_from?.includes(n.id) ? "leaving" : "arriving");
   const role = (n: Node) =>
     n.state !== "up" ? n.state : n.id === p.leader ? "leads" : p.replicas.includes(n.id) ? "follows" : moves(n);
   return (
     <div class="details">
       <h2>Partition {p.id}</h2>
-      <Status tone={p.level === 0 ? "good" : p.level === 1 ? "warn" : "bad"}>
-        {lagText(p)}
-        {!led && ", no leader"}
-      </Status>
+      <Status tone={p.level === 0 ? "good" : p.level === 1 ? "warn" : "bad"}>{lagText(p)}</Status>
       <dl>
         <dt>Watermark</dt>
         <dd>{p.watermark ? clock(p.watermark) : "unknown"}</dd>

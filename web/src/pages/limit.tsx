@@ -37,7 +37,10 @@ export function SeriesLimit({ watermark }: { watermark?: Watermark }) {
 
 function Change({ verb, metric, label }: { verb: "reject" | "allow"; metric: string; label: string }) {
   const { run, failure } = useAction();
-  const change = () => run(() => call(`/api/v1/new_series/${verb}`, AbortSignal.timeout(30_000), { metric }));
+  const series = metric ? `new series of ${metric}` : "all new series beyond the limit";
+  const agreed = () => verb === "allow" || confirm(`Reject ${series}? Their points will be lost for good.`);
+  const change = () =>
+    agreed() && run(() => call(`/api/v1/new_series/${verb}`, AbortSignal.timeout(30_000), { metric }));
   return (
     <>
       <button class={verb} onClick={change}>

@@ -47,6 +47,12 @@ function useRate(total: number, at: number) {
   }, [at]);
 }
 
+function settingText(value: unknown): string {
+  if (Array.isArray(value)) return value.map(settingText).join(", ");
+  if (typeof value !== "object") return typeof value === "number" ? value.toLocaleString("en") : `${value}`;
+  return settingText(Object.entries(value ?? {}).map(([name, inner]) => `${name}=${settingText(inner)}`));
+}
+
 function Overview({ tenant, at }: { tenant: Tenant; at: number }) {
   const { id, usage, overridden, partition_ids, ...settings } = tenant;
   const rows = param("rows") === "100" ? 100 : 10;
@@ -90,7 +96,7 @@ function Overview({ tenant, at }: { tenant: Tenant; at: number }) {
                 {name}
                 {overridden.includes(name) && " •"}
               </dt>
-              <dd>{value?.toLocaleString("en") || "–"}</dd>
+              <dd>{settingText(value) || "–"}</dd>
             </div>
           ))}
         </dl>
