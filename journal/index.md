@@ -111,6 +111,7 @@
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [Where the last hour lives](the-last-hour.md)
+- [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
 - [A transport of our own](transport.md)
 - [Requests that a starved node has not read](unread-requests.md)
