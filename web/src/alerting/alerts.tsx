@@ -47,12 +47,7 @@ const tones = {
   recording: "quiet",
 } satisfies Record<string, Tone>;
 const states = Object.keys(tones);
-/** A rule that fails may have alerts all the same, and then counts under both states. */
-function statesOf({ lastError, state }: Rule): (keyof typeof tones)[] {
-  if (!lastError) return [state ?? "recording"];
-  return state === "firing" ? [state, "failing"] : state === "pending" ? ["failing", state] : ["failing"];
-}
-const stateOf = (r: Rule) => statesOf(r)[0];
+const stateOf = (r: Rule) => (r.lastError && r.state !== "firing" ? "failing" : (r.state ?? "recording"));
 const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stateOf(r))));
 
 const awaited: Record<string, string> = {
@@ -140,7 +135,9 @@ function Groups({
   const [most, setMost] = useState(groupsAtOnce);
   const [state, search] = [param("state"), param("search")];
   const all = groups.flatMap((g) => g.rules);
-  const isIn = (state: string) => (r: Rule) => statesOf(r).some((s) => s === state);
+  // A rule that fails may have alerts all the same, and then counts under both states.
+  const isIn = (state: string) => (r: Rule) =>
+    state === "failing" ? !!r.lastError : state === (r.alerts?.length ? r.state : stateOf(r));
   const wanted = (g: Group, r: Rule) =>
     (!state || isIn(state)(r)) &&
     `${g.file} ${g.name} ${r.name} ${r.query}`.toLowerCase().includes(search.toLowerCase());
