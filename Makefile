@@ -5,11 +5,17 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
+.PHONY: build install run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
 	go build -tags '$(TAGS)' -o bin/ ./cmd/...
+
+## install: the program, with its UI, as PREFIX/bin/tidemark.
+PREFIX ?= /usr/local
+install: build
+	install -d "$(PREFIX)/bin"
+	install bin/tidemark "$(PREFIX)/bin/tidemark"
 
 ## run: three nodes, simulated agents and a few rules, until Ctrl-C.
 run: build
