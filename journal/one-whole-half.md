@@ -34,6 +34,8 @@ The model was 159 lines, and went by the window's timestamps alone. The old test
 | Kept a series for five minutes if one half marked it stale as the other died | An old test | The marker takes effect when the other is overdue, as before |
 | Hid one of two scrapes if each half had one point in the window | `verify --pairs --varied --seed 301`, with 48 short answers | The five minutes before the window show the interval |
 
+After that last change the checker kept every promise with seeds 301 and 302.
+
 Our first test for a target's stamps counted every change of sender as a turn, so three outages in five minutes hid a point. Now only a change within two points of the last counts.
 
 ## Speed

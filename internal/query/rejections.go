@@ -8,7 +8,8 @@ import (
 
 // noteRejection marks a read if one of its tasks could have selected series that the tenant has rejected.
 func (r *read) noteRejection(t *scan.Task) {
-	if len(r.tenant.Rejections) == 0 {
+	// The tables of cardinality are of the series that take up room, which rejected ones do not.
+	if len(r.tenant.Rejections) == 0 || t.Kind == scan.Cardinality {
 		return
 	}
 	var metric string

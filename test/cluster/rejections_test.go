@@ -58,6 +58,7 @@ func TestWhatRejectedSeriesCouldHaveChangedSaysSo(t *testing.T) {
 	}
 	eventually(t, requireMarks)
 	shell{node: c.Nodes[2]}.run(t, "rules list --tenant a", 0, "rejected: new series of checkout_total")
+	shell{node: c.Nodes[2]}.run(t, "tenant show a", 0, "checkout_total")
 	hook.await(t, "firing TidemarkSeriesRejected")
 	hook.await(t, "firing Full")
 	eventually(t, func(t *assert.CollectT) {
