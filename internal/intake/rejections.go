@@ -11,14 +11,16 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// noteRejection must precede a final refusal. The series that it leaves out are lost, so answers must be able to say so.
+// noteRejection must precede a final refusal. The series that it leaves out are lost, so answers must be able to say
+// so.
 func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) error {
 	if in.noteRejected == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
 	defer cancel()
-	if rejection := job.rejection(); rejection.From <= rejection.Until && in.noteRejected(ctx, r.tenant, rejection) != nil {
+	rejection := job.rejection()
+	if rejection.From <= rejection.Until && in.noteRejected(ctx, r.tenant, rejection) != nil {
 		return limits.Refuse(limits.Unavailable, 2*time.Second,
 			"tenant %s rejects some of these series, and the catalog cannot be reached to note their loss", r.Tenant)
 	}

@@ -163,8 +163,8 @@ func rewrite(text string, subqueries []counterSubquery) (string, error) {
 	return text, nil
 }
 
-// moveInto applies the function to each selector of an expression, which it changes. It returns nil unless the expression
-// is linear in them, since the result would then differ.
+// moveInto applies the function to each selector of an expression, which it changes. It returns nil unless the
+// expression is linear in them, since the result would then differ.
 func (c counterSubquery) moveInto(expr parser.Expr) parser.Expr {
 	var operands []*parser.Expr
 	switch e := expr.(type) {

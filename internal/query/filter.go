@@ -44,7 +44,8 @@ func (f Filter) And(anyOf [][]*labels.Matcher) (Filter, error) {
 				rest = without(rest, earlier)
 			}
 		}
-		if parts = append(parts, rest...); err != nil || len(parts) > maxFilterParts || sizeOf(parts) > maxNarrowedBytes {
+		parts = append(parts, rest...)
+		if err != nil || len(parts) > maxFilterParts || sizeOf(parts) > maxNarrowedBytes {
 			return f, errFilterTooLarge
 		}
 	}

@@ -54,7 +54,8 @@ func TestAFilteredQueryIsAnsweredAsIfNoOtherSeriesExisted(t *testing.T) {
 			})
 		}
 		oracle := querytest.Queryable(func(selector []*labels.Matcher) promql.Matrix {
-			return slices.DeleteFunc(slices.Clone(passed), func(s promql.Series) bool { return !matchesAll(selector, s.Metric) })
+			return slices.DeleteFunc(slices.Clone(passed),
+				func(s promql.Series) bool { return !matchesAll(selector, s.Metric) })
 		})
 		for _, expr := range []string{
 			`sum(n)`, `n[1m]`, `topk(2, n{b!="1"})`, `n / on (a) group_left sum by (a) (n)`, `count_values("v", n)`,
@@ -64,7 +65,8 @@ func TestAFilteredQueryIsAnsweredAsIfNoOtherSeriesExisted(t *testing.T) {
 			a, err := c.Nodes[0].Instant(t.Context(), "t", expr, q.start, query.Options{Filter: filter})
 			require.NoError(t, err)
 			want := q.askPrometheus(t.Context(), defaultEngine(), oracle)
-			require.Empty(t, difference(want, &promql.Result{Value: a.Value, Warnings: a.Warnings}), "%s with %v", expr, filter)
+			require.Empty(t, difference(want, &promql.Result{Value: a.Value, Warnings: a.Warnings}), "%s with %v",
+				expr, filter)
 		}
 	}
 }

@@ -65,11 +65,13 @@ func (p pairedNode) sendWitnesses(r *rand.Rand, interval int64) (witnesses []*wi
 			}
 			age := math.Mod(float64(t-epoch)/float64(interval)+skew+100-resetAt, 100)
 			v := math.Round(100*age + 30*math.Sin(3*age))
-			h := &histogram.FloatHistogram{Count: v, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{v}}
+			h := &histogram.FloatHistogram{Count: v, PositiveSpans: []histogram.Span{{Length: 1}},
+				PositiveBuckets: []float64{v}}
 			w.floats.Floats = append(w.floats.Floats, promql.FPoint{T: t, F: v})
 			w.histograms.Histograms = append(w.histograms.Histograms, promql.HPoint{T: t, H: h})
 			floats.Points = append(floats.Points, model.Point{T: t, V: v})
-			histograms.Histograms = append(histograms.Histograms, model.Histogram{T: t, Data: model.AppendHistogram(nil, h)})
+			histograms.Histograms = append(histograms.Histograms,
+				model.Histogram{T: t, Data: model.AppendHistogram(nil, h)})
 		}
 		p.Write("t", floats, histograms)
 		witnesses = append(witnesses, w)
@@ -105,7 +107,9 @@ func valuesByTime(t *testing.T, v parser.Value, err error) map[int64]float64 {
 }
 
 // requireAWholeHalfsAnswer checks each step of a graph whose windows have some width, and counts those that it could.
-func (p pairedNode) requireAWholeHalfsAnswer(witnesses []*witness, q question, width int64, o query.Options) (checked int) {
+func (p pairedNode) requireAWholeHalfsAnswer(
+	witnesses []*witness, q question, width int64, o query.Options,
+) (checked int) {
 	a, err := p.Nodes[0].Range(p.t.Context(), "t", q.expr, q.start, q.end, q.step, o)
 	require.NoError(p.t, err, q)
 	got := valuesByTime(p.t, a.Value, nil)
@@ -190,11 +194,13 @@ func TestAPairAnswersAsAHalfThatMissedNothingWouldAlone(t *testing.T) {
 			// A selector that also meets this native histogram is left to Prometheus's engine.
 			p.sendHistograms("wait", "other", "", float64(30*interval/1000))
 			step := time.Duration(interval*7/10) * time.Millisecond
-			q := question{start: time.UnixMilli(epoch + 20*interval), end: time.UnixMilli(epoch + 99*interval), step: step}
+			q := question{start: time.UnixMilli(epoch + 20*interval), end: time.UnixMilli(epoch + 99*interval),
+				step: step}
 			checked := 0
 			for _, expr := range slices.Concat(
 				everyRangeFunction("n[%dms]"), everyRangeFunction(`{__name__=~"n|wait"}[%dms]`),
-				[]string{"histogram_count(sum(rate(h[%dms])))", "histogram_count(increase(h[%dms]))", "resets(h[%dms])"},
+				[]string{"histogram_count(sum(rate(h[%dms])))", "histogram_count(increase(h[%dms]))",
+					"resets(h[%dms])"},
 			) {
 				width := 2*interval + r.Int64N(interval*[]int64{2, 16}[r.IntN(2)])
 				q.expr = fmt.Sprintf(expr, width)
@@ -213,7 +219,8 @@ func TestTheEngineChoosesAHalfForTheWindowThatAnAtFixes(t *testing.T) {
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 400)...)
 	p.send("alone", "h", p.other, risingCounter, scrapeTimes(15, 4, 400)...)
 	graph := func(metric string) map[string]uint64 {
-		return p.graph(fmt.Sprintf("predict_linear(%s[1m] @ %d offset 10s, 60)", metric, afterEpoch(350)/1000), 0, 900, 100)
+		return p.graph(fmt.Sprintf("predict_linear(%s[1m] @ %d offset 10s, 60)", metric, afterEpoch(350)/1000), 0, 900,
+			100)
 	}
 	require.Len(t, graph("n"), 10)
 	require.Equal(t, graph("alone"), graph("n"))
@@ -221,8 +228,10 @@ func TestTheEngineChoosesAHalfForTheWindowThatAnAtFixes(t *testing.T) {
 
 func TestAPairsDeltasAreAddedUpOnce(t *testing.T) {
 	p := newPairedNode(t)
-	for half, times := range map[string][]float64{p.preferred: scrapeTimes(15, 0, 300), p.other: scrapeTimes(15, 244, 900)} {
-		s := model.Series{Labels: model.FromStrings("__name__", "n", model.TemporalityLabel, model.Delta, model.HalfLabel, half)}
+	for half, times := range map[string][]float64{p.preferred: scrapeTimes(15, 0, 300),
+		p.other: scrapeTimes(15, 244, 900)} {
+		s := model.Series{Labels: model.FromStrings("__name__", "n", model.TemporalityLabel, model.Delta,
+			model.HalfLabel, half)}
 		for _, at := range times {
 			s.Points = append(s.Points, model.Point{T: afterEpoch(at), V: 1})
 		}

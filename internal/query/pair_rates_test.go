@@ -108,7 +108,8 @@ func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
 					for _, s := range all {
 						require.Equal(t, 45*stepsPerInterval+1, len(s.Floats), "the steps of %s", expr)
 						for _, point := range s.Floats {
-							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-2), expr)
+							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-2),
+								expr)
 						}
 					}
 				}
@@ -135,7 +136,8 @@ func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
 			all := p.ruleValues(expr+" > 0", 10*interval, 58*interval, float64(interval)/stepsPerInterval)
 			require.Len(t, all, 4*hosts, expr)
 			for _, s := range all {
-				require.InDelta(t, intervals-1, float64(len(s.Floats))/stepsPerInterval, 1, "the intervals for which %s has it", expr)
+				require.InDelta(t, intervals-1, float64(len(s.Floats))/stepsPerInterval, 1,
+					"the intervals for which %s has it", expr)
 				for _, point := range s.Floats {
 					require.LessOrEqual(t, point.F, 100*intervals/(intervals-2), expr)
 				}
@@ -155,7 +157,8 @@ func TestAPairHasARateThoughItsHalvesDoNotOverlap(t *testing.T) {
 			p.sendCounter(rollingRestart{scrapes: scrapes, skew: skew * slowness}, "n", "h", risingCounter)
 			for _, expr := range waysToIncrease("n", 4*interval) {
 				for at := 310.5; at < 365; at++ {
-					require.InDelta(t, 4*interval, p.only(expr, at*slowness), 1e-3+2*skew*slowness, "%s at %v", expr, at)
+					require.InDelta(t, 4*interval, p.only(expr, at*slowness), 1e-3+2*skew*slowness, "%s at %v", expr,
+						at)
 				}
 			}
 		}
@@ -280,7 +283,8 @@ func TestAWrongClockPutsAPairsRateOffOnlyIfNoHalfIsWhole(t *testing.T) {
 	} {
 		p := newPairedNode(t)
 		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: c.preferred, p.other: c.other}, skew: -1.5}, "n", "h", c.valueAt)
-		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), c.mostError, "the largest error if %s", name)
+		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), c.mostError,
+			"the largest error if %s", name)
 	}
 }
 
@@ -345,8 +349,8 @@ func TestAPairsRateDoesNotLeapToTheOtherHalfsCounterForOneScrape(t *testing.T) {
 	}
 }
 
-// The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300 s
-// from after it. One server shows a burst for 45 s. A pair may lose an interval of that, and the clock's error.
+// The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300
+// s from after it. One server shows a burst for 45 s. A pair may lose an interval of that, and the clock's error.
 func TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer(t *testing.T) {
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
 	for name, c := range map[string]struct{ preferredFrom, otherUntil float64 }{"the preferred half comes": {300, 900}, "the other goes": {285, 298}} {
@@ -412,7 +416,8 @@ func TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourToWithinAnInterval(t *t
 		h := rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}}
 		p.sendCounter(h, "n", "h", func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/burstAt)) })
 		for _, expr := range waysToIncrease("n", 3600) {
-			require.InDelta(t, 55, len(p.graph(expr+" > 0", 5010, 11_010, 60)), 5, "the minutes for which %s has the burst at %v", expr, burstAt)
+			require.InDelta(t, 55, len(p.graph(expr+" > 0", 5010, 11_010, 60)), 5,
+				"the minutes for which %s has the burst at %v", expr, burstAt)
 		}
 	}
 }

@@ -175,7 +175,8 @@ func TestTheRateOfDeltasAddsThemUp(t *testing.T) {
 // The deltas are 1 to 11, and come at uneven times. The other series rises by one a second.
 func TestASubqueryOfDeltasIsAddedUp(t *testing.T) {
 	simulate(t, func(w world) {
-		deltas := model.Series{Labels: model.FromStrings("__name__", "n", "host", "d", model.TemporalityLabel, model.Delta)}
+		deltas := model.Series{Labels: model.FromStrings("__name__", "n", "host", "d", model.TemporalityLabel,
+			model.Delta)}
 		for v := range int64(11) {
 			deltas.Points = append(deltas.Points, model.Point{T: epoch + (310+2*v*v)*1000, V: float64(v + 1)})
 		}
@@ -190,8 +191,8 @@ func TestASubqueryOfDeltasIsAddedUp(t *testing.T) {
 			`increase(label_replace(n{host="d"}, "a", "b", "", "")[5m:10s])`:  66,
 			`increase((n{host="d"} offset 1m)[5m:10s] offset 220s)`:           6,
 			`increase(n{host="d"}[5m:10s] @ 1800000320)`:                      6,
-			`sum(increase(n{host="d"}[5m:1s])) + sum(increase(n{host="totals"}[5m:10s])) + sum(increase(n[5m:10s]))`: 732,
-			`increase(abs(n{host="totals"} and on () n)[5m:10s])`:                                                    300,
+			`sum(increase(n{host="d"}[5m:1s]))+sum(increase(n{host="totals"}[5m:10s]))+sum(increase(n[5m:10s]))`: 732,
+			`increase(abs(n{host="totals"} and on () n)[5m:10s])`:                                                300,
 			`increase(count(n)[4m:10s])`: 0,
 		} {
 			w.requireValue(expr, 600, want, 1e-9)
@@ -210,7 +211,8 @@ func BenchmarkPairs(b *testing.B) {
 	for _, id := range []string{"single", "pair", "restarted", "flaky", "stamped"} {
 		c.AddTenant(id, func(*tenant.Settings) {})
 		for host := range 1000 {
-			halves := []model.Series{scraped("n", fmt.Sprint(host), "a", 0, 3600), scraped("n", fmt.Sprint(host), "b", 4, 3600)}
+			halves := []model.Series{scraped("n", fmt.Sprint(host), "a", 0, 3600),
+				scraped("n", fmt.Sprint(host), "b", 4, 3600)}
 			for i := range halves {
 				switch points := &halves[i].Points; id {
 				case "restarted":

@@ -23,7 +23,8 @@ func TestAQueryGoesByTheRetentionThatTheCatalogHasNow(t *testing.T) {
 			a, err := n.Range(t.Context(), "t", "load", old, old, time.Minute, query.Options{})
 			require.NoError(t, err)
 			require.True(t, a.Complete)
-			require.Equal(t, len(a.Value.(promql.Matrix)) == 0, a.ExpiredUntil != 0, "an answer that is cut short says so")
+			require.Equal(t, len(a.Value.(promql.Matrix)) == 0, a.ExpiredUntil != 0,
+				"an answer that is cut short says so")
 			return len(a.Value.(promql.Matrix))
 		}
 		retain(15)

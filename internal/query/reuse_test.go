@@ -238,7 +238,8 @@ func TestARejectionAmongTheReusedStepsMarksTheAnswer(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		d, next := warmDashboard(t)
 		lossy := d.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays = 36_000 })
-		lossy.Rejections = tenant.Rejections{{From: d.now - 16*minute, Until: d.now - 15*minute, Metrics: []string{"up"}}}
+		lossy.Rejections = tenant.Rejections{{From: d.now - 16*minute, Until: d.now - 15*minute,
+			Metrics: []string{"up"}}}
 		d.Nodes[0].SyncCatalog()
 		next()
 		a, err := d.ask(d.Nodes[0], "sum(up)", query.Options{})

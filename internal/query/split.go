@@ -75,7 +75,8 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, poi
 		tasks[n] = t.points
 		share = max(share, float64(t.points.MaxT-t.points.MinT+1)/float64(t.MaxT-t.MinT+1))
 	}
-	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share+r.pointsInHistory(tasks, series), func(n int, points [][]byte) ([]byte, error) {
+	expected := float64(points)*share + r.pointsInHistory(tasks, series)
+	evaluated, err := r.inSlices(ctx, tasks, expected, func(n int, points [][]byte) ([]byte, error) {
 		return r.server.EvaluateSplit(ctx, r.request(nil), r.lease, split[n].Task, points)
 	})
 	for n := range evaluated {
@@ -84,8 +85,8 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, poi
 	return err
 }
 
-// pointsInHistory guesses how many points will be fetched from before the tasks' ranges, for so many series. That can be
-// an hour's, however short the window.
+// pointsInHistory guesses how many points will be fetched from before the tasks' ranges, for so many series. That can
+// be an hour's, however short the window.
 func (r *read) pointsInHistory(tasks []scan.Task, series int64) float64 {
 	const halves, usualInterval = 2, 15_000
 	var longest int64
@@ -98,7 +99,9 @@ func (r *read) pointsInHistory(tasks []scan.Task, series int64) float64 {
 }
 
 // chooseHalvesAgain replaces the results of each task that needsHalves. The nodes have read so many series and points.
-func (r *read) chooseHalvesAgain(ctx context.Context, tasks []scan.Task, series, points int64, results [][][]byte) error {
+func (r *read) chooseHalvesAgain(
+	ctx context.Context, tasks []scan.Task, series, points int64, results [][][]byte,
+) error {
 	var again []scan.Task
 	var places []int
 	for i, t := range tasks {
@@ -110,7 +113,9 @@ func (r *read) chooseHalvesAgain(ctx context.Context, tasks []scan.Task, series,
 		return nil
 	}
 	expected := float64(points) + r.pointsInHistory(again, series)
-	chosen, err := r.inSlices(ctx, again, expected, func(_ int, batches [][]byte) ([]byte, error) { return batches[0], nil })
+	chosen, err := r.inSlices(ctx, again, expected, func(_ int, batches [][]byte) ([]byte, error) {
+		return batches[0], nil
+	})
 	for n := range chosen {
 		results[places[n]] = chosen[n]
 	}

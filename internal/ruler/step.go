@@ -393,7 +393,8 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 	if s.cfg.writesV8() {
 		return s.writeAsV8(ctx, batch, priority)
 	}
-	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, rules.Headrooms(batch, priority, s.tenant.Settings.MaxSeries))
+	headrooms := rules.Headrooms(batch, priority, s.tenant.Settings.MaxSeries)
+	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, headrooms)
 	// Beside series that were left out, an error says only that it was memory which was short.
 	if err != nil && len(leftOut) == 0 {
 		return nil, waitf(WaitWrite, "%v", err)

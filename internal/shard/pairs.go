@@ -23,7 +23,8 @@ var histories = [...]int64{pair.History, pair.LongHistory}
 
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
-	// halves has the stored series. Each of its sets reads all their points, in a span that begins earlier by one of histories.
+	// halves has the stored series. Each of its sets reads all their points, in a span that begins earlier by one of
+	// histories.
 	halves [len(histories)]Set
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
@@ -238,7 +239,8 @@ func (set *Set) readHalves(ctx context.Context, readers []*reader, from, to int,
 		defer func() { buffer.Room = room }()
 	}
 	for n := from; n < to; n++ {
-		if err := cmp.Or(ctx.Err(), set.read(ctx, readers[(n-from)%len(readers)], n, math.MinInt64, buffer)); err != nil {
+		r := readers[(n-from)%len(readers)]
+		if err := cmp.Or(ctx.Err(), set.read(ctx, r, n, math.MinInt64, buffer)); err != nil {
 			return err
 		}
 		held += buffer.BytesAsHalf()

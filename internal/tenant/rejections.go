@@ -75,7 +75,8 @@ type Rejections []Rejection
 // With returns a copy that also covers r. It decides what applying a change of the catalog does, so it must not change.
 func (all Rejections) With(r Rejection) Rejections {
 	all, r = slices.Clone(all), r.Union(r)
-	if last := len(all) - 1; last >= 0 && slices.Equal(all[last].Metrics, r.Metrics) && all[last].overlaps(r.From, r.Until) {
+	last := len(all) - 1
+	if last >= 0 && slices.Equal(all[last].Metrics, r.Metrics) && all[last].overlaps(r.From, r.Until) {
 		all[last] = all[last].Union(r)
 		return all
 	}

@@ -14,13 +14,15 @@ func TestRejectionsStayBoundedAndForgetNoLoss(t *testing.T) {
 	var noted []Rejection
 	for range 300 {
 		from := random.Int64N(100_000)
-		r := Rejection{From: from, Until: from + random.Int64N(500), Metrics: []string{fmt.Sprint("requests_", random.IntN(400))}}
+		r := Rejection{From: from, Until: from + random.Int64N(500),
+			Metrics: []string{fmt.Sprint("requests_", random.IntN(400))}}
 		r.Recorded = []string{r.Metrics[0] + ":sum"}
 		all, noted = all.With(r), append(noted, r)
 		require.LessOrEqual(t, len(all), maxRejections)
 		require.LessOrEqual(t, all[0].NameBytes(), maxRejectionBytes)
 		for _, r := range noted {
-			if all.Affecting(r.Metrics[0], r.From, r.From) == nil || all.Affecting(r.Recorded[0], r.Until, r.Until) == nil {
+			if all.Affecting(r.Metrics[0], r.From, r.From) == nil ||
+				all.Affecting(r.Recorded[0], r.Until, r.Until) == nil {
 				t.Fatalf("%v lack %v", all, r)
 			}
 		}

@@ -47,7 +47,8 @@ func TestEveryRouteHonoursOrRefusesWhatNarrowsIt(t *testing.T) {
 		}
 	})
 	for path := range honoured {
-		for _, narrowing := range []string{"extra_label=mine=yes", "extra_filters[]=mine_total", "extra_filters=mine_total"} {
+		for _, narrowing := range []string{"extra_label=mine=yes", "extra_filters[]=mine_total",
+			"extra_filters=mine_total"} {
 			require.Contains(t, ask(path, narrowing).body, "mine", path)
 			require.NotContains(t, ask(path, narrowing).body, "secret", path)
 		}
@@ -63,7 +64,8 @@ func TestEveryRouteHonoursOrRefusesWhatNarrowsIt(t *testing.T) {
 		if scope != "read" {
 			continue
 		}
-		require.Contains(t, call(method, base+path, "", "X-Prom-Label-Policy", "default:{}").body, "not supported", pattern)
+		require.Contains(t, call(method, base+path, "", "X-Prom-Label-Policy", "default:{}").body, "not supported",
+			pattern)
 		_, isHonoured := honoured[strings.TrimPrefix(path, "/api/v1/")]
 		readsNothing := strings.HasSuffix(path, "_query") || strings.HasSuffix(path, "/buildinfo")
 		if !isHonoured && !readsNothing && path != "/api/v1/read" {

@@ -57,7 +57,8 @@ func TestAPairsRateIsEvenWhileTwoReleasesShareACluster(t *testing.T) {
 			"n ^ 0", "rate(n[1m])", "histogram_count(rate(h[1m]))", "histogram_count(sum by (host) (rate(h[1m])))",
 		} {
 			expr := fmt.Sprintf("max_over_time(abs(sum(%s) - %d)[15m:1s])", each, hosts)
-			assert.InDelta(t, 0, instantValue(t, n.URL, expr, fmt.Sprint("time=", began+1100)), 1e-6, "%s on node %d", each, i)
+			assert.InDelta(t, 0, instantValue(t, n.URL, expr, fmt.Sprint("time=", began+1100)), 1e-6, "%s on node %d",
+				each, i)
 		}
 	}
 }

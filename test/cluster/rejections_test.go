@@ -29,7 +29,8 @@ func TestWhatRejectedSeriesCouldHaveChangedSaysSo(t *testing.T) {
 		"sum":    `{record: "checkout:sum", expr: sum(checkout_total)}`,
 		"busy":   `{alert: Busy, expr: "checkout:sum > 100"}`,
 	} {
-		m.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf("{name: %s, interval: 1s, rules: [%s]}", name, rule))
+		m.must("POST", "/prometheus/config/v1/rules/n",
+			fmt.Sprintf("{name: %s, interval: 1s, rules: [%s]}", name, rule))
 	}
 	m.must("POST", "/api/v1/new_series/reject?metric=checkout_total", "")
 	reader := team{t, c.Nodes[1].URL, "a"}

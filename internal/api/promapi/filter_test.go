@@ -14,7 +14,8 @@ import (
 func TestAFilterInTheBodyCannotWidenOneInTheURL(t *testing.T) {
 	s := start(t)
 	for _, team := range []string{"own", "secret"} {
-		s.Write("t", model.Series{Labels: model.FromStrings("__name__", "up", "team", team), Points: []model.Point{{T: 1000}}})
+		s.Write("t", model.Series{Labels: model.FromStrings("__name__", "up", "team", team),
+			Points: []model.Point{{T: 1000}}})
 	}
 	path := "query?extra_filters[]=" + url.QueryEscape(`{team="own"}`)
 	form := url.Values{"query": {"up"}, "time": {"1"}, "extra_filters[]": {`{team=~".+"}`}}

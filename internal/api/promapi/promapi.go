@@ -93,7 +93,8 @@ func Routes(cfg Config) []rest.Route {
 		})
 	}
 	return append(routes, rest.Route{
-		Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(withoutMatch(a.remoteRead)), TakesFilters: true,
+		Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(withoutMatch(a.remoteRead)),
+		TakesFilters: true,
 	})
 }
 

@@ -9,7 +9,8 @@ type NoteRejection struct {
 	tenant.Rejection
 }
 
-// noteRejection never refuses for lack of room, since the sender could then not be answered. It forgets the names instead.
+// noteRejection never refuses for lack of room, since the sender could then not be answered. It forgets the names
+// instead.
 func (s *state) noteRejection(c NoteRejection) error {
 	record, ok := s.Tenants[c.Tenant]
 	if !ok || record.Generation != c.Generation {

@@ -55,7 +55,8 @@ func (w *Worker) AddDeltas(ctx context.Context, p Points, labels func() model.La
 	}
 	if w.deltaSums == nil {
 		grid, _ := w.run.InputGrid()
-		w.deltaSums = kernel.NewWindowEvaluator(kernel.Window{Func: "sum_over_time", Range: window.Range, Offset: window.Offset}, grid)
+		w.deltaSums = kernel.NewWindowEvaluator(kernel.Window{Func: "sum_over_time", Range: window.Range,
+			Offset: window.Offset}, grid)
 	}
 	w.effort, err = p.evaluate(ctx, w.deltaSums, w.row)
 	if err != nil || kernel.Empty(w.row) {

@@ -21,7 +21,9 @@ import (
 const v8Reach = 31 * 60_000
 
 // AppendWithJunctions is Append for a pair whose Samples are its one window between two times.
-func AppendWithJunctions(ctx context.Context, batch []byte, l model.Labels, s Series, minT, maxT int64) ([]byte, error) {
+func AppendWithJunctions(
+	ctx context.Context, batch []byte, l model.Labels, s Series, minT, maxT int64,
+) ([]byte, error) {
 	stretches, err := s.Pair.Window(ctx, minT, maxT, pair.Function{})
 	var takeovers, junctions []byte
 	var cuts []int64

@@ -22,14 +22,16 @@ func TestASealedPairAnswersAsItsWholeHalfDoes(t *testing.T) {
 	outages := [][2]int64{{firstHour + 10*hour, firstHour + 13*hour}, {firstHour + 40*hour, firstHour + 45*hour}}
 	for n, outage := range outages {
 		var points []model.Point
-		for at, v := firstHour+1000+int64(n)*4000, 0.0; at < firstHour+72*hour; at, v = at+15_000, v+float64(rng.IntN(10)) {
+		for at, v := firstHour+1000+int64(n)*4000, 0.0; at < firstHour+72*hour; at, v = at+15_000,
+			v+float64(rng.IntN(10)) {
 			if at < outage[0] || at > outage[1] {
 				points = append(points, model.Point{T: at, V: v})
 			}
 		}
 		write(n, slices.Clone(points))
 		l := model.FromStrings("__name__", "x", "n", "pair", model.HalfLabel, string(rune('a'+n)))
-		sh.Append("a", shard.Origin{At: tenthDay}, []model.Series{{ID: model.NewHasher(1, "a").ID(l), Labels: l, Points: points}})
+		sh.Append("a", shard.Origin{At: tenthDay},
+			[]model.Series{{ID: model.NewHasher(1, "a").ID(l), Labels: l, Points: points}})
 	}
 	seal(t, sh)
 

@@ -112,7 +112,8 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 			continue
 		}
 		r := t.Rejections.Affecting("", now, now)
-		summary := fmt.Sprintf("Tenant %s is rejecting %s. They are lost, and no alert can fire for them.", t.ID, r.Series())
+		summary := fmt.Sprintf("Tenant %s is rejecting %s. They are lost, and no alert can fire for them.", t.ID,
+			r.Series())
 		remedy := "Mend their sender, or have max_series raised. Then undo the rejection with tidemark tenant allow."
 		notices = append(notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: notify.Alert{
 			Labels: model.FromStrings("alertname", rejectedName, "severity", "warning"), StartsAt: now,

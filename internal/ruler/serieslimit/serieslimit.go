@@ -6,7 +6,8 @@
 // Every refusal is already in the logs of the tenant's partitions, as a trouble of the watermark. The alert fires while
 // such a trouble is open in the tenant's first partition, whose leader sends it.
 //
-// A tenant that frees its sender by rejecting series loses them, so TidemarkSeriesRejected fires for as long as it does.
+// A tenant that frees its sender by rejecting series loses them, so TidemarkSeriesRejected fires for as long as it
+// does.
 package serieslimit
 
 import (

@@ -201,7 +201,8 @@ func TestNoPointOfAnUnevenSeriesIsHiddenWhicheverHalfSentIt(t *testing.T) {
 				if last := all[max(len(all)-2, 0):]; !slices.Equal(last, rawOf(t, p, last[0], at).T) {
 					t.Fatalf("a window of the last two points lacks one of them: %v", halves)
 				}
-				for _, got := range []chunk.Points{rawOf(t, p, 0, at), rawOf(t, p, 0, math.MaxInt64), instantsOf(p, 0, at)} {
+				for _, got := range []chunk.Points{rawOf(t, p, 0, at), rawOf(t, p, 0, math.MaxInt64),
+					instantsOf(p, 0, at)} {
 					if !slices.Equal(all, got.T) {
 						require.Equal(t, all, got.T, "the halves are %v", halves)
 					}
@@ -281,7 +282,8 @@ func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 				alone := windowOf(t, read(metric, halves, minT, maxT), minT, maxT, steps.Function)
 				requireSame(alone.T, run.T[countBefore(run.T, minT):run.Until(maxT)], maxT)
 				minT = maxT - History + 1
-				requireSame(newest(instantsOf(read(metric, halves, minT, maxT), minT, maxT), maxT), newest(instants, maxT), maxT)
+				requireSame(newest(instantsOf(read(metric, halves, minT, maxT), minT, maxT), maxT),
+					newest(instants, maxT), maxT)
 			}
 			return nil
 		})

@@ -16,8 +16,8 @@ type Steps struct {
 	Function         Function
 }
 
-// EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as it
-// takes a plain series. A healthy pair is one run. visit gets the steps from one up to another, and must not change
+// EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as
+// it takes a plain series. A healthy pair is one run. visit gets the steps from one up to another, and must not change
 // their points.
 func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, points chunk.Points) error) error {
 	w := &p.windows
@@ -67,7 +67,8 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 	return step
 }
 
-// extendRun adds a window's points to the run, if both have the same points from the window's start until the run's end.
+// extendRun adds a window's points to the run, if both have the same points from the window's start until the run's
+// end.
 func (w *windows) extendRun(chosen []Stretch, minT, runEnd int64) bool {
 	shared := len(w.run)
 	for shared > 0 && w.run[shared-1].Points.T[w.run[shared-1].Hi-1] >= minT {

@@ -1,7 +1,7 @@
 package pair
 
-// Some targets, such as cAdvisor, stamp their own points. Every half then gives a measurement the same time, by the same
-// clock, so there is nothing to choose: each time that any half has sent is a measurement, however soon it follows
+// Some targets, such as cAdvisor, stamp their own points. Every half then gives a measurement the same time, by the
+// same clock, so there is nothing to choose: each time that any half has sent is a measurement, however soon it follows
 // the last. Such points are known by their uneven gaps, and by the times that the halves have in common.
 
 // A server that is busy scrapes late by up to one in so many parts of its interval.

@@ -39,7 +39,8 @@ func TestASlowPairPagesForOneScrapeThatBothHalvesFail(t *testing.T) {
 		for offset := int64(20 * second); offset < interval; offset += interval / 7 {
 			halves := []chunk.Points{scrapesOfUp(0, interval, "111110111"), scrapesOfUp(offset, interval, "111110111")}
 			for range 2 {
-				require.GreaterOrEqual(t, secondsDown(halves...), int(min(220, (interval-offset)/second-10)), "every %d ms, %d ms apart", interval, offset)
+				require.GreaterOrEqual(t, secondsDown(halves...), int(min(220, (interval-offset)/second-10)),
+					"every %d ms, %d ms apart", interval, offset)
 				slices.Reverse(halves)
 			}
 		}
@@ -85,7 +86,8 @@ func TestAHalfThatMissesScrapesIsNotTakenForASlowerOne(t *testing.T) {
 		last := 11 * interval
 		for _, dying := range []chunk.Points{steady, flaky} {
 			after := instantsOf(pairOf(UpMetric, dying, failing), last+1, math.MaxInt64)
-			require.Equal(t, last+interval*3/2, after.T[0], "the first failure that is shown, at an interval of %d ms", interval)
+			require.Equal(t, last+interval*3/2, after.T[0], "the first failure that is shown, at an interval of %d ms",
+				interval)
 		}
 	}
 }
@@ -119,5 +121,6 @@ func TestAFailureBesideASuccessOfTheSameTimeIsDisputed(t *testing.T) {
 		require.Equal(t, up, instantsOf(p, 0, second))
 		require.True(t, p.Disputed(0), halves)
 	}
-	require.False(t, pairOf(UpMetric, scrapesOfUp(0, second, "0"), up).Disputed(0), "a real pair scrapes at different times")
+	require.False(t, pairOf(UpMetric, scrapesOfUp(0, second, "0"), up).Disputed(0),
+		"a real pair scrapes at different times")
 }
