@@ -67,6 +67,7 @@
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
+- [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
@@ -87,6 +88,7 @@
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
+- [Who learns that series were rejected?](rejected-series.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)

@@ -124,6 +124,7 @@ type Change struct {
 	Moves           []Move           `json:"moves,omitempty"`
 	Configure       *Configure       `json:"configure,omitempty"`
 	RejectSeries    *RejectSeries    `json:"reject_series,omitempty"`
+	NoteRejection   *NoteRejection   `json:"note_rejection,omitempty"`
 	Reshard         *Reshard         `json:"reshard,omitempty"`
 	PutGroup        *RuleGroup       `json:"put_group,omitempty"`
 	DeleteGroups    *DeleteGroups    `json:"delete_groups,omitempty"`
@@ -150,7 +151,8 @@ type Change struct {
 	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
 	MarkSave  *MarkSave  `json:"mark_save,omitempty"`
 	// NoteLoneWrites adds to Snapshot.LoneWrites.
-	NoteLoneWrites int64 `json:"note_lone_writes,omitempty"`
+	NoteLoneWrites int64      `json:"note_lone_writes,omitempty"`
+	SetBucket      *SetBucket `json:"set_bucket,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -229,6 +231,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.configure(*c.Configure)
 	case c.RejectSeries != nil:
 		err = s.rejectSeries(*c.RejectSeries)
+	case c.NoteRejection != nil:
+		err = s.noteRejection(*c.NoteRejection)
 	case c.Reshard != nil:
 		err = s.reshard(*c.Reshard)
 	case c.PutGroup != nil:
@@ -261,6 +265,8 @@ func (s *state) apply(c Change) (err error) {
 		s.revoke(c.Revoke)
 	case c.Lost != nil:
 		s.removeLost(c.Lost)
+	case c.SetBucket != nil:
+		s.setBucket(*c.SetBucket)
 	case c.MarkSave != nil:
 		s.markSave(*c.MarkSave)
 	case c.NoteLoneWrites != 0:

@@ -26,6 +26,7 @@ interface Rule {
   name: string;
   query: string;
   lastError?: string;
+  warning?: string;
   state?: "firing" | "pending" | "inactive" | "unknown";
   duration?: number;
   tidemark?: {
@@ -291,6 +292,7 @@ function RuleRow({
           {rule.query}
         </Link>
         {rule.lastError && <p class="bad toned">{rule.lastError}</p>}
+        {rule.warning && <p class="warn toned">{rule.warning}</p>}
         {held && <Early early={rule.tidemark} />}
         {alerts.slice(0, most).map(({ labels: { alertname: _, ...labels }, ...a }) => (
           <div class={`alert ${a.suppressed ? "quiet" : tones[a.state]}`}>
