@@ -44,7 +44,11 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 			return err
 		}
 		leftOut = err
-		return in.confirmSettings(ctx, r, b.BreaksSettings || (refused && slices.Contains(j.states, omitted)))
+		rejected := refused && slices.Contains(j.states, omitted)
+		if err := in.confirmSettings(ctx, r, b.BreaksSettings || rejected); err != nil || !rejected {
+			return err
+		}
+		return in.noteRejection(ctx, r, &j.write)
 	})
 	if err != nil {
 		return Written{}, err

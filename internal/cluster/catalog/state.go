@@ -43,6 +43,8 @@ type Snapshot struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
+	// Bucket is the address of the cluster's bucket.
+	Bucket string `json:"bucket,omitempty"`
 	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
 	SaveMarks []uint64 `json:"save_marks,omitempty"`
 	// LoneWrites has a note for each of the latest runs in which the cluster's only member took writes, the oldest first,
@@ -66,6 +68,8 @@ type TenantRecord struct {
 	Generation     uint64  `json:"generation,omitempty"`
 	StoredBytes    int64   `json:"stored_bytes,omitempty"`
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
+
+	Rejections tenant.Rejections `json:"rejections,omitempty"`
 	// KeepsSeriesNames says that the tenant is older than cluster version 9. See names.go.
 	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
 	// DroppedGaps are in the order in which they ended.
@@ -249,7 +253,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays,
+		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections,
 	}
 	return nil
 }
