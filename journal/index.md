@@ -68,6 +68,7 @@
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
+- [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)

@@ -60,7 +60,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L53: emptied founders went ahead though their bucket or a seed named a member that they had forgotten](l53-founders-ignore-what-others-remember.md)
 - [L54: a replica was not filled while the writing of its snapshot hung on the leader](l54-a-snapshot-that-is-never-written.md)
 - [L55: after `recover`, answers called themselves complete without the lost points](l55-a-recovery-leaves-short-answers.md)
-- [L56: rules page for points that a recovery has lost **(open)**](l56-rules-page-for-lost-points.md)
+- [L56: rules page for points that a recovery has lost](l56-rules-page-for-lost-points.md)
 - [L59: a node that began alone discarded its own writes if its clock was set back](l59-a-clock-set-back-discards-writes.md)
 - [L60: with one replica, a machine that is rolled back whole serves while the others are down](l60-an-only-replica-on-a-machine-rolled-back.md)
 - [L61: later deletions pushed one out of the catalog, and a recovery brought its series back](l61-later-deletions-push-one-out.md)
@@ -294,7 +294,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W88: pages that waited for a namesake kept each other waiting](w88-later-pages-keep-an-earlier-one-waiting.md)
 - [W89: a question for the routes used up the time of the post that followed](w89-a-question-uses-up-a-posts-time.md)
 - [W90: rules waited for a revived catalog that failed again](w90-rules-wait-for-a-revived-catalog.md)
-- [W91: a partition that is reset repeats old pages **(open)**](w91-a-reset-partition-repeats-old-pages.md)
+- [W91: a partition that is reset repeats old pages](w91-a-reset-partition-repeats-old-pages.md)
 - [W92: a merged gap holds the readers of each of its metrics for the holes of all](w92-a-merged-gap-holds-for-its-whole-span.md)
 - [W93: an alert pages for a hole whose gap no survivor of a recovery has](w93-a-gap-that-no-survivor-has.md)
 - [W94: a total beside a lost block paged when two deletions evened out](w94-two-deletions-even-out.md)

@@ -10,6 +10,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
+- [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
