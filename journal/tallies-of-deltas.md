@@ -34,6 +34,8 @@ Collector 0.165, with an interval of 3 s. Twelve clients on three loopback addre
 The counts with tallies stayed the same when the node was paused, killed and restarted, and when a proxy turned the answers to three stored requests into 503.
 Batching is exact only while one interval's exports share a request, so the docs give `ignore_host`.
 
+The second checker's story `deltas` races pairs of deltas on three nodes through seven faults, among them a wipe and a kill of all. All of its 1,442 checks held, in one run.
+
 ## What it costs
 
 `BenchmarkSealedDeltas` has an hour of 1,000 series at 10 s, of whose deltas half are 0. These are three runs on a crowded machine.

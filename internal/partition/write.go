@@ -86,7 +86,8 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 		} else {
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
 			if len(unknown)+len(overlapping) > 0 && !p.Empty() {
-				results = append(results, BatchResult{Batch: i, Unknown: unknown, Overlapping: overlapping})
+				kept := append([]int(nil), overlapping...)
+				results = append(results, BatchResult{Batch: i, Unknown: unknown, Overlapping: kept})
 			}
 		}
 	}
