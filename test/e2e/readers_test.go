@@ -155,11 +155,16 @@ func TestGetAndPostAgreeWithAndWithoutGzip(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
 	at := fmt.Sprint(writeFleet(t, node).Unix())
 	newReader(t, node, "").described("up", v1.Metadata{Type: "gauge"})
-	form := url.Values{"query": {"sort_desc(up)"}, "match[]": {"up"}, "time": {at}, "start": {at}, "end": {at}, "step": {"1"}, "limit": {"290"}}.Encode()
+	form := url.Values{"query": {"sort_desc(up)"}, "time": {at}, "start": {at}, "end": {at}, "step": {"1"},
+		"limit": {"290"}}.Encode()
 	for path, large := range map[string]bool{
 		"query": true, "query_range": true, "series": true, "label/host.name/values": true,
 		"labels": false, "metadata": false, "query_exemplars": false, "format_query": false, "status/buildinfo": false,
 	} {
+		form := form
+		if takesMatch := !strings.HasPrefix(path, "query"); takesMatch {
+			form += "&match[]=up"
+		}
 		get := must(http.NewRequest("GET", node+"/api/v1/"+path+"?"+form, nil))
 		get.Header.Set("Accept-Encoding", "identity")
 		post := must(http.NewRequest("POST", node+"/prometheus/api/v1/"+path, strings.NewReader(form)))

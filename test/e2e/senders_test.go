@@ -125,7 +125,10 @@ func TestPromtoolPushesAndQueries(t *testing.T) {
 	require.Contains(t, promtool("", "query", "instant", node, "load"), "=> 3 @")
 	require.Contains(t, promtool("", "query", "range", fmt.Sprint("--end=", time.Now().Unix()+60), node, "2 * load"), "6 @")
 	require.Contains(t, promtool("", "query", "series", "--match=load", node), `host="a"`)
-	require.Equal(t, "a\n", promtool("", "query", "labels", node, "host"))
+	lastHour := fmt.Sprint("--start=", time.Now().Unix()-3600)
+	require.Equal(t, "a\n", promtool("", "query", "labels", lastHour, node, "host"))
+	// By default promtool asks for 9,999 hours, which is more than the retention.
+	require.Regexp(t, "^query warning: expired: .*\na\n$", promtool("", "query", "labels", node, "host"))
 	promtool("", "check", "healthy", "--url", node)
 	promtool("", "check", "ready", "--url", node)
 }
