@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/writeapi"
 )
 
 // A proxy restricts a team to its own series, as it did in front of another database.
@@ -93,4 +95,16 @@ func readRemotely(t *testing.T, url string) string {
 	body, err = snappy.Decode(nil, body)
 	require.NoError(t, err)
 	return string(body)
+}
+
+// Senders that differ only in an extra_label would otherwise share their series.
+func TestEveryWriteRefusesAnExtraLabel(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1).Nodes[0].URL
+	for _, route := range writeapi.Routes(nil) {
+		method, path, _ := strings.Cut(route.Pattern, " ")
+		got := call(method, base+path+"?extra_label=site=a", "load value=1", "Content-Type", "application/x-protobuf")
+		require.Equal(t, http.StatusBadRequest, got.status, path)
+		require.Contains(t, got.body, "does not take extra_label", path)
+	}
 }

@@ -33,6 +33,10 @@ const (
 	protobuf        = "application/x-protobuf"
 )
 
+// VictoriaMetrics adds such a label to each series. To ignore it would merge the series of different senders.
+var errExtraLabel = errors.New("a write does not take " + rest.ExtraLabel +
+	"; have the sender add the label, as Prometheus does with external_labels")
+
 type object = map[string]any
 
 // Intake stores requests. See intake.Intake.Accept.
@@ -104,6 +108,9 @@ func isRemoteWrite2(contentType string) (bool, error) {
 
 // accept hands a request to the intake. usual is its compression if it names none.
 func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder, usual decode.Encoding) (intake.Written, error) {
+	if r.URL.Query().Has(rest.ExtraLabel) {
+		return intake.Written{}, errExtraLabel
+	}
 	encoding, err := decode.ParseEncoding(r.Header.Get("Content-Encoding"), usual)
 	if err != nil {
 		return intake.Written{}, err
