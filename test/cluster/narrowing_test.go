@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/writeapi"
 )
 
 // A proxy restricts a team to its own series, as it did in front of another database.
@@ -47,7 +49,8 @@ func TestEveryRouteHonoursOrRefusesWhatNarrowsIt(t *testing.T) {
 		}
 	})
 	for path := range honoured {
-		for _, narrowing := range []string{"extra_label=mine=yes", "extra_filters[]=mine_total", "extra_filters=mine_total"} {
+		for _, narrowing := range []string{"extra_label=mine=yes", "extra_filters[]=mine_total",
+			"extra_filters=mine_total"} {
 			require.Contains(t, ask(path, narrowing).body, "mine", path)
 			require.NotContains(t, ask(path, narrowing).body, "secret", path)
 		}
@@ -63,7 +66,8 @@ func TestEveryRouteHonoursOrRefusesWhatNarrowsIt(t *testing.T) {
 		if scope != "read" {
 			continue
 		}
-		require.Contains(t, call(method, base+path, "", "X-Prom-Label-Policy", "default:{}").body, "not supported", pattern)
+		require.Contains(t, call(method, base+path, "", "X-Prom-Label-Policy", "default:{}").body, "not supported",
+			pattern)
 		_, isHonoured := honoured[strings.TrimPrefix(path, "/api/v1/")]
 		readsNothing := strings.HasSuffix(path, "_query") || strings.HasSuffix(path, "/buildinfo")
 		if !isHonoured && !readsNothing && path != "/api/v1/read" {
@@ -91,4 +95,16 @@ func readRemotely(t *testing.T, url string) string {
 	body, err = snappy.Decode(nil, body)
 	require.NoError(t, err)
 	return string(body)
+}
+
+// Senders that differ only in an extra_label would otherwise share their series.
+func TestEveryWriteRefusesAnExtraLabel(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1).Nodes[0].URL
+	for _, route := range writeapi.Routes(nil) {
+		method, path, _ := strings.Cut(route.Pattern, " ")
+		got := call(method, base+path+"?extra_label=site=a", "load value=1", "Content-Type", "application/x-protobuf")
+		require.Equal(t, http.StatusBadRequest, got.status, path)
+		require.Contains(t, got.body, "does not take extra_label", path)
+	}
 }
