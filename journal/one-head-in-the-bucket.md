@@ -54,7 +54,7 @@ It found these in the first build:
 The oracle was wrong too. It forgot that a mark is in the log, and demanded the unsealed points and the deletions of a log that an operator had already given up for another. Its damaged reads always lost the first byte, and now hit a random one, so a store that spoils only the head, and alike at each read, is not covered.
 
 Two of the first 500 histories ended before any head was made, one with a lost block and one with a leader that refused its bucket. A replica could then have a copy of the bucket while the lists were of version 8, and the first head waited until nothing else was left to do.
-We did not trace them. The first head now comes before merging, and the oracle hands out copies only after it.
+The first head now comes before merging. They were later traced to [D330](bugs/d330-a-list-of-version-8-keeps-a-copys-block.md).
 
 To see that the oracle has teeth, we took out one rule at a time:
 
@@ -73,8 +73,31 @@ To see that the oracle has teeth, we took out one rule at a time:
 ## What it costs
 
 - Nothing could be deleted yet, since an upgrade goes on sealing lists of version 8. That code is in the files named `v8_*.go`.
-- A node that has moved seals nothing until an operator deletes `CLUSTER/shared`, and a change of bucket takes a request.
+- A node that has moved seals nothing for 40 s, and a change of bucket takes a request.
 - An old disk no longer copies its points out of merged blocks. It needs the restore that its later points needed anyway.
 - By the code, each list takes one more write, and about six small reads with three replicas. A deletion writes one head in each of its partitions, and waits up to two seconds for that. Neither was measured with many tenants.
 
 On one node that was upgraded from 8159ec6b, all 403 partitions with blocks had a head 15 s after finalizing, and a restore from the bucket gave all 6,000 points.
+
+## How it was attacked
+
+A second reader took back what the oracle had come to excuse, and used real processes as an operator would.
+
+| What broke | The fix |
+|---|---|
+| A lost node turns up after a recovery, and is recovered in its turn. Its shard was opened from the head, which dropped points that only it had. The oracle excused that, and without the excuse 14 of 300 histories failed | Only a head of the log's own life can cover it. Any other is set aside |
+| A recreated container counts as moved, and sealed nothing until somebody deleted `CLUSTER/shared` | It seals once no other process has claimed its ID for 40 s |
+| A cluster whose store ignores `If-Match` could be finalized without a word. By the code, its partitions without blocks then never sealed | Finalizing tries the bucket first, and refuses. A full stop ends at version 8 |
+| With several survivors, the one that kept the catalog read only its own partitions' heads, and could miss that a name had a later tenant | It reads those of all revived partitions |
+| A copy of the bucket at version 8 leaves a missing block in the list, as in 8159ec6b | Open, as D330. No history lost a point |
+
+**A moved node cannot be told from a copy whose original is stopped.** So we asked what such a copy may safely do. It may add cuts: the original then finds a foreign head, sets it aside and marks its answers, and the marker has kept all its blocks.
+It may not raise the head's life or set a head aside, since a rehearsal from the disk of a replaced node meets no rival while the real cluster runs. Our first rule stopped there, and was wrong. Expiry takes no cut, so the original would have logged the list of a copy with a shorter retention. A node that may be a copy now expires nothing.
+As in 8159ec6b, nothing is deleted from the bucket after a move until the marker is.
+
+**These held:** an old disk beside a healthy majority catches up, with no mark and nothing set aside. After two of five nodes were recovered from a head that was ahead of both, a recording rule had every window once. By reading, no write can carry a serial number from before the shard was opened from the head, since a leader takes none until it has applied an entry of its own term.
+
+**The oracle still leaves out two histories,** which [the manual](../docs/backup.md#points-that-are-set-aside) names:
+
+- A majority goes on from old disks that have all the head's cuts, and an operator later recovers a newer disk. The two logs part within one period and one life, so the head looks like that disk's own future, and its unsealed points go. The cluster had lost those already, when most of its disks went back at once.
+- A store gives the same wrong bytes for the head at every read, and right ones for all else. No reader can tell that from a damaged head, which the oracle has. It does not have that together with a log that has gone back, since both records of the later blocks are then lost.

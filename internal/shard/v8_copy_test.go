@@ -30,7 +30,8 @@ func TestAListOfVersion8KeepsNoBlockThatOnlyACopyOfTheBucketHas(t *testing.T) {
 	endPeriod(3, longAgo+2, r...)
 	_, err := lead(t, r[2], r[0], r[1])
 	require.ErrorContains(t, err, "--bucket")
-	_, err = lead(t, r[1], r[0], r[2])
+	r[2].Close() // It restarts, and no snapshot has its new block.
+	_, err = lead(t, r[1], r[0])
 	require.NoError(t, err)
 	require.Equal(t, 3, r[1].points(t))
 }

@@ -388,6 +388,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
+- [D330: a list of version 8 keeps a block that only a copy of the bucket has **(open)**](d330-a-list-of-version-8-keeps-a-copys-block.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)

@@ -76,4 +76,4 @@ What is left is a copy under the very same `--bucket`, as by a wrong mount or en
 
 `TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown` asserts that the other replica keeps its files, that its reads fail once it is refilled, and that the copy has the points.
 
-Second reading: pending.
+Second reading: agreed. The fifth reader's objections are met: a new address now needs the operator's word, and keeping copies while there is room still ends in this loss or in refused writes. The test asserts that a read fails and is not short. The limit also covers a copy at another address until the catalog has recorded the first, a few seconds after founding or finalizing. A minority with a copy at version 8 is no limit, but [D330](d330-a-list-of-version-8-keeps-a-copys-block.md).

@@ -39,4 +39,4 @@ To keep neither value would lose an acknowledged point, and to refuse would leav
 
 `TestEitherValueMayStandIfItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock` asserts that one of the two acknowledged values stands, and the same on every replica. No block that is sealed today can be affected.
 
-Second reading: pending.
+Second reading: agreed. The third story has no evidence left to go by, and both values were acknowledged. Comparing points would only narrow the limit, for blocks that nothing writes any more. The test runs both stories in both orders, and demands one answer from all replicas.

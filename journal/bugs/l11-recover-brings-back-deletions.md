@@ -55,4 +55,4 @@ The same holds for what only a record in the bucket knew, once a [copy at the sa
 
 The default is safe: nothing happens without `--accept-loss`, `recover` says to make such deletions again, and no answer is complete until the loss is accepted. `TestADeletionThatOnlyLostNodesKnewOfIsLostAndCanBeMadeAgain` asserts the last two, and that the deletion can be made again.
 
-Second reading: pending.
+Second reading: agreed. The two histories leave the same disks and the same bucket, so only refusing deletions while a node is down would help. The test keeps the story, and asserts the warning, the mark and the remedy. One case was no limit: a head knew of a later tenant, but the survivor that kept the catalog did not read it. It now does.

@@ -13,4 +13,8 @@ now get them from `milestoneFilter` and `forgetPeriods`. The case "and an upgrad
 - `TestASaveFromDisksThatAreOlderThanTheUpgradeIsRead`, and the saves without an era in `TestAFormerLeadersLatePutSetsNothingBackWhateverItsClock`
 - `TestARestoreThatFailsPutsTheLimitsBack`, and the restore into a cluster of version 1. A restore no longer lifts any limit.
 
-Second reading: pending.
+Second reading: agreed, since no node can be such a writer, and the tests of reading what they left remain. Comparing the tests' names with those of 8159ec6b showed four more that went for that reason:
+
+- `TestALeaderThatHasYetToHearOfTheClusterVersionDoesNotTakeAFailedReadForAnIDWithoutMilestones`
+- `TestBlocksRecordTheirPeriodsFromTheClusterVersionThatAllowsIt`, in whose place is `TestBlocksRecordTheirPeriodsBesideOldOnesThatDoNot`
+- The variants `BeforeAnUpgradeIsFinalized` of `TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead` and `TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeRead`, which both stay

@@ -26,4 +26,4 @@ The marked tests of [L11](../bugs/l11-recover-brings-back-deletions.md) and [D65
 | `TestAMajorityThatRestartsWithACopyOfTheBucketLosesNoPoint` | Waits until the address is recorded. Then waits for the refusal and demands that the copy has no block, in place of waiting for the seal | Nothing is sealed into a bucket at another address |
 | `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne`, `TestPointsThatWereSealedAfterALossBringItsMark`, `TestARestoreFromTheBucketDoesNotSucceedWithLess` | Wait for, or hide, `head` in place of a saved list | The list is there now |
 
-Second reading: pending.
+Second reading: agreed. Each changed test of `test/cluster` keeps all its assertions about points, and two gain one. Only their waits changed, for objects that are no longer written. D70's new test demands less than the marked one, which wanted sealing in a bucket that refuses what is missing. Such a bucket is now unfit, and that was acceptable only once finalizing refused it, as it now does. A cluster that stays at version 8 keeps D59, D70 and D72, and no marked test shows them any more.

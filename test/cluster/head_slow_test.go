@@ -144,7 +144,7 @@ func TestAnOldDiskBesideAHealthyMajorityOnlyCatchesUpWithTheBucket(t *testing.T)
 	requireNothingSetAside(t, root)
 }
 
-// Two of five nodes miss several cuts, so the one whose log is kept has its shard opened from the head.
+// Two of five nodes miss a sealed cut, so the one whose log is kept has its shard opened from the head.
 func TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()

@@ -26,7 +26,8 @@ import (
 
 const concurrentHeads = 16
 
-// readHeads returns the heads in the bucket from which the partitions that are kept on this node may go on. It only
+// readHeads returns the heads in the bucket from which the partitions that are kept on this node may go on. The node
+// that keeps the catalog needs those of the other survivors' partitions too, for replacedTenants. It only
 // reads, since it may be run on a copy of a disk as a rehearsal. Each partition's leader replaces its head later.
 func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
 ) (map[multiraft.Group]*shard.SavedList, error) {
@@ -47,7 +48,8 @@ func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
 			_, concerns := d.committed[p]
 			return concerns && !d.Repeat
 		})
-		if g == catalog.Group || c.Node != s.report.Node || c.Reset || isDisowned {
+		isNeeded := c.Node == s.report.Node || plan.Choices[catalog.Group].Node == s.report.Node
+		if g == catalog.Group || !isNeeded || c.Reset || isDisowned {
 			continue
 		}
 		all.Go(func() error {

@@ -1,0 +1,34 @@
+# D330: a list of version 8 keeps a block that only a copy of the bucket has
+
+Area: Storage, backups and imports
+
+## Known issue
+
+Until the upgrade to cluster version 9 is finalized, one node that is given a copy of the bucket can leave a partition with a block that the real bucket lacks. Answers that need it are marked, rules wait, and a leader may stop sealing. Correct that node's `--bucket`, restart a leader that does not seal, and [give the block up](../../docs/storage.md#giving-up-a-lost-block). The other replicas have kept its points.
+
+## How it shows
+
+[The head's oracle](../one-head-in-the-bucket.md#the-oracle) met a missing block, and a leader that refused its bucket. We ported it to 8159ec6b, which has both. Each row is 150 histories of 1,000 steps there:
+
+| Faults | Failed | Still unreadable once each replica had led |
+|---|---|---|
+| All | 7 | 2 |
+| All but the copy | 0 | 0 |
+| The copy, without stale leaders, late requests or lagging listings | 20 | 14 |
+
+## The cause
+
+At version 8 the log takes a list before any other replica has looked for its blocks. So a leader with the copy logs a block that is only there, and drops its own copy when it restarts.
+The next leader would go back to the list that it serves. If it is a merge behind, a block of that list is deleted already. It then builds the points again from its own files, but keeps the missing block's name, since it may be the one with the wrong bucket.
+
+By reading, the stuck leader is the same cause. The node with the copy goes back to a list whose blocks the real bucket has deleted. A leader whose own list is as old finds no block of either, and takes its bucket for the wrong one. Any replica with a later list goes on.
+
+## Why it is not fixed
+
+A majority reads the head before the log takes its list, which is the fix, and needs version 9. A name that dangles from before is carried into the first head.
+
+## The tests
+
+`TestAListOfVersion8KeepsNoBlockThatOnlyACopyOfTheBucketHas` is marked as failing. The oracle hands out copies at version 8 too. It then lets each replica lead and give up the missing blocks, and demands every point.
+
+With `-head-seeds 300 -head-v8-steps 850`, none of the 100 upgraded histories lost a point. Seed 45 fails there, as one replaced block is never deleted. Leaders with different buckets had since proposed about 50 new IDs for the list, which is only sure to remember 32.
