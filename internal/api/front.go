@@ -78,7 +78,7 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if h == nil {
 			rest.Fail(w, http.StatusServiceUnavailable,
-				"this node is still looking for its cluster; its log says what it waits for")
+				"this node is still looking for its cluster, as its log explains; a new cluster needs tidemark init")
 			return
 		}
 		h.ServeHTTP(w, r)

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -77,6 +78,9 @@ func (c *invocation) status([]string) (err error) {
 		if n.Halted > 0 {
 			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))
 		}
+	}
+	if i := slices.IndexFunc(s.Nodes, func(n adminapi.Node) bool { return n.LacksExternalURL }); i >= 0 {
+		s.Problems = append(s.Problems, s.Nodes[i].URL+" "+bootstrap.NoExternalURL)
 	}
 	lagging := laggards(s.Partitions)
 	if len(lagging) > 0 {

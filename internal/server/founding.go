@@ -53,7 +53,7 @@ func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 	return bootstrap.Config{
 		FoundsItself: saved == nil && !discarded && n.cfg.foundsItself(n.self.Peer),
 		Network:      n.network, Self: n.self, Flags: flags, ClusterID: n.cfg.ClusterID,
-		ExpectsNobody: n.cfg.Expect == 1,
+		ExpectsNobody: n.cfg.Expect == 1, ProofOfGrowth: n.proofOfGrowth(saved),
 		Saved:         saved, Discarded: discarded, Lost: n.lost, Save: n.saveCatalog, Logger: n.cfg.Logger,
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)

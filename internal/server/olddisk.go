@@ -87,12 +87,22 @@ func (n *node) progress() uint64 {
 	return state.Progress(n.self.ID)
 }
 
-// noteProgress keeps that note until ctx ends. Without it, a volume that was rolled back can look like one that lost power.
+// proofOfGrowth returns the progress file's path if it shows that the cluster has grown since s was saved, or "".
+// A catalog never drops a member, and the file is written only once the saved catalog has a second.
+func (n *node) proofOfGrowth(s *catalog.Snapshot) string {
+	if s == nil || len(s.Members) > 1 || n.progress() == 0 {
+		return ""
+	}
+	state, _ := datadir.StateOf(n.cfg.Data, n.self.Peer) // It has just been read.
+	return state.ProgressFile()
+}
+
+// noteProgress keeps that file until ctx ends. Without it, a rolled-back volume can look like one that lost power.
 // Only a peer can have what such a volume lacks, so a node that is alone keeps none.
 func (n *node) noteProgress(ctx context.Context) {
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	for noted := uint64(0); err == nil && ctx.Err() == nil; clock.Sleep(ctx, diskCheckEvery) {
-		if syncSeq := n.host.SyncSeq(); syncSeq != noted && !n.alone() {
+		if syncSeq := n.host.SyncSeq(); syncSeq != noted && !n.alone() && n.saved.grown.Load() {
 			_ = state.SaveProgress(n.self.ID, syncSeq) // Many nodes have nowhere to write but their data folder.
 			noted = syncSeq
 		}

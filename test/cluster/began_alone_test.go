@@ -131,3 +131,47 @@ func TestANodeGrowsOnlyWithFlagsThatOutliveItsDisk(t *testing.T) {
 	}
 	askUntilComplete(t, f, first)
 }
+
+// The first node's --join names only the second, whose empty disk makes it look like the newcomer that it once was.
+func TestAnOldDiskDoesNotGrowASecondTimeOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.others[0].Start())
+	c.startFirstAlone(t)
+	awaitLog(t, c.first, "from before its cluster grew")
+
+	require.NoError(t, c.others[1].Start())
+	awaitLog(t, c.first, "kept/1")
+}
+
+func TestAnOldDiskWithoutJoinIsServedOnlyOnceItsProgressFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	dropFlags(c.first, "--join")
+	c.startFirstAlone(t)
+	awaitLog(t, c.first, c.first.StateDir())
+
+	c.first.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.Restart(patiently(t)))
+	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first)
+}
+
+// This is a limit. Without the progress file, the two have the same disks and flags as when the cluster first grew.
+func TestAnOldDiskOnANewMachineGrowsASecondTime(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.others[0].Start())
+	require.NoError(t, c.first.Restart(patiently(t)))
+	require.NoError(t, c.others[0].WaitReady(patiently(t)))
+	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first, c.others[0])
+}

@@ -164,6 +164,18 @@ func TestFoundersThatReturnEmptyWithoutTheIDWaitUntilOneIsGivenIt(t *testing.T) 
 	askUntilComplete(t, f, founders[0])
 }
 
+func TestAnEmptyNodeWithAMistypedClusterIDSaysSo(t *testing.T) {
+	t.Parallel()
+	c := start(t, 2)
+	n := c.Nodes[1]
+	n.Kill()
+	require.NoError(t, n.Wipe())
+	n.Command = append(n.Command, "--cluster-id", "00000000000000a2")
+	require.NoError(t, n.Start())
+	awaitLog(t, n, "belongs to cluster "+c.ID+", but this node's --cluster-id or disk names 00000000000000a2")
+	require.NoFileExists(t, filepath.Join(n.Data, "catalog"))
+}
+
 var wipeSeed = flag.Uint64("wipe.seed", 1, "the seed of TestAnyWipesAndRestartsLeaveOneCluster")
 
 // Each round begins with the disks as they were after the write. A majority may be wiped, so no answer is required.

@@ -74,6 +74,8 @@ type Node struct {
 	Detours []statuspoll.Detour `json:"detours,omitempty"`
 	// Awaits lists the silent nodes without whose word it cannot tell whether its disk is old. Its replicas wait meanwhile.
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
+	// LacksExternalURL says that it is open to other machines, and has not been told how senders reach it.
+	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -130,6 +132,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		nodes[i] = Node{
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
 			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours, Awaits: report.Awaits,
+			LacksExternalURL: report.LacksExternalURL,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

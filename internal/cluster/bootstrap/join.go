@@ -34,6 +34,11 @@ func (b *Bootstrapper) Join(ctx context.Context) (catalog.Snapshot, error) {
 				return catalog.Snapshot{}, fmt.Errorf("cannot join: %w; run the same release as %s", err, through)
 			}
 			err = b.joinThrough(ctx, through)
+		} else if i := slices.IndexFunc(answers, func(x Introduction) bool { return x.InCluster }); i >= 0 {
+			err = fmt.Errorf("%s belongs to cluster %016x, but this node's --cluster-id or disk names %016x",
+				answers[i].Member.Peer, answers[i].Cluster, b.ownCluster())
+		} else if err == nil {
+			err = errors.New("no node of --join serves a cluster")
 		}
 		select {
 		case s := <-b.joined:
