@@ -42,3 +42,23 @@ Only the winners were built here. The alternatives were those of a prototype, or
 `TestWipesAndRestartsNeverMakeASecondCluster` gives two to six nodes random seeds, calls `init` at all of them at once, and then wipes, stops and starts random subsets. An oracle says from the flags alone exactly which disks must have the cluster.
 It passed 200 histories. Of those, 85 failed if an empty node followed any caller, 28 if the lowest address founded, and 21 if the founder did not remember the first call.
 `TestAnyWipesAndRestartsLeaveOneCluster` does the like with five real processes, and also reads from each. [The tests that changed](changed-tests/founding.md) are listed apart.
+
+## How it was attacked
+
+A second reader followed the docs with real processes, on addresses beyond loopback in a network of their own. These held:
+
+- `init` refused a missing node, a wrong token, too few nodes and a missing `--external-url`. Of three calls at once, one founded and two exited with 3.
+- A wiped node rejoined, and a single node grew to three.
+- A cluster of 8159ec6b rolled with its old flags, took one node back, replaced a wiped one, and finalized only with `--external-url`.
+- `tidemark cluster` grew from one node to five, lost a folder, started afresh, filled three zones in order, and took turns with 8159ec6b on one folder.
+- The oracle passed 1,000 histories, and the real wipes passed seeds 2 to 5.
+- With `--replicas 1`, an old disk moved to `kept/`, and answers that lacked its points were marked.
+
+These broke, and are fixed:
+
+- A disk from before a growth gave short answers, and grew again ([L380](bugs/l380-an-old-disk-grows-a-second-time.md)).
+- An empty node with a mistyped `--cluster-id` gave no cause, and advised giving `--cluster-id` or running `init`. It now names both IDs.
+- A node that waited for `init` said so only in its log. Its 503 now does too.
+- A finalized cluster that lacked `--external-url` showed that only in a log line and a gauge. `tidemark status` now reports it.
+
+A single node whose `--listen` is open but whose peer address is on loopback still founds itself without `--external-url`, and only raises those alerts. The chart in Kubernetes and a crash during `init` were not tried.

@@ -54,7 +54,7 @@ func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 		FoundsItself: saved == nil && !discarded && n.cfg.foundsItself(n.self.Peer),
 		Network:      n.network, Self: n.self, Flags: flags, ClusterID: n.cfg.ClusterID,
 		ExpectsNobody: n.cfg.Expect == 1, ProofOfGrowth: n.proofOfGrowth(saved),
-		Saved:         saved, Discarded: discarded, Lost: n.lost, Save: n.saveCatalog, Logger: n.cfg.Logger,
+		Saved: saved, Discarded: discarded, Lost: n.lost, Save: n.saveCatalog, Logger: n.cfg.Logger,
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},

@@ -56,4 +56,5 @@ Ordinary use does not meet it: an operator must restore a node's volume, which t
 
 `TestAVolumeSavedAsANodeLeftIsFoundOutWhenTheThirdReturns` replaces the marked test, with the same history. It asserts the limit and its end: the two go on, and the third then halts and keeps every acknowledged entry.
 
-Second reading: pending.
+Second reading: agreed. The two histories leave the same bytes on every disk that can be reached, and the brief requires an answer in one of them, so no rule can refuse the other.
+The new test has the same history, and adds that the third node halts and keeps its entries. The chart's pods could be given a second volume for the progress file, which would narrow the limit but not end it.

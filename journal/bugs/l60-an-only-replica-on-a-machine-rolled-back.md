@@ -30,4 +30,5 @@ The only replica is the faulty one, so there is no majority that could be right.
 
 `TestAnOnlyReplicaWhoseMachineWasRolledBackServesOnlyUntilAnotherNodeReturns` replaces the marked test, with the same history. It asserts the limit and its end: the node serves exactly what the snapshot had, and stops once the others return.
 
-Second reading: pending.
+Second reading: agreed. The only mend is to wait for another node, which was built, and broke the promise that a partition with a live majority serves.
+The new test has the same history. It requires exactly the snapshot's points, and that the node stops when the others return.

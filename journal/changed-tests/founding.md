@@ -27,4 +27,6 @@
 | `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` | `TestInitFoundsAClusterOnceAtAnyOfItsNodes` | Starting afresh takes `init` |
 | The unit tests of the coordinator, the peers file, marks and fingerprints, and L45's marked test | `found_test.go` in `cluster/bootstrap`, `kept_test.go` in `server/datadir` | Their code is gone |
 
-Second reading: pending.
+Second reading: agreed, with one gap closed. The old tests asked an empty node to deduce its past, which the design forbids. The new ones still fail on a short answer, and do so without the nodes' other files.
+The weaker one is the design's stated cost. An empty folder without flags on loopback is also what a user has who starts afresh, and the test requires that the two databases mix nothing.
+But no test was left for an old disk on its own machine, whose peers file used to make it wait. Such a node gave short answers, which was [L380](../bugs/l380-an-old-disk-grows-a-second-time.md). That is fixed, with two tests, and a third asserts what remains.

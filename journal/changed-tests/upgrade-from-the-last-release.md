@@ -7,4 +7,5 @@ An upgrade from 0.1.0 no longer rolls, by [design](../full-stop.md), so two test
 - **`TestTheDataFolderOfEachReleaseIsStillRead`** is now `TestTheDataFolderOfALoneNodeIsStillRead`, on the same fixture. It waits for the node to finalize by itself,
   where it ran `tidemark upgrade finalize`.
 
-Second reading: pending.
+Second reading: agreed. The first test differs only in the old program, and a roll from 0.1.0 is no longer promised. The second has a fixture with the same bytes, and all its checks.
+It is stricter, since the node must finalize unasked. What is lost is load during an upgrade from 0.1.0. A full stop takes no writes, and the roll that is tried by mistake is checked only by single ones.

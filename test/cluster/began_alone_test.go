@@ -175,3 +175,32 @@ func TestAnOldDiskOnANewMachineGrowsASecondTime(t *testing.T) {
 	require.NoError(t, c.others[0].WaitReady(patiently(t)))
 	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first, c.others[0])
 }
+
+// The points that only the first node had are lost, so no answer that needs them may be marked complete.
+func TestAnOldDiskWithTheOnlyReplicasIsKeptAndGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	c, f, old := start(t, 1, "--replicas", "1"), &feed{tenant: "a"}, filepath.Join(t.TempDir(), "old")
+	first := c.Nodes[0]
+	f.write(t, first.URL)
+	first.Kill()
+	require.NoError(t, first.SaveDisk(old))
+	require.NoError(t, first.Restart(patiently(t)))
+	for range 2 {
+		_, err := c.Add(patiently(t))
+		require.NoError(t, err)
+	}
+	settle(t, 1, c.Nodes...)
+	f.write(t, first.URL)
+
+	first.Kill()
+	require.NoError(t, first.RestoreDisk(old))
+	require.NoError(t, first.Start())
+	awaitLog(t, first, "kept/1")
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for _, n := range c.Nodes {
+			if a := f.ask(n.URL, ""); a.status == http.StatusOK {
+				f.judge(t, a)
+			}
+		}
+	}
+}

@@ -1,0 +1,28 @@
+# L380: a disk from before its cluster grew was served, and grew a second time
+
+Area: Joining, replacing and recovering
+
+## How it showed
+
+A single node had grown to three, and its `--join` named only the second. All stopped. The first returned with a copy of its disk from when it was alone, and the second with an empty one.
+The first answered with 100 of 300 points, as complete, and let the second join. That made two clusters with one ID. Without `--join` it gave the same answer.
+
+## The cause
+
+[The design of founding](../founding.md) has such a disk wait until its seeds have answered. An empty seed answers just as the first newcomer did.
+
+## The fix
+
+Only a node that has had peers writes a progress file, and a catalog never drops a member. So that file, beside a catalog of one member with the same node's ID, proves that the disk is old. The node then waits for a member, whatever its flags.
+The file is now written only once the saved catalog has a second member. Otherwise a crash during the first growth could leave a good disk waiting for a member that never got its catalog.
+
+Comparing the log with the file's number would need the log to be open, and the node decides before that.
+
+## The tests
+
+`TestAnOldDiskDoesNotGrowASecondTimeOnTheSameMachine` and `TestAnOldDiskWithoutJoinIsServedOnlyOnceItsProgressFileIsDeleted` were both seen to fail with 100 of 300 points.
+
+## What is left, and why
+
+Without the file, the two nodes have the same disks and flags as at the first growth, which must succeed. That is [a limit](../../docs/guarantees.md#a-node-that-began-alone), and `TestAnOldDiskOnANewMachineGrowsASecondTime` asserts it.
+In one run we then started the third node. The first noticed at once that its disk was old, and for the next 80 s no node marked an answer complete. The catalog had no majority, since two of three disks were lost.
