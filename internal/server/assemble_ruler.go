@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rulesapi"
 	"github.com/harborlight/tidemark/internal/budget"
@@ -26,6 +27,12 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Clock: n.time, Logger: n.cfg.Logger,
 		ClusterVersion: n.clusterVersion,
 		TenantURLs:     n.catalog.AlertmanagerURLs,
+		LongestWait: func(id string) time.Duration {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return time.Duration(t.Settings.AlertmanagerWaitSeconds) * time.Second
+			}
+			return 0
+		},
 		ExternalLabels: func(id string) map[string]string {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.ExternalLabels

@@ -84,6 +84,9 @@ type Settings struct {
 	MaxDashboardBytes int64 `json:"max_dashboard_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.
 	AlertmanagerURLs []string `json:"alertmanager_urls"`
+	// AlertmanagerWaitSeconds, unless it is 0, is taken for the longest group_wait or group_interval of the tenant's
+	// outside Alertmanagers, whatever their status shows.
+	AlertmanagerWaitSeconds int `json:"alertmanager_wait_seconds"`
 	// ReceiversMayBePrivate lets the receivers of the tenant's pager be at loopback, private and link-local addresses.
 	ReceiversMayBePrivate bool `json:"receivers_may_be_private"`
 	// ExternalLabels are added to the alerts that lack them when they are sent, and are known to templates.
@@ -232,6 +235,8 @@ func (s Settings) check() error {
 		return errors.New("each of external_labels needs a name")
 	case s.RetentionDays == 0 || s.RetentionDays > MaxRetentionDays:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", MaxRetentionDays)
+	case s.AlertmanagerWaitSeconds > day:
+		return fmt.Errorf("alertmanager_wait_seconds must be at most %d", day)
 	case s.RestoredLossAt > latestAcceptance:
 		return errors.New("restored_loss_at must be a time in Unix seconds, as date +%s prints it")
 	case s.LossAcceptedUntil > latestAcceptance:

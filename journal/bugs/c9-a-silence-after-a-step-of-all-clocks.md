@@ -2,11 +2,7 @@
 
 Area: Clocks
 
-**Part of this bug is [open](#what-is-left).**
-
-## Known issue
-
-After all clocks step forwards, and until the nodes follow, a silence that names its client's present as its start, as amtool's do, begins late by the step, if it takes over 5 s to reach a node or reaches one whose machine has not stepped. The UI and `tidemark silence` name no start, and are not affected. A node whose machine alone is ahead begins a silence at once if its start is within 5 s of what that machine shows.
+**[What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).**
 
 ## How it showed
 
@@ -55,8 +51,7 @@ Going by the headers alone failed a client that reads its clock after it has sen
 
 ## What is left
 
-Three tests in `internal/heartbeat` are marked as expected to fail, one for each row below. `TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` has a request that was 6 s on its way.
-`TestASilenceFromAClientThatHasSteppedFirstBeginsAtOnce` has a machine that has not stepped, and `TestAPlannedSilenceDoesNotBeginAtOnceAtAMachineThatAloneIsAhead` one that alone is ahead.
+Three tests in `internal/heartbeat/nodetime_test.go` assert the limit, one for each row below.
 They post no silence, and put the question by which the API decides whether a start means the present.
 
 No fix is possible for a client that names a start, as amtool does. The request has only that time, and says neither what the client's clock showed nor when it was sent. In each of these pairs, every node sees the same clocks and the same request:
@@ -69,3 +64,5 @@ No fix is possible for a client that names a start, as amtool does. The request 
 
 So the 5 s only choose which of the two is served. A longer bound would pass the marked test, and start more planned silences early by the whole step.
 Holding the pages back until the nodes follow the step, or give it up, would not do either. A machine can stay wrong for good, and the alerts would then be held for the whole step, which is what muting them does.
+
+Second reading: pending.

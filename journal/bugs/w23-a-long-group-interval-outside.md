@@ -2,11 +2,7 @@
 
 Area: Rules and the pager
 
-**Part of this bug is [open](#what-is-left).**
-
-## Known issue
-
-An outside Alertmanager that hides its `/api/v2/status`, as behind a proxy, or leaves it unanswered for a minute, is taken to have the default intervals. If its `group_wait` or `group_interval` is over 5 minutes, it can miss an alert that began and ended during a hold. While the question is unanswered, a late alert that ends within about seven and a half minutes of its first page, or at any time before cluster version 8, is resolved up to a minute and a half later, so it can page if its silence ends in that time. And if a minute of questions has failed while a late alert still fired, that alert gets only one more when it ends, so a long `group_interval` can miss it though the status is back seconds later, or was read by an earlier leader. Let every node read its status.
+**[A committed turn](../a-committed-turn.md) has replaced the fix below.** [What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).
 
 ## How it showed
 
@@ -67,21 +63,10 @@ With the default intervals, the new one resolved the page over 5 s sooner in 57 
 
 ## What is left
 
-`TestALatePageOutlastsALongGroupIntervalBehindAProxy` in `internal/ruler/notify` is marked as expected to fail. An Alertmanager that hides its status is shown a breach of 20 minutes for 5 min 10 s, which is too short for a `group_interval` of 15 minutes.
+An Alertmanager that has never shown its status is taken to have the default intervals, unless `alertmanager_wait_seconds` says otherwise.
 
-No fix is possible for that. Take the test's breach, and a proxy that passes only `POST /api/v2/alerts`. In one history the Alertmanager has `group_interval: 15m`, and its group has just had a turn, so the alert must fire for 15 minutes or its page is lost.
-In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows within 5 minutes, or it pages falsely.
-Tidemark gets the same answers in both. Only whoever runs the proxy can tell them apart, by letting `/api/v2/status` through, or by answering it with `{"config": {"original": "route: {group_interval: 15m}"}}`.
+No design can do better. Take a breach of 20 minutes that is sent late, and a proxy that passes only `POST /api/v2/alerts`. In one history the Alertmanager has `group_interval: 15m`, and its group has just had a turn, so the alert must fire for 15 minutes or its page is lost.
+In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows, or it pages only because data was late.
+Tidemark gets the same answers in both. Only a person can tell them apart, which is what the setting is for. `TestALatePageOutlastsALongGroupIntervalIfItsStatusHasAnsweredOnce` asserts the limit.
 
-The minute of further questions is the same choice on a smaller scale. It is left only for a late page that ends before its turn is over, or within about two minutes after that.
-`TestAPageThatBeganLateDoesNotOutlastASilenceThatEndsJustAfterItsTurn` is marked as expected to fail. In its history no question has been answered so far, and the alert must be resolved before its silence ends.
-In another, the Alertmanager has `group_interval: 15m` and will say so half a minute later, so the page is lost if it is resolved now. An earlier answer would not settle it either, since the Alertmanager may have restarted and forgotten the page.
-The questions were kept: without them one failed question loses a page for good, while this needs a silence that ends in that very time as well.
-Until the cluster is finalized at version 8, a new leader also begins that minute afresh, and so does every such resolution if no question ahead was answered.
-
-Two cases are worse than before the questions ahead. Their tests are marked as expected to fail, and both pass with the dispatcher of commit 755861b2.
-In `TestALatePageOutlastsALongGroupIntervalThoughItsStatusIsBackOnlyAfterItsEnd`, the status fails from the page's turn until half a minute after its end, so the page is cut short after its one last question.
-That is the same choice again. Until the end, Tidemark sees what it sees in the history where no question is ever answered and a silence ends 10 s after the breach, and there it must not wait.
-
-In `TestALatePageOutlastsALongGroupIntervalThatOnlyAnEarlierLeaderHasRead`, one leader has read the long interval, and the status fails from the next leader's first question until just after the end.
-A fix is possible for that one, since the rule state could keep the length of the turn. It was found too late for a change of format to be attacked, and none was tried.
+Second reading: pending.

@@ -60,6 +60,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Release{Tenant: op.Release.Tenant, Pages: op.Release.Pages}
 	case *rulestatepb.Op_Report:
 		return d.report(op.Report)
+	case *rulestatepb.Op_Turn:
+		return turnFromProto(op.Turn)
 	case *rulestatepb.Op_Early:
 		m := op.Early
 		return Early{

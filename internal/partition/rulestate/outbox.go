@@ -36,7 +36,7 @@ type Delivery struct {
 	At int64
 	// Resolved is set once it has taken the resolution too.
 	Resolved bool
-	// Checked says that a leader has asked for the destination's routes after the page's turn, so that its resolution need wait for no answer.
+	// Checked is set and read only by leaders of the last release, until an upgrade is finalized.
 	Checked bool
 }
 

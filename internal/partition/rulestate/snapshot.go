@@ -20,6 +20,7 @@ func (s *State) Snapshot() []byte {
 func (s *State) toProto() *rulestatepb.Snapshot {
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
+	m.Turns = s.turnsToProto()
 	m.Askers = codec.Convert(s.askers, Asker.message)
 	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
@@ -39,6 +40,9 @@ func Restore(snapshot []byte) (*State, error) {
 	s.restoreRemovals(m.Removals)
 	s.outbox.lastID = m.LastPage
 	s.askers = codec.Convert(m.Askers, askerFromProto)
+	for _, t := range m.Turns {
+		turnFromProto(t).apply(s)
+	}
 	var d decoder
 	for _, g := range m.Groups {
 		s.addLane(d.group(g))

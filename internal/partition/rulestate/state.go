@@ -146,6 +146,8 @@ type State struct {
 	outbox     outbox
 	// announcements are by tenant and labels.
 	announcements map[string]Announcement
+	// turns are by tenant and destination.
+	turns map[string]map[uint64]int64
 	// askers are in the order of the log.
 	askers []Asker
 	// formerGaps are by group and rule. See former_gaps.go.
@@ -158,7 +160,7 @@ func New() *State {
 	return &State{
 		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
-		sideLanes: map[uint64][]uint64{},
+		sideLanes: map[uint64][]uint64{}, turns: map[string]map[uint64]int64{},
 	}
 }
 
@@ -205,6 +207,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	}
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
+	delete(s.turns, tenant)
 	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
 	for _, f := range s.allFormerGaps() {
 		if f.Tenant == tenant {

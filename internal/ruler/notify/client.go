@@ -39,6 +39,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
+	"golang.org/x/time/rate"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
@@ -98,6 +99,8 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
+	// LongestWait, if set, returns what a tenant's settings give as the longest wait of its Alertmanagers' routes, or 0.
+	LongestWait func(tenant string) time.Duration
 	// ClusterVersion returns the cluster's version. Without it, that is the newest.
 	ClusterVersion func() release.Version
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
@@ -119,6 +122,8 @@ type Client struct {
 	// http posts alerts, and questions makes all other requests. They share no connection, so that no alert waits for an answer.
 	http, questions *http.Client
 	sent, failed    prometheus.Counter
+	// retries bounds the questions that are asked again soon after they have failed.
+	retries *rate.Limiter
 
 	mu       sync.Mutex
 	failures map[string]*failure // by destination
@@ -156,6 +161,7 @@ func NewClient(cfg Config) *Client {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
 		cfg:       cfg,
+		retries:   rate.NewLimiter(retriesPerSecond, retriesPerSecond),
 		failures:  map[string]*failure{},
 		http:      newHTTPClient(cfg.Transport),
 		questions: newHTTPClient(cfg.Transport),
@@ -171,6 +177,10 @@ func NewClient(cfg Config) *Client {
 		rpc.HandleJSON(cfg.Network, methodRelayStatus, c.serveStatus)
 	}
 	return c
+}
+
+func (c *Client) writesV8() bool {
+	return c.cfg.ClusterVersion != nil && c.cfg.ClusterVersion().WritesV8()
 }
 
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.

@@ -142,18 +142,19 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			if !ok {
 				continue
 			}
-			state.takeAnswerAhead()
+			turn, uncommitted := d.followTurn(r, state)
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
+			next = min(next, d.poll(ctx, r, state, p))
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
 			for _, at := range state.askAgainAt {
 				if at > mono {
 					next = min(next, at-mono)
 				}
 			}
-			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
+			if uncommitted {
+				d.start(ctx, r, state, false, func() error { return d.Log.Commit(ctx, turn) })
+			} else if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
-			} else if task := d.checkAhead(ctx, r, state, p); task != nil {
-				d.start(ctx, r, state, false, task)
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}
@@ -211,7 +212,6 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
-	state.learnAt, state.unanswered, state.unansweredAhead = 0, 0, 0 // A destination that was down could not show its routes either.
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
@@ -223,17 +223,8 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	if err != nil {
 		return err
 	}
-	// Both plans are for one moment, so that no page comes due between the question and the resolutions.
-	to, now, planned := d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono()
-	p := state.planFor(pages, to, now, planned)
-	if d.learnRoutes(ctx, r, state, p.resolved) {
-		p = state.planFor(pages, to, now, planned)
-		// A post's time runs from the last commit, and the question may have taken much of it.
-		confirmed = d.Clock.Mono()
-		if err := d.Log.Commit(ctx); err != nil {
-			return err
-		}
-	}
+	to := d.Client.destinationID(r.destination)
+	p := state.planFor(pages, to, d.Now(), d.Clock.Mono())
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()

@@ -42,13 +42,16 @@ type plan struct {
 	finished []*rulestate.Page
 	// lingering have ended, but are left firing for now.
 	lingering []*rulestate.Page
-	// unchecked still fire, and should have had their turn by now, though no answer about the routes has shown that.
-	// newlyChecked still fire and need wait for no answer, but the rule state does not yet say so.
-	unchecked, newlyChecked []*rulestate.Page
-	// wronglyChecked are checked in the rule state, but an answer has since shown that their turn is yet to come.
-	wronglyChecked []uint64
+	// unverified are still shown, and no answer has told whether the destination restarted during their turn.
+	unverified []turnUnderWay
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
+}
+
+// A turnUnderWay is a page, and the time until it has had its turn.
+type turnUnderWay struct {
+	page *rulestate.Page
+	left time.Duration
 }
 
 // A shownTimer tells for how long, at least, a destination has had each page. It
@@ -56,22 +59,10 @@ type plan struct {
 type shownTimer struct {
 	// seen is when this leader first saw the record of each page's delivery.
 	seen map[uint64]time.Duration
-	// longestTurn takes the place of maxShown if it is longer. It is from the destination's routes, which are read again from learnAt on.
-	longestTurn, learnAt time.Duration
-	// unanswered counts the questions for the routes in a row that got no answer. Before unknownUntil, when the next is due, a page
-	// is cut short only if it had already had its turn at the last answer.
-	unanswered   int
-	unknownUntil time.Duration
-	// answeredAt is when that answer was asked for, if answered.
-	answeredAt time.Duration
-	answered   bool
-	// The questions about pages that still fire are counted apart. The next is due at checkAt, and answerAhead is set while one is open.
-	unansweredAhead int
-	checkAt         time.Duration
-	answerAhead     <-chan routesAnswer
-	// started is when the destination last started, if knowsStart.
-	started    time.Duration
-	knowsStart bool
+	// longestTurn takes the place of maxShown if it is longer. turnUnknown says that nothing has told of it.
+	longestTurn time.Duration
+	turnUnknown bool
+	statusPoll
 }
 
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
@@ -82,21 +73,17 @@ type shownTimer struct {
 // that flapped for hours is not replayed for hours.
 func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
 	turn := max(maxShown, h.longestTurn)
-	bound := turn
-	if mono < h.unknownUntil {
-		bound = anyTurn
-	}
 	before := h.seen
 	h.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
 	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are shown
 	for _, page := range pages {
 		newest[string(page.Labels)] = page.ID
-		ahead[string(page.Labels)] += leastShown(page, bound)
+		ahead[string(page.Labels)] += leastShown(page, turn)
 	}
 	unfinished := map[string]bool{}
 	for _, page := range pages {
-		ahead[string(page.Labels)] -= leastShown(page, bound)
+		ahead[string(page.Labels)] -= leastShown(page, turn)
 		delivery, taken := page.Delivery(to)
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
@@ -123,21 +110,16 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
 		wholeTurn := h.afterRestart(turn, shown, mono)
-		hadTurn := shown >= wholeTurn
-		checked := h.answered && shown-(mono-h.answeredAt) >= wholeTurn
-		if delivery.Checked && h.answered && !hadTurn {
-			p.wronglyChecked = append(p.wronglyChecked, page.ID)
+		if h.turnUnknown && page.EndsAt != 0 && page.EndsAt <= delivery.At {
+			wholeTurn += unknownTurnGrace
 		}
-		switch left := leastShown(page, h.afterRestart(bound, shown, mono)) - shown; {
+		if shownAtAnswer := shown - (mono - h.shownAt); h.shownTurn == 0 || shownAtAnswer < wholeTurn-checkTimeout {
+			p.unverified = append(p.unverified, turnUnderWay{page, wholeTurn - shown})
+		}
+		switch left := leastShown(page, wholeTurn) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-			if hadTurn && !checked {
-				p.unchecked = append(p.unchecked, page)
-			}
-			if hadTurn && (checked || h.unansweredAhead >= statusTries) && !delivery.Checked {
-				p.newlyChecked = append(p.newlyChecked, page)
-			}
-		case left <= 0 || checked || (hadTurn && delivery.Checked) || ahead[string(page.Labels)] >= bound:
+		case left <= 0 || ahead[string(page.Labels)] >= turn:
 			p.resolved = append(p.resolved, page)
 		default:
 			p.lingering = append(p.lingering, page)

@@ -98,7 +98,7 @@ func (d *Dispatcher) dueReport(tenant string, t *reportTimer, pages []*rulestate
 func (d *Dispatcher) reportOf(tenant string, ended []*rulestate.Page) rulestate.Report {
 	now := d.latestTime()
 	// It is a late page that fired for a long time, so each destination has it for a whole turn.
-	report := rulestate.Report{Tenant: tenant, StartsAt: now - maxShown.Milliseconds(), EndsAt: now}
+	report := rulestate.Report{Tenant: tenant, StartsAt: now - time.Hour.Milliseconds(), EndsAt: now}
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 	counts := map[string]int{}
 	var spells, names []string

@@ -86,6 +86,7 @@ type Op struct {
 	//	*Op_Recover
 	//	*Op_Release
 	//	*Op_Report
+	//	*Op_Turn
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -263,6 +264,15 @@ func (x *Op) GetReport() *Report {
 	return nil
 }
 
+func (x *Op) GetTurn() *Turn {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Turn); ok {
+			return x.Turn
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -327,6 +337,10 @@ type Op_Report struct {
 	Report *Report `protobuf:"bytes,26,opt,name=report,proto3,oneof"`
 }
 
+type Op_Turn struct {
+	Turn *Turn `protobuf:"bytes,27,opt,name=turn,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -356,6 +370,8 @@ func (*Op_Recover) isOp_Op() {}
 func (*Op_Release) isOp_Op() {}
 
 func (*Op_Report) isOp_Op() {}
+
+func (*Op_Turn) isOp_Op() {}
 
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
@@ -2186,6 +2202,67 @@ func (x *Report) GetEndsAt() int64 {
 	return 0
 }
 
+// A Turn is how long a destination takes to pass on an alert. It needs cluster version 9.
+type Turn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Turn) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Turn) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Turn) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // A Snapshot is the whole state. Every list but a page's deliveries is sorted, so equal states give equal bytes.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2202,14 +2279,16 @@ type Snapshot struct {
 	// From cluster version 8.
 	Askers []*Asker `protobuf:"bytes,12,rep,name=askers,proto3" json:"askers,omitempty"`
 	// From cluster version 8. Replicas may differ in it.
-	Removals      *Removals `protobuf:"bytes,20,opt,name=removals,proto3" json:"removals,omitempty"`
+	Removals *Removals `protobuf:"bytes,20,opt,name=removals,proto3" json:"removals,omitempty"`
+	// From cluster version 9.
+	Turns         []*Turn `protobuf:"bytes,27,rep,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2300,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2313,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -2300,6 +2379,13 @@ func (x *Snapshot) GetRemovals() *Removals {
 	return nil
 }
 
+func (x *Snapshot) GetTurns() []*Turn {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
 // Removals lists the groups that were removed last, oldest first.
 type Removals struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2312,7 +2398,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2410,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2423,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -2364,7 +2450,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2462,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2475,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2421,7 +2507,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2519,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2532,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2510,7 +2596,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2608,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2621,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2662,7 +2748,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2760,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2773,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2792,7 +2878,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2890,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2903,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Page) GetTenant() string {
@@ -2938,7 +3024,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3036,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3049,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -3000,7 +3086,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xc7\x06\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xf7\x06\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -3017,7 +3103,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x03owe\x18\r \x01(\v2\x17.tidemark.rulestate.OweH\x00R\x03owe\x127\n" +
 	"\arecover\x18\x18 \x01(\v2\x1b.tidemark.rulestate.RecoverH\x00R\arecover\x127\n" +
 	"\arelease\x18\x19 \x01(\v2\x1b.tidemark.rulestate.ReleaseH\x00R\arelease\x124\n" +
-	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06reportB\x04\n" +
+	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06report\x12.\n" +
+	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turnB\x04\n" +
 	"\x02op\"\xf2\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
@@ -3163,7 +3250,11 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06labels\x18\x03 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x04 \x01(\fR\vannotations\x12\x1b\n" +
 	"\tstarts_at\x18\x05 \x01(\x03R\bstartsAt\x12\x17\n" +
-	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\"\xca\x03\n" +
+	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\"F\n" +
+	"\x04Turn\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"\xfa\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -3175,7 +3266,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"formerGaps\x12*\n" +
 	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\x121\n" +
 	"\x06askers\x18\f \x03(\v2\x19.tidemark.rulestate.AskerR\x06askers\x128\n" +
-	"\bremovals\x18\x14 \x01(\v2\x1c.tidemark.rulestate.RemovalsR\bremovals\"`\n" +
+	"\bremovals\x18\x14 \x01(\v2\x1c.tidemark.rulestate.RemovalsR\bremovals\x12.\n" +
+	"\x05turns\x18\x1b \x03(\v2\x18.tidemark.rulestate.TurnR\x05turns\"`\n" +
 	"\bRemovals\x123\n" +
 	"\x06listed\x18\x01 \x03(\v2\x1b.tidemark.rulestate.RemovalR\x06listed\x12\x1f\n" +
 	"\vunlisted_at\x18\x02 \x01(\x04R\n" +
@@ -3255,7 +3347,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -3283,14 +3375,15 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Recover)(nil),      // 23: tidemark.rulestate.Recover
 	(*Release)(nil),      // 24: tidemark.rulestate.Release
 	(*Report)(nil),       // 25: tidemark.rulestate.Report
-	(*Snapshot)(nil),     // 26: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 27: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 28: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 29: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 30: tidemark.rulestate.Group
-	(*Rule)(nil),         // 31: tidemark.rulestate.Rule
-	(*Page)(nil),         // 32: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 33: tidemark.rulestate.Delivery
+	(*Turn)(nil),         // 26: tidemark.rulestate.Turn
+	(*Snapshot)(nil),     // 27: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 28: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 29: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 30: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 31: tidemark.rulestate.Group
+	(*Rule)(nil),         // 32: tidemark.rulestate.Rule
+	(*Page)(nil),         // 33: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 34: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -3309,38 +3402,40 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	23, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
 	24, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
 	25, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
-	3,  // 16: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	7,  // 17: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 18: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
-	10, // 19: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	9,  // 20: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 21: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	9,  // 22: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	12, // 23: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	10, // 24: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	14, // 25: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	21, // 26: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	30, // 27: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	32, // 28: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	21, // 29: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	29, // 30: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	19, // 31: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	27, // 32: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	28, // 33: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 34: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	31, // 35: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	14, // 36: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 37: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	10, // 38: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	12, // 39: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	9,  // 40: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 41: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	33, // 42: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
+	3,  // 17: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	7,  // 18: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 19: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	10, // 20: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	9,  // 21: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 22: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	9,  // 23: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	12, // 24: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	10, // 25: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	14, // 26: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	21, // 27: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	31, // 28: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	33, // 29: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	21, // 30: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	30, // 31: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	19, // 32: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	28, // 33: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	26, // 34: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	29, // 35: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 36: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	32, // 37: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	14, // 38: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 39: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	10, // 40: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	12, // 41: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	9,  // 42: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 43: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	34, // 44: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -3364,6 +3459,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Recover)(nil),
 		(*Op_Release)(nil),
 		(*Op_Report)(nil),
+		(*Op_Turn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3371,7 +3467,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
