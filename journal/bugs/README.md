@@ -244,7 +244,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](w20-a-muted-alert-does-not-page-anew.md)
 - [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
 - [W22: a total over series of which one was left out misses a breach](w22-a-total-with-left-out-series-misses-a-breach.md)
-- [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
+- [W23: an outside Alertmanager with a long `group_interval` could miss a late alert](w23-a-long-group-interval-outside.md)
 - [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
 - [W25: if the catalog keeps no revision, an edit still reaches back into a hold](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
@@ -412,7 +412,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Clocks
 
-- [C9: a silence that was made after a step of all clocks muted nothing **(open)**](c9-a-silence-after-a-step-of-all-clocks.md)
+- [C9: a silence that was made after a step of all clocks muted nothing](c9-a-silence-after-a-step-of-all-clocks.md)
 - [C49: after a step, a silence was left pending if its client read the clock after sending the headers](c49-a-silence-whose-start-follows-its-headers.md)
 - [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](k1-pagers-by-a-wrong-clock.md)
 - [K2: a node that was out of service for its clock answered 400 to good points](k2-good-points-rejected.md)
