@@ -31,6 +31,8 @@ type namesakesRequest struct {
 	From *model.Partition `json:"from,omitempty"`
 	// Resolving asks for the pages whose resolutions may be on their way instead.
 	Resolving bool `json:"resolving,omitempty"`
+	// Repeat asks for nothing, but has such pages sent again at once. It needs cluster version 9.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
 // namesakes implements notify.DispatcherConfig.Namesakes.
@@ -40,7 +42,7 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 	if t, ok := s.cfg.Catalog.Tenant(tenant); ok {
 		// Where the catalog no longer leads a successor to this partition, one that is yet to be made must have heard from it.
 		for _, page := range ending {
-			if !hasRule(r.Rules(), page.Rule) && resolvedFor(page, s.Now(), otherDestinationsWait-revisionMargin) {
+			if !r.Rules().HasRule(page.Rule) && resolvedFor(page, s.Now(), otherDestinationsWait-revisionMargin) {
 				addPlaces(places, t.Layout.Partitions(), page)
 			}
 		}
@@ -61,6 +63,14 @@ func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant s
 		}
 	}
 	return s.askForNamesakes(ctx, namesakesRequest{Tenant: tenant, To: to, Resolving: true}, places)
+}
+
+// repeatNamesakes implements notify.DispatcherConfig.RepeatNamesakes.
+func (s *Scheduler) repeatNamesakes(ctx context.Context, r Replica, tenant string, to uint64, pages []*rulestate.Page) {
+	if !s.cfg.writesV8() {
+		request := namesakesRequest{Tenant: tenant, To: to, Repeat: true}
+		s.askForNamesakes(ctx, request, s.placesOfNamesakes(r.Rules(), tenant, pages))
+	}
 }
 
 // addPlaces has each of some partitions asked about some pages too.
@@ -113,7 +123,7 @@ func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, pag
 	byName := map[string][]*catalog.RuleGroup{}
 	places := map[model.Partition][]model.Labels{}
 	for _, page := range pages {
-		moved := edited[page.Rule.Group] || !hasRule(state, page.Rule)
+		moved := edited[page.Rule.Group] || !state.HasRule(page.Rule)
 		if !moved && len(edited) == 0 {
 			continue
 		}
@@ -132,11 +142,6 @@ func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, pag
 	return places
 }
 
-func hasRule(state *rulestate.State, rule rulestate.RuleID) bool {
-	has := func(lane *rulestate.Group) bool { return lane.Rule(rule.Key).Since != 0 }
-	return slices.ContainsFunc(state.Lanes(rule.Group), has)
-}
-
 // hasAlert decodes only the flows whose bytes have the name, since a tenant may have thousands.
 func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
 	return (len(source.Flow) == 0 || bytes.Contains(source.Flow, name)) && flowOf(s.cfg.Processors, source).HasAlert(string(name))
@@ -145,6 +150,14 @@ func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
 // serveNamesakes answers only once the log has confirmed that this node leads. An old answer could name as firing a page
 // that has been resolved, and the resolution that is left to it would never be sent.
 func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request namesakesRequest) ([]notify.Namesake, error) {
+	if request.Repeat {
+		h, ok := s.dispatching.Load(request.Partition)
+		if !ok {
+			return nil, errors.New("this node does not lead the partition")
+		}
+		h.(*ownerPartition).dispatcher.Repeat(request.Tenant, request.To, request.Labels)
+		return nil, nil
+	}
 	var ops []rulestate.Op
 	if request.From != nil {
 		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.present()})
@@ -279,7 +292,7 @@ func (s *Scheduler) stillShown(r Replica, tenant string, timer *releaseTimer[par
 	groups := map[uint64]bool{}
 	now, mono := s.Now(), s.cfg.Clock.Mono()
 	for _, page := range r.Rules().Pages(tenant) {
-		if hasRule(r.Rules(), page.Rule) {
+		if r.Rules().HasRule(page.Rule) {
 			continue
 		}
 		if !resolvedFor(page, now, otherDestinationsWait) || !timer.isOver(partitionPage{r.ID(), page.ID}, mono) {

@@ -166,6 +166,9 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},
+		RepeatNamesakes: func(ctx context.Context, tenant string, to uint64, resolved []*rulestate.Page) {
+			s.repeatNamesakes(ctx, r, tenant, to, resolved)
+		},
 		Resolutions: func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
 			return s.resolutions(ctx, h, tenant, to, opening)
 		},

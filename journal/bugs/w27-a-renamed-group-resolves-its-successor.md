@@ -2,11 +2,7 @@
 
 Area: Rules and the pager
 
-**Part of this bug is [open](#what-is-left).**
-
-## Known issue
-
-If a rule moves to another group, or its group is renamed, and the old group's resolution reaches Alertmanager after its request has timed out, that resolves the new group's alert until the next repeat, within 80 s. It may then page a second time. A request that is only slow can do so before cluster version 7, and before version 8 if the new group's leader changes meanwhile.
+**[What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed),** and is [undone within five seconds](../mending-a-late-resolution.md).
 
 ## How it showed
 
@@ -85,7 +81,10 @@ The askers are bounded by one for each tenant and partition, whatever their date
 
 ## What is left
 
-A resolution whose request has timed out can still arrive later, as from a proxy's queue, and end the successor's page until its next repeat. `TestAResolutionThatHasTimedOutSparesTheSuccessorsPage` in `internal/ruler/notify` is marked as expected to fail.
+A resolution whose request has timed out can still arrive later, as from a proxy's queue, and end the successor's page for up to five seconds. `TestAResolutionThatArrivesLateEndsALaterPageForFiveSecondsAtMost` asserts both.
+`TestAResolutionThatHasTimedOutSparesTheSuccessorsPage` has lost its mark. It connects its two dispatchers by the new call too, and has the same times and assertions.
 
 No fix is possible for that. In one history the request was lost, and the successor's page must be sent, or it never comes. In another the request is still on its way, and arrives just after the page, however long that waits.
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
+
+Second reading: pending.

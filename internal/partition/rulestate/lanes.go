@@ -77,6 +77,11 @@ func (s *State) Lanes(group uint64) []*Group {
 	return s.lanes(group)
 }
 
+// HasRule reports whether a rule is still defined, in any lane of its group.
+func (s *State) HasRule(rule RuleID) bool {
+	return slices.ContainsFunc(s.Lanes(rule.Group), func(lane *Group) bool { return lane.Rule(rule.Key).Since != 0 })
+}
+
 func (s *State) lanes(group uint64) []*Group {
 	if s.groups[group] == nil {
 		return nil

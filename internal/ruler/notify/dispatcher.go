@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,16 +53,19 @@ type DispatcherConfig struct {
 	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
 	// Resolutions, if set, returns what the dispatchers of other groups are Resolving with the labels of some pages that are to be sent.
 	Resolutions func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []Namesake
+	// RepeatNamesakes, if set, has the dispatchers of other groups Repeat the labels of some pages.
+	RepeatNamesakes func(ctx context.Context, tenant string, to uint64, resolved []*rulestate.Page)
 }
 
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
 type Dispatcher struct {
 	DispatcherConfig
-	wake     wakeup.Signal
-	finished chan func()
-	tasks    sync.WaitGroup
-	inFlight inFlightPages
-	underWay resolutionsUnderWay
+	wake       wakeup.Signal
+	finished   chan func()
+	tasks      sync.WaitGroup
+	inFlight   inFlightPages
+	underWay   resolutionsUnderWay
+	stragglers stragglers
 
 	routes map[route]*routeState
 }
@@ -79,6 +83,8 @@ type routeState struct {
 	refusalFinder
 	namesakeTimer
 	reportTimer
+	// toRepeat has the labels that are to be repeated once the route is idle. No task uses it.
+	toRepeat map[string]bool
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
 	toldEnd           map[uint64]bool
 	busy, inUse       bool
@@ -90,6 +96,7 @@ type routeState struct {
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
 	d := &Dispatcher{DispatcherConfig: cfg, wake: wakeup.New(), finished: make(chan func()), routes: map[route]*routeState{}}
 	d.inFlight = inFlightPages{takeover: d.latestTime(), leaderSince: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
+	d.stragglers = stragglers{own: map[audience]map[string]straggler{}, toRepeat: map[audience]map[string]bool{}}
 	return d
 }
 
@@ -99,6 +106,7 @@ func (d *Dispatcher) Wake() { d.wake.Send() }
 // Run delivers until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
 	defer d.tasks.Wait()
+	d.inheritStragglers(ctx)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -119,10 +127,12 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	now := d.Now()
 	mono := d.Clock.Mono()
 	next := maxBackoff
+	toRepeat := d.stragglers.takeRepeats()
 	idle := func(r route) (*routeState, bool) {
 		state := d.routes[r]
 		if state == nil {
 			state = &routeState{repeatAt: mono + time.Duration(xxh3.HashString(r.tenant+r.destination)%uint64(repeatEvery))}
+			state.toRepeat = map[string]bool{}
 			d.routes[r] = state
 		}
 		state.inUse = true
@@ -139,11 +149,14 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		for _, destination := range destinations {
 			r := route{tenant, destination}
 			state, ok := idle(r)
+			to := d.Client.destinationID(destination)
+			maps.Copy(state.toRepeat, toRepeat[audience{tenant, to}])
 			if !ok {
 				continue
 			}
 			turn, uncommitted := d.followTurn(r, state)
-			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
+			p := state.planFor(pages, to, now, mono)
+			state.hastenRepeats(p)
 			next = min(next, d.poll(ctx, r, state, p))
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
 			for _, at := range state.askAgainAt {
@@ -248,6 +261,8 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 		delivery, err := d.send(ctx, r, batch, confirmed)
 		if !errors.Is(err, errUnknownOutcome) {
 			answered()
+		} else if !IsPager(r.destination) { // A pager knows the resolution of an earlier spell.
+			d.watchStragglers(ctx, audience{r.tenant, to}, pagesSent(batch, asResolved))
 		}
 		switch parts := smaller(batch); {
 		case err == nil:

@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -46,9 +45,6 @@ func TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage(t *testing.T) {
 
 // The resolution arrives after its request has been given up and made again.
 func TestAResolutionThatHasTimedOutSparesTheSuccessorsPage(t *testing.T) {
-	if knownbug.Open(t, "W27", "the successor's page is ended") {
-		return
-	}
 	overtakeResolution(t, 2*postTimeout)
 }
 
@@ -58,6 +54,7 @@ func overtakeResolution(t *testing.T, straggle time.Duration) {
 		labels := model.FromStrings("alertname", "A")
 		alertmanager, old, successor := &recorder{began: time.Now()}, &recorder{state: rulestate.New()}, &recorder{state: rulestate.New()}
 		type question = func(context.Context, string, uint64, []*rulestate.Page) []Namesake
+		var newest atomic.Pointer[Dispatcher]
 		page := func(group uint64, log *recorder, link http.RoundTripper, namesakes, resolutions question) *Dispatcher {
 			at := now()
 			_ = log.Commit(t.Context(), rulestate.Define{Group: group, Tenant: "t", Revision: group, At: at, Next: at, Rules: []rulestate.RuleKey{1}},
@@ -66,7 +63,11 @@ func overtakeResolution(t *testing.T, straggle time.Duration) {
 				Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a" + alertsPath} }, Transport: link}),
 				State:  log.state, Log: log, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now,
 				Expr: func(rulestate.RuleID) string { return "" }, Namesakes: namesakes, Resolutions: resolutions,
+				RepeatNamesakes: func(_ context.Context, tenant string, to uint64, resolved []*rulestate.Page) {
+					newest.Load().Repeat(tenant, to, []model.Labels{resolved[0].Labels})
+				},
 			})
+			newest.Store(d)
 			go d.Run(t.Context())
 			return d
 		}
