@@ -13,8 +13,8 @@ import (
 // recovery, and releases the pages that still fire once the lane has caught up. Package notify reports the others.
 
 const (
-	// A spell is also held if it begins in the first windows after a recovery, up to longestDoubt. A count over the lost
-	// time is too low only once a series has its first new point.
+	// A spell is also held if it begins in the first windows after a recovery, up to longestDoubt. A count over the
+	// lost time is too low only once a series has its first new point.
 	doubtedWindows = 2
 	longestDoubt   = time.Minute
 	// recoverySettles is how far beyond that a lane must be, so that the senders' first points have ended the absences.

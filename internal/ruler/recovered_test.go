@@ -43,13 +43,14 @@ func pagedOrListed(heard string) string {
 	return regexp.MustCompile(`.*`+recoveredAlert+`.*\n| {tidemark_recovered=.*`).ReplaceAllString(heard, "")
 }
 
-// worldAfterALoss is at 600 s, when partition 1 is recovered. Nothing has run since 200 s, and the rules live elsewhere.
+// worldAfterALoss is at 600 s, when partition 1 is recovered. The rules, of partition 0, last ran at 200 s.
 // Host a has lost its points until 500 s. Host b has died at 300 s, and host c stops from 621 s to 700 s.
 func worldAfterALoss(w *world) *world {
 	w.send(`up{host="a"} 0-200=1` + "\n" + `up{host="a"} 500-2000=1` + "\n" + `up{host="b"} 0-300=1`)
 	w.send(`up{host="c"} 0-621=1` + "\n" + `up{host="c"} 700-2000=1`)
 	for _, host := range []string{"a", "b", "c"} {
-		w.load(fmt.Sprintf(`{name: %s, interval: 10s, rules: [{alert: Dead, expr: 'absent(up{host=%[1]q})'}]}`, host), 0)
+		const group = `{name: %s, interval: 10s, rules: [{alert: Dead, expr: 'absent(up{host=%[1]q})'}]}`
+		w.load(fmt.Sprintf(group, host), 0)
 	}
 	w.runTo(200)
 	w.elect(0, 9, false)

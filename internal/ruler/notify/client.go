@@ -99,7 +99,7 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
-	// LongestWait, if set, returns what a tenant's settings give as the longest wait of its Alertmanagers' routes, or 0.
+	// LongestWait, if set, returns a tenant's setting for the longest wait of its Alertmanagers' routes, or 0.
 	LongestWait func(tenant string) time.Duration
 	// ClusterVersion returns the cluster's version. Without it, that is the newest.
 	ClusterVersion func() release.Version

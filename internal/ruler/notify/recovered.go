@@ -47,7 +47,8 @@ func (d *Dispatcher) sortOut(pages []*rulestate.Page) (sendable []*rulestate.Pag
 		newest[string(page.Labels)] = page.ID
 	}
 	for _, page := range pages {
-		outdated := newest[string(page.Labels)] != page.ID || page.EndsAt < page.DoubtedUntil-resolvedBack.Milliseconds()
+		longOver := page.EndsAt < page.DoubtedUntil-resolvedBack.Milliseconds()
+		outdated := longOver || newest[string(page.Labels)] != page.ID
 		mayFindAnother := func(lane *rulestate.Group) bool {
 			rule := lane.Rule(page.Rule.Key)
 			_, endedEarly := rule.Early[string(page.Labels)]

@@ -16,7 +16,7 @@ import (
 )
 
 // A resolution whose request had no answer may still arrive, and end a later page of its alert. Nothing can take it
-// back, and Alertmanager keeps the last word. So for as long as it may arrive, any such page is repeated within seconds.
+// back, and Alertmanager keeps the last word. So while it may arrive, any such page is repeated within seconds.
 
 // mendEvery leaves a second of the promised five for the log and the request.
 const mendEvery = 4*time.Second - time.Microsecond
@@ -55,7 +55,7 @@ func (d *Dispatcher) watchStragglers(ctx context.Context, a audience, pages []*r
 	}
 }
 
-// inheritStragglers takes the resolutions of rules that have left their groups to be on their way from an earlier leader.
+// inheritStragglers takes the resolutions of rules that are gone to be on their way from an earlier leader.
 func (d *Dispatcher) inheritStragglers(ctx context.Context) {
 	for _, tenant := range d.State.Paging() {
 		for _, destination := range slices.DeleteFunc(slices.Clone(d.Client.Destinations(tenant)), IsPager) {

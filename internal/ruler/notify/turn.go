@@ -8,10 +8,10 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
-// A destination's turn is how long it may take to pass on an alert. A late page is shown for its real length or for that
-// turn, whichever is shorter. The turn is the tenant's setting, or else the last that the destination's status showed to
-// any leader. That status is read in the background: when a late page is sent, and again just before its turn is over,
-// since a restart makes an Alertmanager forget it. No page and no resolution waits for the answer.
+// A destination's turn is how long it may take to pass on an alert. A late page is shown for its real length or for
+// that turn, whichever is shorter. The turn is the tenant's setting, or else the last that the destination's status
+// showed to any leader. That status is read in the background: when a late page is sent, and again just before its
+// turn is over, since a restart makes an Alertmanager forget it. No page and no resolution waits for the answer.
 
 const (
 	// askAgainSoon is the least time between two questions of a route. A node spends no more than retriesPerSecond on

@@ -30,8 +30,8 @@ func (m moody) RoundTrip(r *http.Request) (*http.Response, error) {
 	return m.minutes[int(time.Since(m.began).Minutes())%len(m.minutes)].RoundTrip(r)
 }
 
-// The status is shown in one of the first four minutes. In each other it may hang, fail or be hidden, and leaders change
-// at random.
+// The status is shown in one of the first four minutes. In each other it may hang, fail or be hidden, and leaders
+// change at random.
 func TestALatePageIsShownForItsLengthOrItsTurnWhateverBecomesOfTheStatus(t *testing.T) {
 	for seed := range *turnSeeds {
 		bubble.Test(t, func(t *testing.T) {
@@ -72,7 +72,8 @@ func TestALatePageIsShownForItsLengthOrItsTurnWhateverBecomesOfTheStatus(t *test
 }
 
 func TestATurnIsCommittedOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	for version, want := range map[release.Version]time.Duration{release.V8: 0, release.V9: 15*time.Minute + turnSlack} {
+	committed := map[release.Version]time.Duration{release.V8: 0, release.V9: 15*time.Minute + turnSlack}
+	for version, want := range committed {
 		bubble.Test(t, func(t *testing.T) {
 			r := &recorder{state: rulestate.New(), began: time.Now()}
 			openLatePage(t, r)
