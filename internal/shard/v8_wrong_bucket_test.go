@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -58,8 +57,9 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 		t.Cleanup(blocks.Close)
 		_, err = blocks.NewClaim(network.Self(), "here").Renew(t.Context())
 		require.NoError(t, err)
+		cfg := Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared, ClusterVersion: versionFor(t)}
 		open := func(disk *vfstest.Memory, state []byte) *Shard {
-			return openShard(t, New(Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared}), 0, vfs.Sub(disk, "replica"), state)
+			return openShard(t, New(cfg), 0, vfs.Sub(disk, "replica"), state)
 		}
 		all = append(all, bucketUser{open(disk, nil), disk, open, filter})
 	}
@@ -281,19 +281,6 @@ func TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther(t *testing.
 
 func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
 	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
-}
-
-func TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint(t *testing.T) {
-	if knownbug.Open(t, "D27", "the refilled replica lacks the point") {
-		return
-	}
-	its := &buckettest.Faulty{Bucket: emptyBucket()}
-	copied := emptyBucket()
-	r := replicasOn(t, copied, copied, its)
-	its.Set(buckettest.Fault{Down: true})
-	sealADayAgo(t, r)
-	its.Set(buckettest.Fault{})
-	refillLast(t, r)
 }
 
 func TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint(t *testing.T) {

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// beginLine makes the logged list the head, where the bucket has none that this log may simply replace: at first, if
+// the head is lost, or if the log has gone back. This is the one list that is logged before it is the head, so that
+// only one leader's is. It gets a new ID, since objects that this log knows nothing of may have the old one.
+func (c *commit) beginLine() error {
+	wentBackUnawares := c.head != nil && c.lacksUnawares(c.head)
+	if wentBackUnawares {
+		if err := c.noteLoss(); err != nil {
+			return err
+		}
+	}
+	objects, err := c.blocks.Objects(c.ctx)
+	if err != nil {
+		return err
+	}
+	// Without a head, only the listing can show that the log has gone back. So the log is asked after that too.
+	if _, err := c.confirm(); err != nil {
+		return err
+	}
+	wentBack := c.head != nil || c.base.HasSuccessor(objects) || c.base.LacksSetAside(objects)
+	c.anyBucket = c.anyBucket || wentBack
+	if err := c.checkBucketForLine(wentBackUnawares); err != nil {
+		return err
+	}
+	next := c.base.BeginLine(objects)
+	fromV8 := !wentBack && c.base.InBucket && !c.base.HasHead()
+	if fromV8 {
+		next.ID, next.Predecessors = c.base.ID, c.base.Predecessors
+	} else if wentBack {
+		if err := c.setAside(next, objects); err != nil {
+			return err
+		}
+	}
+	if err := c.propose(c.ctx, next.Encode()); err != nil {
+		return err
+	}
+	if c.base, _ = c.lists(); c.base.Line.Seed != next.Line.Seed {
+		return errListChanged
+	}
+	if fromV8 {
+		// These tell a disk from before the upgrade, in either release, that its log has gone back.
+		if err := c.writeMilestones(c.ctx, next, true); err != nil {
+			return err
+		}
+	}
+	return c.writeHead(c.base)
+}
+
+// lacksUnawares reports whether the log lacks one of a head's cuts, and no recovery has said so since.
+func (sh *Shard) lacksUnawares(head *SavedList) bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.life <= head.Life && !sh.cuts.shares(head.cuts, head.cuts.last)
+}
+
+// checkBucketForLine fails unless this is the cluster's bucket, and it works, and the head is still as it was loaded.
+func (c *commit) checkBucketForLine(usurper bool) error {
+	if len(c.base.Blocks) > 0 && !c.anyBucket {
+		if found, err := c.findInBucket(c.ctx, c.base.Blocks); len(found) == 0 {
+			return cmp.Or(err, errWrongBucket)
+		}
+	}
+	if err := c.store.cfg.Leadership.MayWriteHead(c.ctx, usurper); err != nil {
+		return err
+	}
+	if err := c.blocks.ConfirmSameBucket(c.ctx); err != nil {
+		return err
+	}
+	// Damage on the way here is either different each time, or would have hit the probe too.
+	again, err := c.loadHead(c.ctx)
+	if err == nil && (again.tag != c.tag || again.hash != c.hash) {
+		return errListChanged
+	}
+	return err
+}
+
+// setAside keeps what another log has sealed for a restore, and makes next independent of that log's deletions.
+func (c *commit) setAside(next *block.List, objects []string) error {
+	// Only the objects of a list's own ID and of its predecessors are ever garbage.
+	next.Predecessors = nil
+	names := slices.Concat(objects, next.Line.SetAside)
+	if c.head != nil {
+		name := c.head.Blocks.AsideName()
+		if err := c.blocks.WriteRecord(c.ctx, name, c.head.State); err != nil {
+			return err
+		}
+		names = slices.Concat(names, c.head.Blocks.Line.SetAside, []string{name})
+	}
+	next.Line.SetAside = block.LatestLists(names)
+	others, err := c.readSavedLists(next.Line.SetAside)
+	if err != nil {
+		return err
+	}
+	if err := c.renameReplaced(next, others); err != nil {
+		return err
+	}
+	if c.head == nil || len(next.Blocks) < len(c.base.Blocks) {
+		// An operator may have accepted an earlier mark, which did not stand for this.
+		if err := c.store.cfg.Leadership.NoteLoss(c.ctx, c.partition); err != nil {
+			return err
+		}
+	}
+	c.store.cfg.Logger.Warn("the bucket has points that this partition's log lacks, which are set aside; "+
+		"bring them back with tidemark restore --from-bucket", "partition", c.partition, "lists", next.Line.SetAside)
+	return nil
+}
+
+// readSavedLists leaves out those that are gone or damaged.
+func (c *commit) readSavedLists(names []string) (lists []*block.List, _ error) {
+	for _, name := range names {
+		data, err := c.blocks.ReadRecord(c.ctx, name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
+			return nil, err
+		}
+		if saved, err := DecodeSavedList(data); err == nil {
+			lists = append(lists, saved.Blocks)
+		}
+	}
+	return lists, nil
+}
+
+// renameReplaced deals with the blocks of next that other lists have replaced, and whose objects are therefore deleted
+// or may be at any time. Each is uploaded under a new name if it has a good copy. Otherwise it is left out, since
+// those lists have its points.
+func (c *commit) renameReplaced(next *block.List, others []*block.List) error {
+	all := c.acquire(c.base)
+	defer all.release()
+	namedFor := next
+	if c.head != nil {
+		// If the head's line goes on after all, it collects these.
+		namedFor = &block.List{ID: c.head.Blocks.ID, Version: c.head.Blocks.Version + 1}
+	}
+	next.Blocks = nil
+	for _, b := range all.blocks {
+		if !slices.ContainsFunc(others, func(l *block.List) bool { return l.HasReplaced(b.Name) }) {
+			next.Blocks = append(next.Blocks, b.Meta)
+			continue
+		}
+		if good, err := b.bytes.HasGoodCopy(c.ctx, true); err != nil {
+			return err
+		} else if !good {
+			continue
+		}
+		renamed := *b.Meta
+		renamed.Name = namedFor.NewName()
+		if err := b.bytes.UploadAs(c.ctx, renamed.Name); err != nil {
+			return err
+		}
+		next.Blocks = append(next.Blocks, &renamed)
+	}
+	return nil
+}
+
+// findInBucket returns the names of those of some blocks that the bucket has. A listing could lag.
+func (sh *Shard) findInBucket(ctx context.Context, blocks []*block.Meta) (found []string, _ error) {
+	for _, m := range blocks {
+		if slices.Contains(found, m.Name) {
+			continue
+		}
+		if has, err := sh.blocks.HasObject(ctx, m.Ref); err != nil {
+			return nil, err
+		} else if has {
+			found = append(found, m.Name)
+		}
+	}
+	return found, nil
+}
