@@ -29,7 +29,8 @@ func TestWhatRejectedSeriesCouldHaveChangedSaysSo(t *testing.T) {
 		"sum":    `{record: "checkout:sum", expr: sum(checkout_total)}`,
 		"busy":   `{alert: Busy, expr: "checkout:sum > 100"}`,
 	} {
-		m.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf("{name: %s, interval: 1s, rules: [%s]}", name, rule))
+		m.must("POST", "/prometheus/config/v1/rules/n",
+			fmt.Sprintf("{name: %s, interval: 1s, rules: [%s]}", name, rule))
 	}
 	m.must("POST", "/api/v1/new_series/reject?metric=checkout_total", "")
 	reader := team{t, c.Nodes[1].URL, "a"}
@@ -58,6 +59,7 @@ func TestWhatRejectedSeriesCouldHaveChangedSaysSo(t *testing.T) {
 	}
 	eventually(t, requireMarks)
 	shell{node: c.Nodes[2]}.run(t, "rules list --tenant a", 0, "rejected: new series of checkout_total")
+	shell{node: c.Nodes[2]}.run(t, "tenant show a", 0, "checkout_total")
 	hook.await(t, "firing TidemarkSeriesRejected")
 	hook.await(t, "firing Full")
 	eventually(t, func(t *assert.CollectT) {
