@@ -9,7 +9,9 @@ import (
 
 // settingsOfV9 are the tenant settings that the last release lacks. Its replicas would refuse a change that names one,
 // while those of this release made it.
-var settingsOfV9 = []string{"alertmanager_wait_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label"}
+var settingsOfV9 = []string{
+	"alertmanager_wait_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label",
+}
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.
 func (c *Catalog) checkSettingsOfV8(change *Change) (err error) {
