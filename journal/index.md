@@ -64,6 +64,7 @@
 - [Answers that were marked while a majority lived](marked-with-a-majority.md)
 - [Measuring how late pages are](measuring-page-delay.md)
 - [Who is a node, and where replicas go](membership.md)
+- [What undoes a resolution that arrives after its request was given up?](mending-a-late-resolution.md)
 - [Where metric metadata lives](metadata.md)
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)

@@ -248,7 +248,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
 - [W25: if the catalog keeps no revision, an edit still reaches back into a hold](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
-- [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)
+- [W27: the last page of a renamed group resolved the same alert of its successor](w27-a-renamed-group-resolves-its-successor.md)
 - [W28: a long `query_offset` or negative `offset` could not be taken back](w28-a-long-offset-cannot-be-taken-back.md)
 - [W29: an `@` in the future could not be taken back](w29-a-future-time-cannot-be-taken-back.md)
 - [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops](w30-a-rule-with-left-out-series-goes-on.md)
