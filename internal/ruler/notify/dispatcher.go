@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,16 +53,19 @@ type DispatcherConfig struct {
 	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
 	// Resolutions, if set, returns what the dispatchers of other groups are Resolving with the labels of some pages that are to be sent.
 	Resolutions func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []Namesake
+	// RepeatNamesakes, if set, has the dispatchers of other groups Repeat the labels of some pages.
+	RepeatNamesakes func(ctx context.Context, tenant string, to uint64, resolved []*rulestate.Page)
 }
 
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
 type Dispatcher struct {
 	DispatcherConfig
-	wake     wakeup.Signal
-	finished chan func()
-	tasks    sync.WaitGroup
-	inFlight inFlightPages
-	underWay resolutionsUnderWay
+	wake       wakeup.Signal
+	finished   chan func()
+	tasks      sync.WaitGroup
+	inFlight   inFlightPages
+	underWay   resolutionsUnderWay
+	stragglers stragglers
 
 	routes map[route]*routeState
 }
@@ -79,6 +83,8 @@ type routeState struct {
 	refusalFinder
 	namesakeTimer
 	reportTimer
+	// toRepeat has the labels that are to be repeated once the route is idle. No task uses it.
+	toRepeat map[string]bool
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
 	toldEnd           map[uint64]bool
 	busy, inUse       bool
@@ -90,6 +96,7 @@ type routeState struct {
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
 	d := &Dispatcher{DispatcherConfig: cfg, wake: wakeup.New(), finished: make(chan func()), routes: map[route]*routeState{}}
 	d.inFlight = inFlightPages{takeover: d.latestTime(), leaderSince: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
+	d.stragglers = stragglers{own: map[audience]map[string]straggler{}, toRepeat: map[audience]map[string]bool{}}
 	return d
 }
 
@@ -99,6 +106,7 @@ func (d *Dispatcher) Wake() { d.wake.Send() }
 // Run delivers until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
 	defer d.tasks.Wait()
+	d.inheritStragglers(ctx)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -119,10 +127,12 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	now := d.Now()
 	mono := d.Clock.Mono()
 	next := maxBackoff
+	toRepeat := d.stragglers.takeRepeats()
 	idle := func(r route) (*routeState, bool) {
 		state := d.routes[r]
 		if state == nil {
 			state = &routeState{repeatAt: mono + time.Duration(xxh3.HashString(r.tenant+r.destination)%uint64(repeatEvery))}
+			state.toRepeat = map[string]bool{}
 			d.routes[r] = state
 		}
 		state.inUse = true
@@ -139,21 +149,25 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		for _, destination := range destinations {
 			r := route{tenant, destination}
 			state, ok := idle(r)
+			to := d.Client.destinationID(destination)
+			maps.Copy(state.toRepeat, toRepeat[audience{tenant, to}])
 			if !ok {
 				continue
 			}
-			state.takeAnswerAhead()
-			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
+			turn, uncommitted := d.followTurn(r, state)
+			p := state.planFor(pages, to, now, mono)
+			state.hastenRepeats(p)
+			next = min(next, d.poll(ctx, r, state, p))
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
 			for _, at := range state.askAgainAt {
 				if at > mono {
 					next = min(next, at-mono)
 				}
 			}
-			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
+			if uncommitted {
+				d.start(ctx, r, state, false, func() error { return d.Log.Commit(ctx, turn) })
+			} else if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
-			} else if task := d.checkAhead(ctx, r, state, p); task != nil {
-				d.start(ctx, r, state, false, task)
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}
@@ -211,7 +225,6 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
-	state.learnAt, state.unanswered, state.unansweredAhead = 0, 0, 0 // A destination that was down could not show its routes either.
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
@@ -223,17 +236,8 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	if err != nil {
 		return err
 	}
-	// Both plans are for one moment, so that no page comes due between the question and the resolutions.
-	to, now, planned := d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono()
-	p := state.planFor(pages, to, now, planned)
-	if d.learnRoutes(ctx, r, state, p.resolved) {
-		p = state.planFor(pages, to, now, planned)
-		// A post's time runs from the last commit, and the question may have taken much of it.
-		confirmed = d.Clock.Mono()
-		if err := d.Log.Commit(ctx); err != nil {
-			return err
-		}
-	}
+	to := d.Client.destinationID(r.destination)
+	p := state.planFor(pages, to, d.Now(), d.Clock.Mono())
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()
@@ -257,6 +261,8 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 		delivery, err := d.send(ctx, r, batch, confirmed)
 		if !errors.Is(err, errUnknownOutcome) {
 			answered()
+		} else if !IsPager(r.destination) { // A pager knows the resolution of an earlier spell.
+			d.watchStragglers(ctx, audience{r.tenant, to}, pagesSent(batch, asResolved))
 		}
 		switch parts := smaller(batch); {
 		case err == nil:

@@ -47,7 +47,8 @@ func (d *Dispatcher) sortOut(pages []*rulestate.Page) (sendable []*rulestate.Pag
 		newest[string(page.Labels)] = page.ID
 	}
 	for _, page := range pages {
-		outdated := newest[string(page.Labels)] != page.ID || page.EndsAt < page.DoubtedUntil-resolvedBack.Milliseconds()
+		longOver := page.EndsAt < page.DoubtedUntil-resolvedBack.Milliseconds()
+		outdated := longOver || newest[string(page.Labels)] != page.ID
 		mayFindAnother := func(lane *rulestate.Group) bool {
 			rule := lane.Rule(page.Rule.Key)
 			_, endedEarly := rule.Early[string(page.Labels)]
@@ -98,7 +99,7 @@ func (d *Dispatcher) dueReport(tenant string, t *reportTimer, pages []*rulestate
 func (d *Dispatcher) reportOf(tenant string, ended []*rulestate.Page) rulestate.Report {
 	now := d.latestTime()
 	// It is a late page that fired for a long time, so each destination has it for a whole turn.
-	report := rulestate.Report{Tenant: tenant, StartsAt: now - maxShown.Milliseconds(), EndsAt: now}
+	report := rulestate.Report{Tenant: tenant, StartsAt: now - time.Hour.Milliseconds(), EndsAt: now}
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 	counts := map[string]int{}
 	var spells, names []string
