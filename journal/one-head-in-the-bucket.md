@@ -95,7 +95,7 @@ A second reader took back what the oracle had come to excuse, and used real proc
 It may not raise the head's life or set a head aside, since a rehearsal from the disk of a replaced node meets no rival while the real cluster runs. Our first rule stopped there, and was wrong. Expiry takes no cut, so the original would have logged the list of a copy with a shorter retention. A node that may be a copy now expires nothing.
 As in 8159ec6b, nothing is deleted from the bucket after a move until the marker is.
 
-**These held:** an old disk beside a healthy majority catches up, with no mark and nothing set aside. After two of five nodes were recovered from a head that was ahead of both, a recording rule had every window once. By reading, no write can carry a serial number from before the shard was opened from the head, since a leader takes none until it has applied an entry of its own term.
+**These held:** an old disk beside a healthy majority catches up, with no mark and nothing set aside. After two of five nodes were recovered from a head that was ahead of both, a recording rule had every window once. It went on after about 100 s, while the lost intakes froze the watermark. Our test first demanded the points of a tenant that the recovered catalog had never heard of. They are kept, and are read once a write has made that tenant again. By reading, no write can carry a serial number from before the shard was opened from the head, since a leader takes none until it has applied an entry of its own term.
 
 **The oracle still leaves out two histories,** which [the manual](../docs/backup.md#points-that-are-set-aside) names:
 
