@@ -93,12 +93,19 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
+	// The gaps that an outage has left are for the group's own windows to judge, if those can get there.
+	pass.Outlook.Outages.Spans = slices.DeleteFunc(slices.Clone(s.outages), func(o watermark.Span) bool {
+		return o.To < state.Next || o.To >= s.outlook.Tenant
+	})
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}
 	if err := s.runEarlyGuarded(ctx, &pass); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
+	}
+	if len(s.outlook.Waits) > 0 {
+		s.noteWithheld(pass.Withheld(&work.progress))
 	}
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
@@ -113,7 +120,8 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 // earlyStore implements rules.EarlyStore.
 type earlyStore struct{ *step }
 
-func (s earlyStore) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matrix, []query.LaggingSeries, error) {
+// QueryRange implements rules.Store.
+func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matrix, []query.LaggingSeries, error) {
 	if costly := s.work.costly[q.Expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, errors.Join(query.ErrTooCostly, costly.err)
 	}

@@ -51,6 +51,7 @@ type tenantQueue struct {
 	jobs, running int
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
+	outages outages
 	// askedAt is the owner partition's clock when it was last asked for.
 	askedAt int64
 	// catchingUp is a job that has just taken a step, and is still far behind its early passes or waits for a block. Those passes need a fresh outlook.
@@ -89,7 +90,7 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 	if o.Tenant > l.outlook.Tenant {
 		l.advancedAt = now
 	}
-	l.outlook = o
+	l.outlook, l.outages = o, l.outages.with(&o)
 	l.wakeEarly(now)
 }
 

@@ -52,6 +52,7 @@ type Scheduler struct {
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
+	unpaged unpagedBook
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
@@ -62,6 +63,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
+	rpc.HandleJSON(cfg.Network, methodUnpaged, s.serveUnpaged)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	rpc.HandleJSON(cfg.Network, methodRecordings, s.serveRecordings)
 	rpc.HandleJSON(cfg.Network, methodGaps, s.serveGaps)
@@ -73,6 +75,8 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
+	s.tasks.Go(func() { (&herald{Scheduler: s, compose: silenceNotices}).run(ctx, silentAlert) })
+	s.tasks.Go(func() { (&herald{Scheduler: s, compose: gapNotices}).run(ctx, gapAlert) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -239,6 +243,7 @@ func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, listed r
 
 func (s *Scheduler) dropJob(j *job) {
 	j.dropped = true
+	s.withholdNothing(j)
 	j.queue.remove(j)
 	j.queue.jobs--
 	s.groups--
@@ -346,6 +351,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
+	st.outages = l.outages
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
 	}
@@ -365,6 +371,9 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	l := j.queue
 	l.running--
 	s.running--
+	if j.dropped || len(st.outlook.Waits) == 0 {
+		s.withholdNothing(j)
+	}
 	switch {
 	case j.dropped:
 	case !slices.Equal(j.revisions, st.listed), st.clockResets != s.clockResets:

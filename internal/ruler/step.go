@@ -70,6 +70,7 @@ type step struct {
 	tenantGroups      *tenantGroups
 	rulesVersion      uint64
 	outlook           watermark.Outlook
+	outages outages
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
@@ -234,6 +235,8 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
+	s.work.window.SetGivenUp(s.outlook.GivenUp)
+	s.work.window.SetOutages(s.outages)
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {

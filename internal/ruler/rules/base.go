@@ -27,7 +27,8 @@ type base struct {
 	// vouching are the labels of the series that vouched for an absence in those windows.
 	vouching map[string]struct{}
 	// unseen and strangers are the outlook's watermarks for series that had never been seen, which the state therefore lacks.
-	unseen, strangers int64
+	unseen int64
+	strangers strangers
 	// lingering is as in a replay, for those windows.
 	lingering map[string]int64
 	// doubtful is the latest of those windows that failed while some series lagged, or zero. It may succeed once they have arrived.
@@ -67,7 +68,7 @@ func (e *replay) committedBase() *base {
 	}
 	return &base{
 		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs, breachedSince: breachedSince,
-		unseen: math.MaxInt64, strangers: math.MaxInt64, replayedAt: e.outlook.Limit,
+		unseen: math.MaxInt64, strangers: noStrangers(), replayedAt: e.outlook.Limit,
 	}
 }
 
@@ -83,7 +84,7 @@ func (e *replay) refreshDue(b *base) bool {
 	if e.outlook.Limit < e.progress.hurryUntil {
 		pause = settleAfter / 6
 	}
-	lacksSeries := len(b.lagging)+len(b.refused)+len(b.lingering) > 0 || min(b.unseen, b.strangers) < b.next+e.Wait
+	lacksSeries := len(b.lagging)+len(b.refused)+len(b.lingering) > 0 || min(b.unseen, b.strangers.ofAny) < b.next+e.Wait
 	return lacksSeries && e.outlook.Limit-b.replayedAt >= pause
 }
 
@@ -102,13 +103,14 @@ func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries)
 			b.vouching[string(d.Labels)] = struct{}{}
 		}
 	}
-	b.unseen, b.strangers = math.MaxInt64, math.MaxInt64
-	if e.marks.outlook.Unseen <= needed {
-		b.unseen = e.marks.outlook.Unseen
+	ifLacking := func(mark int64) int64 {
+		if mark <= needed {
+			return mark
+		}
+		return math.MaxInt64
 	}
-	if e.marks.strangers <= needed {
-		b.strangers = e.marks.strangers
-	}
+	b.unseen = ifLacking(e.marks.outlook.Unseen)
+	b.strangers = strangers{ifLacking(e.marks.strangers.ofFailing), ifLacking(e.marks.strangers.ofAny)}
 	for _, t := range e.outlook.Troubles {
 		if t.From < needed {
 			b.troubles = append(b.troubles, t.From)

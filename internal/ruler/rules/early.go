@@ -26,8 +26,6 @@ type RangeQuery struct {
 // An EarlyStore is a tenant's data and a group's log, as an early evaluation sees them.
 type EarlyStore interface {
 	Store
-	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
-	QueryRange(ctx context.Context, q RangeQuery) (promql.Matrix, []query.LaggingSeries, error)
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
 	// Gaps returns the gaps that other groups have by now in what a rule may read, and those that they or its own may be about to note.
@@ -81,6 +79,7 @@ type ruleProgress struct {
 	// recorded is the latest window that has been written for each output of a recording rule.
 	recorded map[string]int64
 	status   EarlyStatus
+	withheld []Unpaged
 }
 
 // Waiting reports whether another pass could decide more, even if the outlook stays the same.
@@ -212,6 +211,9 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		return 0, false
 	}
 	last = e.lastBehind(r.analysis.reach(o))
+	if len(o.Waits) > 0 && !r.Recording {
+		last = e.lastBehind(o.Limit) // The tenant is to be told what would fire.
+	}
 	if e.EndedAt != 0 && !e.Lasting[r.Key] {
 		last = min(last, e.lastBehind(e.EndedAt+e.Wait))
 	}

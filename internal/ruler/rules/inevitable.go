@@ -34,11 +34,9 @@ type inevitability struct {
 }
 
 func (e *replay) newInevitability(arrived *result, from *base) *inevitability {
-	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince, paged: map[string]bool{}}
+	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince}
 	if e.rule.analysis.hasHarmless() {
-		for key, a := range e.State.Rule(e.rule.Key).Current() {
-			n.paged[key] = a.Firing()
-		}
+		n.paged = e.pagedBefore()
 	}
 	return n
 }

@@ -347,14 +347,30 @@ type outputWatermarks struct {
 	lagging []map[string]int64
 	// vouched has, for each influence, the kept labels of its series that vouch for an absence.
 	vouched []map[string]bool
-	// strangers is the watermark of the series that have never been seen, and may be waiting in one sender.
-	strangers int64
+	strangers strangers
+}
+
+// strangers are the watermarks of the series that have never been seen, and may be waiting in one sender.
+//
+// A sender that is seen to fail will bring them, and may bring any. One that is only silent may be dead, and is awaited
+// for hours. It is taken to bring none into an aggregate that has had none of its series.
+type strangers struct{ ofFailing, ofAny int64 }
+
+func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64} }
+
+func strangersOf(o *watermark.Outlook) strangers {
+	failing := watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), o.IsSilence)}
+	return strangers{ofFailing: failing.Strangers(), ofAny: o.Strangers()}
+}
+
+func (s strangers) and(other strangers) strangers {
+	return strangers{min(s.ofFailing, other.ofFailing), min(s.ofAny, other.ofAny)}
 }
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
 	n := len(a.influences)
 	w := outputWatermarks{
-		analysis: a, outlook: o, series: lagging, strangers: o.Strangers(),
+		analysis: a, outlook: o, series: lagging, strangers: strangersOf(o),
 		lagging: make([]map[string]int64, n), vouched: make([]map[string]bool, n),
 	}
 	for i, in := range a.influences {
@@ -405,11 +421,15 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 		}
 		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
 		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
-			mark = min(mark, w.strangers)
+			mark = min(mark, w.strangers.ofFailing)
+		}
+		// An absence that no series vouches for could be anyone's.
+		if !in.safe(has) && in.exposure != aggregated && !w.vouched[i][key] {
+			mark = min(mark, w.strangers.ofAny)
 		}
 		// It could also have taken the place of a partner that has a gap.
 		if w.vouched[i][key] && in.isReplaceable(output) {
-			mark = min(mark, w.strangers)
+			mark = min(mark, w.strangers.ofFailing)
 		}
 		for _, refused := range w.outlook.Refused {
 			if refused.Watermark < mark && in.couldReach(refused.Pattern, output) {

@@ -184,7 +184,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	}
 	outlook.Unseen = min(outlook.Unseen, b.unseen)
 	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
-	e.marks.strangers = min(e.marks.strangers, b.strangers)
+	e.marks.strangers = e.marks.strangers.and(b.strangers)
 	// A base stays behind Unseen while that is only a horizon late, so that it need not remember any lack.
 	upTo := max(min(e.Outlook.Unseen, settled), settled-e.Outlook.Horizon)
 	next := e.baseAt(min(e.lastBehind(upTo), evaluated)+e.Group.Interval.Milliseconds(), b, lagging)
@@ -220,7 +220,7 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 // An alert that was pending across a doubtful window waits as well, since that window might have reset it.
 // So does all that follows an undecided transition, for a series that vouches later must not let a replay skip it.
 func (e *replay) certain(t rulestate.Transition) bool {
-	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers) || e.outlook.Recorded != 0)
+	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers.ofAny) || e.outlook.Recorded != 0)
 	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
 	waits := kept || edited
 	if t.Firing() {
@@ -288,11 +288,15 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	}
 	next.lingering = maps.Clone(e.lingering)
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
+	e.progress.withheld = e.withheld(op.Transitions)
 	return e.commit(ctx, op)
 }
 
 // commit logs as many of the transitions as there is room for.
 func (e *replay) commit(ctx context.Context, op rulestate.Early) error {
+	for i, t := range op.Transitions {
+		op.Transitions[i].Annotations = withGivenUpNote(t.Annotations, givenUpNote(e.Outlook.GivenUp, t.Alert))
+	}
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, e.State.Rule(e.rule.Key))
 	if len(op.Transitions) > 0 {

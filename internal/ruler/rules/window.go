@@ -41,6 +41,8 @@ type Store interface {
 	// QueryBatch returns such an answer or nil for each request. With an outlook, an
 	// answer lists the selected series that the outlook does not show to be complete.
 	QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error)
+	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
+	QueryRange(ctx context.Context, q RangeQuery) (promql.Matrix, []query.LaggingSeries, error)
 	// Write returns once the points are acknowledged, but for those of the new
 	// series that the tenant has no room for.
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
@@ -79,6 +81,9 @@ type Window struct {
 	state    *rulestate.Group
 	external External
 	expiry   Expiry
+	givenUp []watermark.Wait
+	outages []watermark.Span
+	excused []string
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -351,6 +356,10 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if err != nil {
 		return rulestate.Change{}, err
 	}
+	if err := w.excuseDropped(ctx, store, r, breaches, before); err != nil {
+		return rulestate.Change{}, err
+	}
+	w.noteGivenUp(r, breaches, before)
 	leftOut := fitAlerts(breaches, before, reserve)
 	change := r.transition(breaches, before, out)
 	change.Error = r.stateError(leftOut)

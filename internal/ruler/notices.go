@@ -1,0 +1,156 @@
+package ruler
+
+// A tenant is told of every page that Tidemark keeps back on a doubt. Its groups have several leaders, so
+// each of those asks the others what they have kept back, and the first of them speaks for all.
+
+const (
+	silentAlert = "TidemarkSourceSilent"
+	gapAlert    = "TidemarkOutageGap"
+	// noticeEvery is how often the notices are made anew.
+	noticeEvery = 2 * announce.Every
+	// latestUrgentNotice bounds the wait before a notice for an alert that would fire, which is otherwise the retry horizon.
+	latestUrgentNotice = 2 * time.Minute
+	// outlooksAtOnce keeps the messages small, since they share a connection with heartbeats.
+	outlooksAtOnce = 500
+	maxNamesListed = 100
+)
+
+// A herald sends one kind of notice.
+type herald struct {
+	*Scheduler
+	// compose returns a tenant's notices. Unless they are final, those that were sent before go on firing too.
+	compose func(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool)
+	// raised has the tenants of the notices that have yet to be resolved.
+	raised map[string]bool
+	// firing and final are what the latest round has found.
+	firing map[noticeKey]announce.Role
+	final  map[string]bool
+}
+
+type noticeKey struct{ tenant, labels string }
+
+func (h *herald) run(ctx context.Context, name string) {
+	announcer := announce.New(h.cfg.Notifier, h.cfg.Clock, h.role)
+	announce.KeepInLogs(announcer, name, h.cfg.Replicas)
+	h.raised = map[string]bool{}
+	for clock.Sleep(ctx, noticeEvery) {
+		if notices := h.round(ctx); ctx.Err() == nil {
+			clear(h.raised)
+			announcer.Announce(ctx, h.present(), notices)
+		}
+	}
+}
+
+func (h *herald) role(n announce.Notice) announce.Role {
+	h.raised[n.Tenant] = true
+	if role, fires := h.firing[noticeKey{n.Tenant, string(n.Alert.Labels)}]; fires {
+		return role
+	}
+	if h.final[n.Tenant] {
+		return announce.Speaker
+	}
+	return announce.Blind
+}
+
+// round returns the notices of the tenants for which this node has kept a page back, or has a notice open.
+func (h *herald) round(ctx context.Context) (notices []announce.Notice) {
+	h.firing, h.final = map[noticeKey]announce.Role{}, map[string]bool{}
+	own := h.unpaged.byTenant(h.cfg.Clock.Mono())
+	for id := range own {
+		h.raised[id] = true
+	}
+	var tenants []*tenant.Tenant
+	for _, id := range slices.Sorted(maps.Keys(h.raised)) {
+		t, exists := h.cfg.Catalog.Tenant(id)
+		if h.final[id] = !exists; exists {
+			tenants = append(tenants, t)
+		}
+	}
+	for some := range slices.Chunk(tenants, outlooksAtOnce) {
+		reports := h.gatherUnpaged(ctx, some)
+		asking, cancel := context.WithTimeout(ctx, markTimeout)
+		outlooks := h.cfg.Marks.Outlooks(asking, some)
+		cancel()
+		for i, t := range some {
+			if outlooks[i].Tenant == 0 {
+				continue // This node may be cut off.
+			}
+			var alerts []notify.Alert
+			alerts, h.final[t.ID] = h.compose(reports[t.ID], &outlooks[i], h.present())
+			for _, a := range alerts {
+				h.firing[noticeKey{t.ID, string(a.Labels)}] = announce.RoleOfReplica(reports[t.ID].speaker == h.cfg.Network.Self())
+				notices = append(notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
+			}
+		}
+	}
+	return notices
+}
+
+// silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is awaited.
+func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
+	if len(o.Waits) == 0 {
+		return nil, true
+	}
+	since := slices.MinFunc(o.Waits, func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }).Since
+	byRoute := map[string][]rules.Unpaged{}
+	for _, u := range r.Withheld {
+		byRoute[string(u.Labels)] = append(byRoute[string(u.Labels)], u)
+	}
+	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
+		var due, all []string
+		startsAt := since + tooLong.Milliseconds()
+		for _, u := range byRoute[route] {
+			all = append(all, u.Alert)
+			if u.Due {
+				due, startsAt = append(due, u.Alert), since+min(o.Horizon, latestUrgentNotice.Milliseconds())
+			}
+		}
+		if startsAt <= now {
+			ls := labels.NewBuilder(model.Labels(route).Prometheus()).Set("alertname", silentAlert).Labels()
+			alerts = append(alerts, notify.Alert{
+				Labels: model.FromPrometheus(ls), Annotations: describeSilence(o.Waits, due, all), StartsAt: startsAt,
+			})
+		}
+	}
+	return alerts, false
+}
+
+func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {
+	var causes, sources, remedies []string
+	for _, w := range waits {
+		causes, remedies = append(causes, w.ForTenant().String()), append(remedies, w.Remedy())
+		sources = append(sources, w.Source)
+	}
+	b := labels.NewBuilder(labels.EmptyLabels()) // It leaves out those that are empty.
+	b.Set("summary", fmt.Sprintf("Alerts are withheld because %s. Its data may be late, or its senders dead. Waiting: %s.",
+		listNames(causes, "; "), listNames(all, ", ")))
+	b.Set("source", listNames(sources, ", "))
+	b.Set("withheld", listNames(all, ", "))
+	b.Set("may_fire", listNames(due, ", "))
+	b.Set("remedy", listNames(remedies, " "))
+	return model.FromPrometheus(b.Labels())
+}
+
+// gapNotices returns the one alert that lists those which were excused.
+func gapNotices(r unpagedReport, _ *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
+	if len(r.Excused) == 0 {
+		return nil, true
+	}
+	names := listNames(r.Excused, ", ")
+	return []notify.Alert{{
+		Labels: model.FromStrings("alertname", gapAlert, "severity", "warning"),
+		Annotations: model.FromStrings("not_paged", names, "summary",
+			"Tidemark was out of reach, and some OpenTelemetry senders dropped their points meanwhile. "+
+				"They are back, so these alerts did not page for that gap: "+names+"."),
+		StartsAt: now,
+	}}, true
+}
+
+// listNames joins the different ones among some names, in order.
+func listNames(names []string, separator string) string {
+	names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(s string) bool { return s == "" })
+	if len(names) > maxNamesListed {
+		names = append(names[:maxNamesListed], fmt.Sprintf("and %d more", len(names)-maxNamesListed))
+	}
+	return strings.Join(names, separator)
+}

@@ -1,0 +1,30 @@
+package ruler
+
+const (
+	// maxOutages is how many a tenant's jobs remember.
+	maxOutages = 16
+	// outageSeam, in milliseconds, joins two spans. A node that has just started turns senders away for a few seconds more.
+	outageSeam = 5000
+)
+
+// outages are the latest spans in which Tidemark may have failed a tenant's requests, in order. Each holds the tenant
+// for a retry horizon, so whoever evaluates its windows has seen it in an outlook, unless it has only just begun to lead.
+type outages []watermark.Span
+
+// with returns the outages with those that an outlook shows. It changes nothing in place.
+func (known outages) with(o *watermark.Outlook) outages {
+	more := o.OwnFailures()
+	if len(more) == 0 {
+		return known
+	}
+	var joined outages
+	byStart := func(a, b watermark.Span) int { return cmp.Compare(a.From, b.From) }
+	for _, s := range slices.SortedFunc(slices.Values(append(more, known...)), byStart) {
+		if last := len(joined) - 1; last >= 0 && s.From-outageSeam <= joined[last].To {
+			joined[last].To = max(joined[last].To, s.To)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined[max(len(joined)-maxOutages, 0):]
+}

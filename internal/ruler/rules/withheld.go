@@ -1,0 +1,84 @@
+package rules
+
+// maxRoutes bounds the sets of labels under which one rule is reported, if its labels are templates.
+const maxRoutes = 16
+
+// An Unpaged is an alerting rule that may have a page to send, and does not send it.
+type Unpaged struct {
+	Alert string `json:"alert"`
+	// Labels are those that the rule gives its alert, by which a page would be routed.
+	Labels model.Labels `json:"labels,omitempty"`
+	// Due says that the alert fires by the points that have come, or that it cannot be judged by them.
+	Due bool `json:"due,omitempty"`
+}
+
+// Withheld returns the group's alerting rules that awaited series could change, as of the pass's last run.
+func (e *EarlyPass) Withheld(progress *EarlyProgress) (all []Unpaged) {
+	for _, r := range e.Group.Rules {
+		if r.Recording {
+			continue
+		}
+		if p := progress.rules[r.Key]; p != nil && p.status.Through != 0 {
+			all = append(all, p.withheld...)
+		} else {
+			all = append(all, Unpaged{Alert: r.Name, Labels: r.routeOf(nil), Due: true})
+		}
+	}
+	return all
+}
+
+// withheld returns what the replay has kept back, given the transitions that it has committed.
+func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
+	if len(e.Outlook.Waits) == 0 {
+		return nil
+	}
+	paged := e.pagedBefore()
+	for _, t := range committed {
+		paged[string(t.Labels)] = t.Firing()
+	}
+	routes := map[string]bool{}
+	for key := range e.lingering {
+		if !paged[key] {
+			routes[string(e.rule.routeOf(model.Labels(key)))] = true
+		}
+	}
+	for _, route := range slices.Sorted(maps.Keys(routes))[:min(len(routes), maxRoutes)] {
+		all = append(all, Unpaged{Alert: e.rule.Name, Labels: model.Labels(route), Due: true})
+	}
+	inDoubt := slices.ContainsFunc(e.marks.series, func(d query.LaggingSeries) bool {
+		// A recorder may be a window behind its reader, but one that is held falls further back.
+		if e.outlook.Recorded != 0 {
+			return d.Watermark < e.outlook.Limit-e.outlook.Horizon/2
+		}
+		return d.Awaited || d.Watermark <= e.marks.strangers.ofAny
+	})
+	if len(all) == 0 && inDoubt {
+		// Nothing shows what an awaited series would have been recorded as.
+		return []Unpaged{{Alert: e.rule.Name, Labels: e.rule.routeOf(nil), Due: e.outlook.Recorded != 0}}
+	}
+	return all
+}
+
+// pagedBefore says which of the rule's alerts were firing as the replay began.
+func (e *replay) pagedBefore() map[string]bool {
+	paged := map[string]bool{}
+	for key, a := range e.State.Rule(e.rule.Key).Current() {
+		paged[key] = a.Firing()
+	}
+	return paged
+}
+
+// routeOf returns the labels that the rule has given an alert, or with nil those that it gives every alert.
+// A label that changes with the value is left out.
+func (r *Rule) routeOf(alert model.Labels) (route model.Labels) {
+	for _, f := range r.labels {
+		value := r.Labels.Get(f.name)
+		if strings.Contains(value, "{{") {
+			value = string(alert.Get(f.name))
+		}
+		if value != "" && !f.printsValue {
+			route = model.AppendLabel(route, f.name, value)
+		}
+	}
+	return route
+}
