@@ -52,7 +52,7 @@ func Commands() []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
-		nodeCommand, upgradeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
+		nodeCommand, releaseCommand, upgradeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
 		c := &invocation{}
 		cmd := build(c)

@@ -28,7 +28,7 @@ func nodeCommand(c *invocation) *cobra.Command {
 	}
 	cmd := action("node", "List, drain and remove nodes", 0, 0, list)
 	cmd.Long = cmd.Short + ".\n\nA NODE is its URL, or the start of its id. To add one, start it with --join."
-	cmd.AddCommand(action("list", "List the nodes", 0, 0, list))
+	cmd.AddCommand(action("list", "List the nodes", 0, 0, list), deadCommand(c))
 	for _, change := range []nodeChange{
 		{"drain", "Move all replicas off a node, which stays a member", http.MethodPost, "/drain", "draining"},
 		{"remove", "Move all replicas off a node, dead or alive, and let it go", http.MethodDelete, "", "leaving"},

@@ -139,5 +139,9 @@ func printWatermark(t table, tenant string, s watermarkapi.Status) {
 			t.printf("Sender %s is stuck on new series like %s. %s", cause.Sender, cause.Series, cause.Remedy)
 		}
 	}
+	for _, w := range s.Awaited {
+		t.row()
+		t.printf("Alerts wait because %s. %s", w.Summary, w.Remedy)
+	}
 	printRejected(t, adminapi.NewSeries{OverSeriesLimit: s.OverSeriesLimit, RejectedMetrics: s.RejectedMetrics})
 }

@@ -1,5 +1,25 @@
 package ruler
 
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
 // A tenant is told of every page that Tidemark keeps back on a doubt. Its groups have several leaders, so
 // each of those asks the others what they have kept back, and the first of them speaks for all.
 
@@ -94,7 +114,12 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []
 	since := slices.MinFunc(o.Waits, func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }).Since
 	byRoute := map[string][]rules.Unpaged{}
 	for _, u := range r.Withheld {
-		byRoute[string(u.Labels)] = append(byRoute[string(u.Labels)], u)
+		if u.Alert != "" {
+			byRoute[string(u.Labels)] = append(byRoute[string(u.Labels)], u)
+		}
+	}
+	if len(byRoute) == 0 {
+		byRoute[""] = nil // No alert reads the source, but its team should still hear that it is silent.
 	}
 	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
 		var due, all []string
@@ -122,8 +147,8 @@ func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {
 		sources = append(sources, w.Source)
 	}
 	b := labels.NewBuilder(labels.EmptyLabels()) // It leaves out those that are empty.
-	b.Set("summary", fmt.Sprintf("Alerts are withheld because %s. Its data may be late, or its senders dead. Waiting: %s.",
-		listNames(causes, "; "), listNames(all, ", ")))
+	b.Set("summary", fmt.Sprintf("Data is late or its senders are dead: %s. Alerts that wait for it: %s.",
+		listNames(causes, "; "), cmp.Or(listNames(all, ", "), "none")))
 	b.Set("source", listNames(sources, ", "))
 	b.Set("withheld", listNames(all, ", "))
 	b.Set("may_fire", listNames(due, ", "))

@@ -1,5 +1,12 @@
 package ruler
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
 const (
 	// maxOutages is how many a tenant's jobs remember.
 	maxOutages = 16

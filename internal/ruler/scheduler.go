@@ -52,7 +52,7 @@ type Scheduler struct {
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
-	unpaged unpagedBook
+	unpaged        unpagedBook
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.

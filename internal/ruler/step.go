@@ -70,7 +70,7 @@ type step struct {
 	tenantGroups      *tenantGroups
 	rulesVersion      uint64
 	outlook           watermark.Outlook
-	outages outages
+	outages           outages
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
@@ -257,6 +257,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err != nil {
 		return err
 	}
+	s.noteExcused(s.work.window.Excused())
 	took := s.cfg.Clock.Mono() - began
 	if s.onTime {
 		time.Sleep(untilBatch(s.cfg.Clock.Now(), 0))

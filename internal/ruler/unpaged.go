@@ -1,5 +1,19 @@
 package ruler
 
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
 const methodUnpaged rpc.Method = "alert.unpaged"
 
 // unpaged is what one node, or all, have kept from paging a tenant.
@@ -71,7 +85,11 @@ func (b *unpagedBook) byTenant(mono time.Duration) map[string]unpaged {
 	return all
 }
 
+// noteWithheld is called while senders are awaited. If no rule is withheld, an entry without a name has the wait noticed.
 func (s *step) noteWithheld(withheld []rules.Unpaged) {
+	if len(withheld) == 0 {
+		withheld = []rules.Unpaged{{}}
+	}
 	s.unpaged.change(s.tenantID, s.id, func(u *unpaged) { u.Withheld, u.owner = withheld, s.owner.ID() })
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
@@ -50,6 +51,8 @@ type verdict struct {
 	unknown bool
 	// cutOff says that it is unknown because a group looks late, but this node reaches no majority.
 	cutOff bool
+	// graceEnds is until when late groups are put down to a silent source, of which the tenant has had its own notice.
+	graceEnds time.Duration
 	// raised says that the announcer still has the alert. The checks go on until it is resolved, since another delay may begin first.
 	raised bool
 }
@@ -165,6 +168,11 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 		}
 		late, unknown = w.lateGroups(ctx, t, now) // This node may have been cut off until just now.
 	}
+	if len(late) > 0 && w.isLateForSilence(ctx, t, v) {
+		late = slices.DeleteFunc(late, func(g GroupStatus) bool {
+			return slices.Contains([]string{WaitWatermark, WaitTurn, WaitDependency}, g.Wait.Reason)
+		})
+	}
 	if len(late) == 0 {
 		v.unknown = v.raised && unknown
 		return
@@ -200,4 +208,20 @@ func (w *watchdog) lateGroups(ctx context.Context, t *tenant.Tenant, now int64) 
 	unknown = slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late = slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	return late, unknown
+}
+
+// isLateForSilence reports whether a tenant has long been held only by senders that may be dead. That lasts
+// for tooLong after their wait, since they have a backlog to deliver and the groups have to catch up.
+func (w *watchdog) isLateForSilence(ctx context.Context, t *tenant.Tenant, v *verdict) bool {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	_, causes := w.cfg.Marks.Explain(ctx, t)
+	isOtherAndOld := func(c heartbeat.Cause) bool { return !c.IsSilence() && w.present()-c.Since > tooLong.Milliseconds() }
+	if slices.ContainsFunc(causes, func(c heartbeat.Cause) bool { return c.IsSilence() }) {
+		v.graceEnds = w.cfg.Clock.Mono() + tooLong
+		if slices.ContainsFunc(causes, isOtherAndOld) {
+			v.graceEnds = 0
+		}
+	}
+	return w.cfg.Clock.Mono() < v.graceEnds
 }

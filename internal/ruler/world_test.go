@@ -64,6 +64,7 @@ type world struct {
 	outage int64
 	// refused is when the senders of the series with the label late="yes" were first turned away, or 0. The clock goes on.
 	refused int64
+	givenUp atomic.Pointer[watermark.Wait]
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
 	queries atomic.Int64
@@ -230,6 +231,10 @@ func (w *world) outlook() watermark.Outlook {
 		o.Tenant = min(at(since), limit)
 		o.Unseen = o.Tenant
 		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: limit}}}
+		w.awaitSource(&o, since)
+	}
+	if wait := w.givenUp.Load(); wait != nil {
+		o.GivenUp = []watermark.Wait{*wait}
 	}
 	return o
 }
@@ -241,6 +246,9 @@ func (w *world) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermar
 }
 
 func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
+	if o := w.outlook(); len(o.Waits) > 0 {
+		return o.Tenant, []heartbeat.Cause{{Cause: watermark.Cause{Reason: o.Waits[0].Reason, Since: o.Waits[0].Since}}}
+	}
 	return w.mark(), []heartbeat.Cause{{Partition: 1, Cause: watermark.Cause{Reason: "refused", Detail: "no majority"}}}
 }
 

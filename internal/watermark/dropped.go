@@ -32,3 +32,13 @@ func (o Outages) Dropped(e Evidence) (after int64, found bool) {
 	}
 	return 0, false
 }
+
+// OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
+func (o *Outlook) OwnFailures() (spans []Span) {
+	for _, t := range o.Troubles {
+		if t.Identity == (Identity{}) && !t.Stuck && !o.IsSilence(t) {
+			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
+		}
+	}
+	return spans
+}

@@ -35,6 +35,8 @@ type Evidence struct {
 	Sender model.SenderTag
 	// Recorded says that it was written by a rule, and not through an intake.
 	Recorded bool
+	// MayDrop says that it last came by OTLP, whose senders may not keep what they fail to send.
+	MayDrop bool
 	// Via is the address through which it last came, or zero if that is not known. Roams says that it often changes.
 	Via   uint32
 	Roams bool

@@ -15,6 +15,7 @@ export interface Watermark {
   watermark: number;
   lateness_seconds: number;
   held_by: Cause[];
+  awaited?: Awaited[];
   over_series_limit: "retry" | "reject";
   rejected_metrics: string[];
 }
@@ -29,6 +30,16 @@ export interface Cause {
   series?: string;
   metrics?: string[];
   remedy?: string;
+  advice?: string;
+}
+
+export interface Awaited {
+  reason: string;
+  source?: string;
+  since: number;
+  until?: number;
+  summary: string;
+  remedy: string;
 }
 
 export interface Tenant {

@@ -27,6 +27,12 @@ func summarize(c heartbeat.Cause) string {
 		return "no node is taking writes"
 	case watermark.ReasonLoadBalancer:
 		return "the load balancer was down"
+	case watermark.ReasonSourceSilent:
+		return "a source has been silent"
+	case watermark.ReasonLostWithNodes:
+		return "some of your hosts fell silent as several nodes were lost"
+	case watermark.ReasonTokenExpired:
+		return "an agent's token has expired"
 	case watermark.ReasonPartition:
 		return "part of your data is out of reach"
 	}

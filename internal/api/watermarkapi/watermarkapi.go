@@ -1,5 +1,5 @@
 // Package watermarkapi tells people how far behind a tenant's watermark is and why,
-// over HTTP and as metrics, and lets an operator release it.
+// over HTTP and as metrics, and lets the tenant or an operator release it.
 //
 // Asking about a tenant never creates it. Only the routes under /admin name nodes.
 package watermarkapi
@@ -30,12 +30,16 @@ type Watermarks interface {
 	Preview(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 	Outlooks(context.Context, []*tenant.Tenant) []watermark.Outlook
 	Release(context.Context, *tenant.Tenant) error
+	ReleaseSource(ctx context.Context, t *tenant.Tenant, source string) error
+	DeclareDead(ctx context.Context, partitions int, nodes []rpc.NodeID) error
 	Delay(*tenant.Tenant) (time.Duration, heartbeat.Cause)
 }
 
 // Tenants is the part of *catalog.Catalog that this package uses.
 type Tenants interface {
 	Cluster() catalog.Cluster
+	Members() []catalog.Member
+	Versions() catalog.Versions
 	Template() tenant.Settings
 	Tenant(id string) (*tenant.Tenant, bool)
 	Tenants() []*tenant.Tenant
@@ -60,7 +64,9 @@ func Routes(cfg Config) []rest.Route {
 		{Pattern: "GET /api/v1/watermark", Scope: rest.Read, Serve: cfg.watermark},
 		{Pattern: "GET /admin/held", Scope: rest.Admin, Serve: cfg.held},
 		{Pattern: "GET /admin/tenants/{id}/watermark", Scope: rest.Admin, Serve: cfg.tenantWatermark},
-		{Pattern: "POST /admin/tenants/{id}/release", Scope: rest.Admin, Serve: cfg.release},
+		{Pattern: "POST /admin/tenants/{id}/release", Scope: rest.Admin, Serve: cfg.releaseTenant},
+		{Pattern: "POST /api/v1/watermark/release", Scope: rest.Rules, Serve: cfg.release},
+		{Pattern: "POST /admin/dead", Scope: rest.Admin, Serve: cfg.declareDead},
 	}
 }
 
@@ -73,6 +79,26 @@ type Status struct {
 	// These are the tenant's settings of the same names: how it has chosen to answer new series.
 	OverSeriesLimit string   `json:"over_series_limit"`
 	RejectedMetrics []string `json:"rejected_metrics"`
+	// Awaited are the senders that are silent, and may be dead.
+	Awaited []Awaited `json:"awaited,omitempty"`
+}
+
+// Awaited is one wait for senders that may be dead.
+type Awaited struct {
+	Reason string  `json:"reason"`
+	Source string  `json:"source,omitempty"`
+	Since  float64 `json:"since"`
+	// Until is when they will be given up, unless no timer runs.
+	Until   float64 `json:"until,omitempty"`
+	Summary string  `json:"summary"`
+	Remedy  string  `json:"remedy"`
+}
+
+// anonymize takes out the names of nodes.
+func (s Status) anonymize() {
+	for i, c := range s.HeldBy {
+		s.HeldBy[i].Detail = rpc.Anonymize(c.Detail)
+	}
 }
 
 // Cause is one thing that keeps a watermark behind.
@@ -93,13 +119,13 @@ type Cause struct {
 	Metrics []string `json:"metrics,omitempty"`
 	// Remedy says how the tenant can end it, if it can.
 	Remedy string `json:"remedy,omitempty"`
+	// Advice says what ends any cause of its kind.
+	Advice string `json:"advice"`
 }
 
 func (cfg Config) watermark(w http.ResponseWriter, r *http.Request, id string) {
 	if status, ok := cfg.lookUp(w, r, id); ok {
-		for i, c := range status.HeldBy {
-			status.HeldBy[i].Detail = rpc.Anonymize(c.Detail)
-		}
+		status.anonymize()
 		rest.JSON(w, http.StatusOK, status)
 	}
 }
@@ -122,23 +148,7 @@ func (cfg Config) lookUp(w http.ResponseWriter, r *http.Request, id string) (Sta
 		t = tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions)
 		return statusOf(r.Context(), t, cfg.Watermarks.Preview), true
 	}
-	return statusOf(r.Context(), t, cfg.Watermarks.Explain), true
-}
-
-func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
-	id := r.PathValue("id")
-	t, err := cfg.find(r.Context(), id)
-	if err == nil && t != nil {
-		err = cfg.Watermarks.Release(r.Context(), t)
-	}
-	switch {
-	case err != nil:
-		rest.Fail(w, http.StatusServiceUnavailable, "releasing tenant %q: %v", id, err)
-	case t == nil:
-		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", id)
-	default:
-		rest.JSON(w, http.StatusOK, statusOf(r.Context(), t, cfg.Watermarks.Explain))
-	}
+	return cfg.status(r.Context(), t), true
 }
 
 // find returns nil for a tenant that is known not to exist.
@@ -155,6 +165,20 @@ func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
 	return t, nil
 }
 
+func (cfg Config) status(ctx context.Context, t *tenant.Tenant) Status {
+	status := statusOf(ctx, t, cfg.Watermarks.Explain)
+	if len(status.HeldBy) == 0 {
+		return status
+	}
+	for _, w := range cfg.Watermarks.Outlooks(ctx, []*tenant.Tenant{t})[0].Waits {
+		status.Awaited = append(status.Awaited, Awaited{
+			Reason: w.Reason, Source: w.Source, Since: seconds(w.Since), Until: seconds(w.Until),
+			Summary: w.ForTenant().String(), Remedy: w.Remedy(),
+		})
+	}
+	return status
+}
+
 // An explainer is Watermarks.Explain or Watermarks.Preview.
 type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 
@@ -167,7 +191,7 @@ func statusOf(ctx context.Context, t *tenant.Tenant, explain explainer) Status {
 	for _, c := range causes {
 		status.HeldBy = append(status.HeldBy, Cause{
 			Reason: c.Reason, Partition: c.Partition, Summary: summarize(c), Detail: c.Detail, Sender: c.Sender,
-			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling),
+			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling), Advice: c.Remedy(),
 			Limit: c.Limit, Series: c.NewSeries.String(), Metrics: c.NewSeries.Metrics(), Remedy: serieslimit.Remedy(t, c.Cause),
 		})
 	}

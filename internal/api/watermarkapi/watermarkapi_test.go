@@ -1,6 +1,7 @@
 package watermarkapi_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,8 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -29,6 +32,9 @@ type fake struct {
 	known, unsynced []*tenant.Tenant
 	released        []string
 	down            error
+	dead            []rpc.NodeID
+	version         release.Version
+	body            string // of the next request
 }
 
 func named(id string) *tenant.Tenant { return tenant.New(id, tenant.Defaults(), 1, 16) }
@@ -92,7 +98,7 @@ func (f *fake) call(method, path, id string) *httptest.ResponseRecorder {
 	for _, route := range watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f, Clock: clock.System()}) {
 		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, id) })
 	}
-	mux.ServeHTTP(w, httptest.NewRequest(method, path, nil))
+	mux.ServeHTTP(w, httptest.NewRequest(method, path, strings.NewReader(f.body)))
 	return w
 }
 
@@ -157,4 +163,62 @@ func TestMetricsStayFewWhenAllAreHeld(t *testing.T) {
 # TYPE tidemark_watermark_held_tenants gauge
 tidemark_watermark_held_tenants{reason="refused"} 999
 `), "tidemark_watermark_held_tenants"))
+}
+
+func (f *fake) Members() []catalog.Member {
+	return []catalog.Member{{ID: 1, Zone: "a"}, {ID: 2, Zone: "c"}, {ID: 3, Zone: "c"}, {ID: 4}}
+}
+
+func (f *fake) Versions() catalog.Versions {
+	return catalog.Versions{Current: cmp.Or(f.version, release.V9)}
+}
+
+func (f *fake) ReleaseSource(_ context.Context, t *tenant.Tenant, source string) error {
+	f.released = append(f.released, t.ID+"/"+source)
+	return f.down
+}
+
+func (f *fake) DeclareDead(_ context.Context, _ int, nodes []rpc.NodeID) error {
+	f.dead = nodes
+	return f.down
+}
+
+func TestATeamReleasesItselfOrExactlyTheSourceThatItNames(t *testing.T) {
+	for _, c := range []struct{ query, body, released string }{
+		{"", "", "acme"},
+		{"?source=eu", "", "acme/eu"},
+		{"", "source=eu", "acme/eu"},
+		{"", `{"source": "eu"}`, "acme/eu"},
+		{"?sorce=eu", "", ""},
+		{"", `{"sorce": "eu"}`, ""},
+		{"", "eu", ""},
+		{"?source=eu&source=us", "", ""},
+	} {
+		f := &fake{known: []*tenant.Tenant{named("acme"), named("other")}, body: c.body}
+		answer := f.call(http.MethodPost, "/api/v1/watermark/release"+c.query, "acme")
+		require.Equal(t, c.released, strings.Join(f.released, " "), c)
+		require.Equal(t, c.released == "", answer.Code == http.StatusBadRequest, c)
+		require.NotContains(t, answer.Body.String(), "10.1.1.1")
+	}
+}
+
+func TestAnOperatorDeclaresNodesOrAZoneDead(t *testing.T) {
+	for body, want := range map[string][]rpc.NodeID{
+		`{"zone": "c"}`:                   {2, 3},
+		`{"nodes": ["0000000000000004"]}`: {4},
+		`{"nodes": ["0000000000000009"]}`: nil,
+		`{"zone": "d"}`:                   nil,
+		`{}`:                              nil,
+	} {
+		f := &fake{body: body}
+		require.Equal(t, want == nil, f.call(http.MethodPost, "/admin/dead", "").Code == http.StatusBadRequest, body)
+		require.Equal(t, want, f.dead, body)
+	}
+}
+
+func TestSourcesAndNodesAreNotGivenUpBeforeTheUpgradeIsFinalized(t *testing.T) {
+	f := &fake{known: []*tenant.Tenant{named("acme")}, version: release.V8}
+	require.Equal(t, http.StatusConflict, f.call(http.MethodPost, "/api/v1/watermark/release?source=eu", "acme").Code)
+	f.body = `{"zone": "c"}`
+	require.Equal(t, http.StatusConflict, f.call(http.MethodPost, "/admin/dead", "").Code)
 }

@@ -29,7 +29,11 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
 		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
 		mark, awaited := o.Series(evidence)
-		if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
+		evidence.MayDrop = s.Metric.Has("otel_scope_name")
+		if after, dropped := o.Outages.Dropped(evidence); dropped {
+			mark = min(mark, max(after, o.Tenant))
+			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Dropped: true})
+		} else if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
 			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})
 		}
 	}

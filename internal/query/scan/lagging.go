@@ -26,6 +26,8 @@ type LaggingSeries struct {
 	Vouches bool `json:",omitempty"`
 	// Omitted says that the results lack the series, as Request.CompleteBeyond has asked.
 	Omitted bool `json:"-"`
+	// Dropped says that it has a gap which one of the outlook's Outages has left.
+	Dropped bool `json:"-"`
 }
 
 // The flags of a lagging series.
@@ -33,6 +35,7 @@ const (
 	flagAwaited = 1 << iota
 	flagVouches
 	flagOmitted
+	flagDropped
 )
 
 // An omission is the series that the tasks pass over. It is filled before they run, and then sealed.
@@ -140,6 +143,9 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if d.Vouches {
 		flags |= flagVouches
 	}
+	if d.Dropped {
+		flags |= flagDropped
+	}
 	if x.CompleteBeyond != 0 && d.Watermark <= x.CompleteBeyond && x.omitted.add(c) {
 		flags |= flagOmitted
 	}
@@ -164,6 +170,9 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			return LaggingSeries{}, err
 		}
 		own, isAwaited := o.Series(e)
+		if after, dropped := o.Outages.Dropped(e); dropped && to-from == 1 {
+			return LaggingSeries{Watermark: min(own, max(after, o.Tenant)), Awaited: isAwaited, Dropped: true}, nil
+		}
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
 		vouches = vouches || (!isAwaited && o.Vouches(e))
@@ -222,7 +231,7 @@ func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, err
 	for r.Err() == nil && r.Len() > 0 {
 		mark, flags := r.Varint(), r.Byte()
 		d := LaggingSeries{Watermark: mark, Awaited: flags&flagAwaited != 0, Vouches: flags&flagVouches != 0, Labels: r.Bytes()}
-		d.Omitted = flags&flagOmitted != 0
+		d.Omitted, d.Dropped = flags&flagOmitted != 0, flags&flagDropped != 0
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")
 		}

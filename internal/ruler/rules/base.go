@@ -27,7 +27,7 @@ type base struct {
 	// vouching are the labels of the series that vouched for an absence in those windows.
 	vouching map[string]struct{}
 	// unseen and strangers are the outlook's watermarks for series that had never been seen, which the state therefore lacks.
-	unseen int64
+	unseen    int64
 	strangers strangers
 	// lingering is as in a replay, for those windows.
 	lingering map[string]int64

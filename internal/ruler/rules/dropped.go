@@ -1,5 +1,15 @@
 package rules
 
+import (
+	"context"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
 // An OpenTelemetry SDK drops what it cannot send within seconds. So an outage of Tidemark leaves a gap in the series of
 // a healthy process. An alert neither starts nor ends in a window that lies in such a gap of a series that it reads.
 // A series that does not come back with Tidemark has no such gap, and pages.

@@ -1,5 +1,18 @@
 package rules
 
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
 // givenUpAnnotation tells whoever is paged that the alert was judged without some data which had been awaited.
 const givenUpAnnotation = "tidemark_given_up"
 

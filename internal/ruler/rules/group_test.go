@@ -137,6 +137,7 @@ func TestGroupsWithTheSameWindowWaitOneWay(t *testing.T) {
 
 // A cannedStore gives every query the same vector, after failing with each of errs.
 type cannedStore struct {
+	Store   // What it does not override is not called.
 	vector  promql.Vector
 	errs    []error
 	queries int

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -346,7 +347,7 @@ type outputWatermarks struct {
 	// lagging has, for each influence, the least watermark among its lagging series that share their kept labels.
 	lagging []map[string]int64
 	// vouched has, for each influence, the kept labels of its series that vouch for an absence.
-	vouched []map[string]bool
+	vouched   []map[string]bool
 	strangers strangers
 }
 

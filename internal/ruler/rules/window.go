@@ -81,9 +81,9 @@ type Window struct {
 	state    *rulestate.Group
 	external External
 	expiry   Expiry
-	givenUp []watermark.Wait
-	outages []watermark.Span
-	excused []string
+	givenUp  []watermark.Wait
+	outages  []watermark.Span
+	excused  []string
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch

@@ -1,5 +1,15 @@
 package rules
 
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
 // maxRoutes bounds the sets of labels under which one rule is reported, if its labels are templates.
 const maxRoutes = 16
 

@@ -5,6 +5,7 @@ import { clock, count, plural, quantity, sentence, span } from "../format";
 import { useGet, type Live } from "../live";
 import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
 import { SeriesLimit } from "../pages/limit";
+import { AwaitedSenders } from "./awaited";
 import { matchersFor } from "./matchers";
 import { Tabs } from "./tabs";
 import "./alerts.css";
@@ -76,7 +77,8 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
           <>
             <Incomplete answer={answer} />
             <SeriesLimit watermark={watermark.value} />
-            <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
+            {watermark.value?.awaited?.map((wait) => <AwaitedSenders key={wait.summary} wait={wait} at={watermark.at} />)}
+            {watermark.value && <Holds watermark={watermark.value} at={watermark.at} />}
             {answer.data.groups.length > 0 ? (
               <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
             ) : (
@@ -92,7 +94,8 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
   );
 }
 
-function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
+function Holds({ watermark, at }: { watermark: Watermark; at: number }) {
+  const causes = watermark.held_by.filter((c) => !watermark.awaited?.some((wait) => wait.reason === c.reason));
   if (causes.length === 0) return null;
   // A tenant need not hear of one outage once for each partition and node that it has struck.
   const kinds = causes.filter((c, i) => causes.findIndex((other) => other.summary === c.summary) === i);
@@ -100,11 +103,11 @@ function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
     <Notice tone="warn" title="The watermark is held.">
       {causes.some((c) => c.reason === "partition_unavailable" || c.reason === "no_intake")
         ? "Rules wait for the missing data, and will then evaluate every window."
-        : "Alerts that read the missing data wait for it, and no window is skipped. The others page on time."}
-      {kinds.map(({ summary, since, detail }) => (
+        : "Alerts that the missing data could change wait for it, and no window is skipped. The others page on time."}
+      {kinds.map(({ summary, since, detail, advice }) => (
         <span class="cause">
           <span>
-            {sentence(summary)}. <span class="muted">{sentence(detail)}.</span>
+            {sentence(summary)}. <span class="muted">{sentence(detail)}.</span> {advice?.replaceAll("`", "")}
           </span>
           <span class="muted number">{since > 0 && span(at - since)}</span>
         </span>

@@ -1,0 +1,136 @@
+package ruler
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// awaitSource turns the outlook of a refused sender into that of a silent source, while "source" fails.
+func (w *world) awaitSource(o *watermark.Outlook, since int64) {
+	if w.fails("source") {
+		o.Horizon = 90_000
+		o.Unseen = max(o.Tenant, o.Limit-o.Horizon)
+		o.Troubles[0].Strangers = true
+		o.Waits = []watermark.Wait{{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]}}
+	}
+}
+
+// withASilentSource returns a world at 100 s, in which the series with the label late="yes" have just stopped.
+func withASilentSource(t *testing.T, groups ...string) *world {
+	w := newWorld(t, "http://a")
+	w.send(`load{host="a",site="us",team="x"} 0-120=1 120-2000=9
+		load{host="b",late="yes",site="eu",team="y"} 0-150=1 150-170=9 170-2000=1`)
+	for i, list := range groups {
+		w.load(fmt.Sprintf("{name: g%d, interval: 10s, rules: [%s]}", i, list), i%partitions)
+	}
+	require.Empty(t, w.runTo(100))
+	w.fail("source", true)
+	w.fail("sender", true)
+	return w
+}
+
+const hostSilent = `{alert: HostSilent, expr: 'last_over_time(load[10m]) unless last_over_time(load[30s])', labels: `
+
+func TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t,
+			hostSilent+`{severity: page}}, {alert: High, expr: load > 5, labels: {severity: ticket}}`,
+			`{alert: Thin, expr: 'count(last_over_time(load[30s])) < 2', labels: {severity: page}},
+			{alert: InUS, expr: 'sum(load{site="us"}) > 5', labels: {severity: other}}`)
+		assert.NotContains(t, w.runTo(189), silentAlert, "the sender has not had a retry horizon")
+
+		pages := w.runTo(250)
+		assert.Equal(t, 1, strings.Count(pages, silentAlert), pages)
+		assert.Regexp(t, silentAlert+`{severity="page"} fires .*may_fire="HostSilent, Thin".*source="eu"`, pages)
+		assert.Contains(t, pages, `InUS{severity="other"} fires`)
+
+		w.elect(0, 2, false)
+		w.restart(0)
+		w.restart(1)
+		assert.Empty(t, w.runTo(399))
+		assert.Regexp(t, `^a: `+silentAlert+`{severity="ticket"} fires .*withheld="High"}\n$`, w.runTo(420))
+		assert.Empty(t, w.runTo(480), "the tenant has been told")
+
+		w.fail("sender", false)
+		pages = w.runTo(540)
+		assert.Len(t, regexp.MustCompile(silentAlert+".* resolved").FindAllString(pages, -1), 2, pages)
+		assert.Regexp(t, `High{host="b".* fires`, pages)
+		assert.NotRegexp(t, "HostSilent|Thin|"+delayedAlert, pages)
+	})
+}
+
+func TestANoticeHasTheLabelsThatItsAlertsTemplatesGive(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, hostSilent+`{owner: '{{ $labels.team }}', value: '{{ $value }}'}}`)
+		assert.Contains(t, w.runTo(220), silentAlert+`{owner="y"} fires`)
+	})
+}
+
+func TestAnAlertThatCannotBeJudgedEarlyIsNamedAsSoonAsOneThatWouldFire(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{record: total, expr: sum(load)}`,
+			`{alert: Total, expr: total > 50}, {alert: Meta, expr: count(ALERTS) > 9}`)
+		assert.Contains(t, w.runTo(250), `may_fire="Meta, Total"`)
+	})
+}
+
+func TestASilentSourceThatNoAlertReadsIsNoticedAfterFiveMinutes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Other, expr: other > 5, labels: {severity: page}}`)
+		assert.Empty(t, w.runTo(399))
+		assert.Contains(t, w.runTo(420), silentAlert+`{} fires`)
+	})
+}
+
+func TestOnlyThePagesThatWaitedForASourceSayThatItWasGivenUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: High, expr: load > 5}, {alert: Sum, expr: sum(load) > 9}, {alert: Next, expr: next}`)
+		w.send("next 300-400=1")
+		require.Contains(t, w.runTo(250), `High{host="a"`)
+		wait := w.outlook().Waits[0]
+		wait.Until = time.Now().UnixMilli()
+		w.givenUp.Store(&wait)
+		w.fail("sender", false)
+		pages := w.runTo(350)
+		assert.Regexp(t, `Sum{} fires .*source eu is silent.*given up`, pages)
+		assert.Regexp(t, `Next{} fires from \d+s\n`, pages)
+		for _, r := range w.nodes[0].replicas[0].state.Group(1).Rules {
+			for _, a := range r.Alerts {
+				assert.Equal(t, string(a.Labels.Get("alertname")) == "Sum", len(a.Annotations) > 0, a.Labels)
+			}
+		}
+	})
+}
+
+// Requests fail from 100 s to 150 s.
+func TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="sdk",otel_scope_name="s"} 0-100=9 149-2000=9
+			load{host="dead",otel_scope_name="s"} 0-100=1 200-2000=1
+			load{host="agent"} 0-100=1 149-2000=1`)
+		w.load(`{name: g, interval: 10s, rules: [`+hostSilent+`{}}, {alert: High, expr: 'last_over_time(load[10s]) > 5'}]}`, 0)
+		w.load(`{name: h, interval: 10s, rules: [{alert: Gone, expr: 'absent_over_time(load{host="sdk"}[30s])'}]}`, 1)
+		require.Contains(t, w.runTo(100), "High")
+		w.fail("sender", true)
+		assert.Empty(t, w.runTo(170))
+		w.fail("sender", false)
+		pages := w.runTo(260)
+		assert.Regexp(t, `HostSilent{host="agent"} fires(?s:.*)HostSilent{host="dead".* fires`, pages)
+		assert.NotRegexp(t, `(Gone|High|HostSilent){host="sdk"`, pages)
+		assert.Equal(t, 1, strings.Count(pages, gapAlert), pages)
+		assert.Contains(t, pages, `not_paged="Gone, HostSilent"`)
+		w.delete("g")
+		w.delete("h")
+		assert.Contains(t, w.runTo(1120), gapAlert+`{severity="warning"} resolved`)
+	})
+}
