@@ -107,7 +107,9 @@ const free = `{"watermark": 1798761700, "held_by": [], "lateness_seconds": 15, "
 func TestWatermarkAndRelease(t *testing.T) {
 	f := &fake{unsynced: []*tenant.Tenant{named("acme")}}
 	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "over_series_limit": "retry", "rejected_metrics": [], "held_by": [
-		{"reason": "refused", "partition": 3, "since": 1798761615.5, "sender": "10.0.0.7", "holds_at": 1798761600.25,
+		{"reason": "refused", "partition": 3, "since": 1798761615.5,
+		"advice": "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes.",
+		"sender": "10.0.0.7", "holds_at": 1798761600.25,
 		"summary": "an agent is over your limit max_series", "detail": "a node refused it"}
 	]}`, f.call("GET", "/api/v1/watermark", "acme").Body.String())
 	require.Contains(t, f.call("GET", "/admin/tenants/acme/watermark", "default").Body.String(), "http://10.1.1.1:9400")

@@ -47,26 +47,36 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 		paged[string(t.Labels)] = t.Firing()
 	}
 	routes := map[string]bool{}
-	for key := range e.lingering {
-		if !paged[key] {
+	lasting := e.lastingMarks()
+	for key, window := range e.lingering {
+		if !paged[key] && window+e.Wait >= lasting.of(model.Labels(key)) {
 			routes[string(e.rule.routeOf(model.Labels(key)))] = true
 		}
 	}
 	for _, route := range slices.Sorted(maps.Keys(routes))[:min(len(routes), maxRoutes)] {
 		all = append(all, Unpaged{Alert: e.rule.Name, Labels: model.Labels(route), Due: true})
 	}
-	inDoubt := slices.ContainsFunc(e.marks.series, func(d query.LaggingSeries) bool {
-		// A recorder may be a window behind its reader, but one that is held falls further back.
-		if e.outlook.Recorded != 0 {
-			return d.Watermark < e.outlook.Limit-e.outlook.Horizon/2
-		}
-		return d.Awaited || d.Watermark <= e.marks.strangers.ofAny
-	})
-	if len(all) == 0 && inDoubt {
+	if len(all) == 0 && len(lasting.series) > 0 {
 		// Nothing shows what an awaited series would have been recorded as.
 		return []Unpaged{{Alert: e.rule.Name, Labels: e.rule.routeOf(nil), Due: e.outlook.Recorded != 0}}
 	}
 	return all
+}
+
+// lastingMarks returns the outputs' watermarks without the doubts that pass by themselves within a retry horizon.
+func (e *replay) lastingMarks() outputWatermarks {
+	o := *e.marks.outlook
+	series := slices.DeleteFunc(slices.Clone(e.marks.series), func(d query.LaggingSeries) bool {
+		if o.Recorded != 0 {
+			// A recorder may be a window behind its reader, but one that is held falls further back.
+			return d.Watermark >= o.Limit-o.Horizon/2
+		}
+		return !d.Awaited && d.Watermark > e.marks.strangers.ofAny
+	})
+	o.Unseen = o.Limit
+	marks := e.rule.analysis.watermarks(&o, series)
+	marks.strangers = e.marks.strangers
+	return marks
 }
 
 // pagedBefore says which of the rule's alerts were firing as the replay began.

@@ -77,7 +77,9 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
           <>
             <Incomplete answer={answer} />
             <SeriesLimit watermark={watermark.value} />
-            {watermark.value?.awaited?.map((wait) => <AwaitedSenders key={wait.summary} wait={wait} at={watermark.at} />)}
+            {watermark.value?.awaited?.map((wait) => (
+              <AwaitedSenders key={wait.summary} wait={wait} at={watermark.at} />
+            ))}
             {watermark.value && <Holds watermark={watermark.value} at={watermark.at} />}
             {answer.data.groups.length > 0 ? (
               <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
