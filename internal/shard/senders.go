@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
@@ -87,4 +90,56 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 		return 0, false
 	}
 	return int64(sh.table.Get(slot).At) * 1000, true
+}
+
+// WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those that keep to that source.
+type WrittenSeries = struct {
+	Tenant   string
+	Via      uint32
+	From, To int64
+}
+
+// HasRunning reports, for each selection, whether any of its series has not ended. It reads the shard's series once.
+func (sh *Shard) HasRunning(selections []WrittenSeries) []bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	byTenant := make([][]int, len(sh.tenantsByNumber))
+	for i, s := range selections {
+		if t := sh.tenants[s.Tenant]; t != nil {
+			byTenant[t.number] = append(byTenant[t.number], i)
+		}
+	}
+	tallies := make([]seriestable.Tally, len(selections))
+	for _, rec := range sh.table.All() {
+		for _, i := range byTenant[rec.Tenant] {
+			if s := &selections[i]; !rec.Forgotten {
+				inTime := rec.At >= seconds(s.From) && rec.At <= seconds(s.To)
+				tallies[i].Add(rec, inTime && isRunningFrom(rec, s.Via))
+			}
+		}
+	}
+	running := make([]bool, len(selections))
+	for i, tally := range tallies {
+		running[i] = tally.Sticky() > 0 || (selections[i].Via == 0 && tally.Through > 0)
+	}
+	return running
+}
+
+func isRunningFrom(rec *seriestable.Record, source uint32) bool {
+	return rec.Running() && (source == 0 || model.SameSource(rec.Via, source))
+}
+
+// TenantsOf returns, in order, the tenants with a running series that keeps to a source.
+func (sh *Shard) TenantsOf(source uint32) (tenants []string) {
+	sh.mu.RLock()
+	all := codec.ConvertMap(sh.tenants, func(name string, _ *tenant) WrittenSeries {
+		return WrittenSeries{Tenant: name, Via: source, To: math.MaxInt64}
+	})
+	sh.mu.RUnlock()
+	for i, running := range sh.HasRunning(all) {
+		if running {
+			tenants = append(tenants, all[i].Tenant)
+		}
+	}
+	return tenants
 }

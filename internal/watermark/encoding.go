@@ -19,6 +19,8 @@ func (t *Tick) Encode() []byte {
 		Lost:       idsToProto(t.Lost), Removed: idsToProto(t.Removed),
 		Gone: idsToProto(t.Gone), PresumedGone: idsToProto(t.PresumedGone), Running: idsToProto(t.Running),
 		LongHorizons: horizonsToProto(t.LongHorizons), LongestHorizon: t.LongestHorizon,
+		Reports: ReportsToProto(t.Reports, t.Now), SerialReports: serialReportsToProto(t.SerialReports, t.Now),
+		GivenUp: t.GivenUp, Way: uint32(t.Way), MostStopped: t.MostStopped,
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -32,6 +34,18 @@ func Release(tenant string, at int64) []byte {
 	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Release{Release: releaseToProto(tenant, at)}})
 }
 
+// ReleaseSource returns the log entry that gives up one of a tenant's sources. It needs cluster version 9.
+func ReleaseSource(tenant, source string) []byte {
+	m := &watermarkpb.Release{Tenant: []byte(tenant), Source: []byte(source)}
+	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Release{Release: m}})
+}
+
+// DeclareDead returns the log entry that gives up the senders which were lost with some nodes. It needs cluster version 9.
+func DeclareDead(nodes []rpc.NodeID) []byte {
+	m := &watermarkpb.Dead{Nodes: idsToProto(nodes)}
+	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Dead{Dead: m}})
+}
+
 func releaseToProto(tenant string, at int64) *watermarkpb.Release {
 	return &watermarkpb.Release{Tenant: []byte(tenant), At: at}
 }
@@ -42,21 +56,21 @@ func CheckEntry(entry []byte) error {
 	return err
 }
 
-// decodeEntry returns either a tick or a release.
-func decodeEntry(entry []byte) (*Tick, *watermarkpb.Release, error) {
-	var m watermarkpb.Entry
-	if err := codec.UnmarshalStrict(entry, &m); err != nil {
+// decodeEntry returns an entry's message, and its tick if it has one.
+func decodeEntry(entry []byte) (*Tick, *watermarkpb.Entry, error) {
+	m := &watermarkpb.Entry{}
+	if err := codec.UnmarshalStrict(entry, m); err != nil {
 		return nil, nil, err
 	}
-	if m.GetTick() == nil && m.GetRelease() == nil {
+	if m.Entry == nil {
 		return nil, nil, fmt.Errorf("%w: the watermark entry is empty", codec.ErrMalformed)
 	}
-	if released := m.GetRelease(); released != nil {
-		return nil, released, nil
+	if m.GetTick() == nil {
+		return nil, m, nil
 	}
 	var d decoder
 	tick := d.tick(m.GetTick())
-	return tick, nil, d.err
+	return tick, m, d.err
 }
 
 // A decoder converts messages, and remembers if one was not valid.
@@ -74,6 +88,8 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Lost:       idsFromProto(m.Lost), Removed: idsFromProto(m.Removed),
 		Gone: idsFromProto(m.Gone), PresumedGone: idsFromProto(m.PresumedGone), Running: idsFromProto(m.Running),
 		LongHorizons: horizonsFromProto(m.LongHorizons), LongestHorizon: m.LongestHorizon,
+		Reports: ReportsFromProto(m.Reports, m.Now), SerialReports: d.serialReports(m.SerialReports, m.Now),
+		GivenUp: m.GivenUp, Way: d.way(m.Way), MostStopped: m.MostStopped,
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin
@@ -111,6 +127,7 @@ func horizonsFromProto(ms []*watermarkpb.LongHorizon) map[string]int64 {
 func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
 	return &watermarkpb.Heartbeat{
 		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
+		Zone: []byte(hb.Zone), Resumes: hb.Resumes,
 		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split,
 		Unreachable: hb.Unreachable, SignAge: hb.SignAge, Unvisited: hb.Unvisited,
 		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Retry.toProto),
@@ -130,6 +147,7 @@ func HeartbeatFromProto(m *watermarkpb.Heartbeat) (Heartbeat, error) {
 func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
 	return Heartbeat{
 		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
+		Zone: string(m.Zone), Resumes: m.Resumes,
 		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split,
 		Ingress: Ingress{Unreachable: m.Unreachable, SignAge: m.SignAge, Unvisited: m.Unvisited},
 		Holds:   d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, retryFromProto),

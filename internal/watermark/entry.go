@@ -17,6 +17,16 @@ type Tick struct {
 	Heartbeats     []Heartbeat
 	// Lost are the intakes that have fallen silent, and Removed those that are away and no longer members of the cluster.
 	Lost, Removed []rpc.NodeID
+	// Reports and SerialReports say which sources have been heard. GivenUp is what State.Hopeless returned.
+	Reports       []Report
+	SerialReports []SerialReport
+	GivenUp       []uint64
+	Way           Way
+	// MostStopped says that most tenants have just stopped writing, which is a failure on the senders' way.
+	MostStopped bool
+
+	// The fields from here to LongestHorizon are for the rules of version 8.
+
 	// Gone are intakes, lost now or earlier, whose processes are known to have ended.
 	Gone []rpc.NodeID
 	// PresumedGone are those of Gone that are only known to refuse connections. Running are those of earlier ticks that may be running after all.
@@ -40,6 +50,9 @@ type Heartbeat struct {
 	At    int64
 	// Name is the address at which senders know the intake.
 	Name string
+	Zone string
+	// Resumes, unless it is zero, is the epoch before this one, which only a short pause has ended.
+	Resumes int64
 	// Unready says that it has yet to tell load balancers to come.
 	Unready bool
 	// Leaving says that it still serves, but has told load balancers to stay away. Goodbye follows.

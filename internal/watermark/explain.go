@@ -20,6 +20,8 @@ const (
 	ReasonIntakeBehind = "intake_behind"
 	ReasonNoIntake     = "no_intake"
 	ReasonLoadBalancer = "load_balancer"
+	// ReasonSourceBack says that a Wait is over, but for the retries of its senders.
+	ReasonSourceBack = "source_back"
 	// ReasonPartition is for those who can see that a partition's log is not
 	// moving. The partition itself cannot.
 	ReasonPartition = "partition_unavailable"
@@ -40,6 +42,8 @@ type Cause struct {
 	// Sender and Intake are those concerned, if any.
 	Sender string
 	Intake rpc.NodeID
+	// Source and Token are as in a Wait.
+	Source, Token string `json:",omitempty"`
 	// Refusal is the reason that the sender was given, if it was refused. For a limit, that is the setting's name.
 	Refusal string
 	// Ceiling is how far this cause alone lets the watermark go.
@@ -61,6 +65,14 @@ func (c Cause) Remedy() string {
 		return "Bring the node back, or point its senders at another. Removing the node starts a last ten minutes." + release
 	case ReasonLoadBalancer:
 		return "Bring the load balancer back, restore the senders' way to it, or correct --external-url." + release
+	case ReasonSourceSilent:
+		return "Bring the source's senders back, or restore their way to Tidemark. If they are gone, release the source."
+	case ReasonTokenExpired:
+		return "Give the sender a new token. If its data is not wanted, delete the expired token."
+	case ReasonLostWithNodes:
+		return "Bring the nodes back. If the hosts have died with them, declare the nodes dead, or release the wait."
+	case ReasonSourceBack:
+		return "Nothing need be done."
 	case ReasonPartition:
 		return "Bring back the nodes that hold the partition. A release does not help."
 	}
@@ -115,7 +127,7 @@ func (s *State) ExplainFor(t Terms) []Cause {
 			causes = append(causes, s.explainTrouble(p, mark))
 		}
 	}
-	causes = append(causes, s.explainLosses(t)...)
+	causes = slices.Concat(causes, s.explainLosses(t), s.explainRough(t), s.explainDoubts(t))
 	for _, in := range s.intakes {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
@@ -170,75 +182,50 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 	return c
 }
 
-// explainLosses gives a loss that holds only because a later one extends it the reason of the latest.
-func (s *State) explainLosses(t Terms) (causes []Cause) {
-	var previous *loss
-	for l := range s.lossesHolding(t) {
-		c := l.explain(t, s.Clock())
-		accompanies := previous != nil && l.accompanies(previous)
-		previous = l
-		if accompanies {
-			ordinary := &causes[len(causes)-1]
-			ordinary.Ceiling = min(ordinary.Ceiling, c.Ceiling)
-			if l.hasOpenRoll(t.Tenant) {
-				ordinary.Detail = c.Detail
-			}
-			continue
+// explainRough gives the earliest span of each intake, and of the way as a whole.
+func (s *State) explainRough(t Terms) (causes []Cause) {
+	for r := range s.roughHolding(t) {
+		intake := "more than one intake"
+		if r.intake != 0 {
+			intake = describe(r.intake, r.name)
 		}
-		if !l.holds(t, s.Clock()) {
-			c.Reason = causes[0].Reason
-			c.Detail = c.Detail + " until the outage that followed holds no more"
+		c := Cause{Reason: ReasonIntakeLost, Since: r.clock, Intake: r.intake, Ceiling: r.ceiling(t.Tenant).watermark(t)}
+		if r.cause == probesFailed {
+			c.Reason = ReasonLoadBalancer
 		}
-		causes = append(causes, c)
+		c.Detail = [...]string{
+			intakeSilent:    intake + " fell silent",
+			intakeRestarted: intake + " restarted or was out of service",
+			intakeStopped:   intake + " was stopped",
+			noIntakeServed:  "no intake was in service",
+			probesFailed:    "probes of --external-url failed",
+			maybeSplit:      "lost intakes may be serving beyond a split",
+		}[r.cause] + "; senders that may have been turned away are awaited until nothing has failed for " + span(t.retryTime())
+		if i := slices.IndexFunc(causes, func(o Cause) bool { return o.Reason == c.Reason && o.Intake == c.Intake }); i < 0 {
+			causes = append(causes, c)
+		} else if c.Ceiling <= causes[i].Ceiling {
+			causes[i] = c
+		}
 	}
 	return causes
 }
 
-func (l *loss) explain(t Terms, clock int64) Cause {
-	c := Cause{Reason: ReasonIntakeLost, Since: l.clock, Intake: l.intake, Ceiling: l.ceiling(t.Tenant).watermark(t)}
-	intake := describe(l.intake, l.name)
-	what := [...]string{
-		silent:       intake + " fell silent",
-		restarted:    intake + " restarted or was out of service",
-		saidGoodbye:  intake + " was stopped",
-		nobodyServed: "no intake was in service",
-		unreachable:  "the load balancer seemed to be down",
-		stranded:     intake + " went away",
-	}[l.kind]
-	if l.kind == unreachable {
-		c.Reason = ReasonLoadBalancer
+func (s *State) explainDoubts(t Terms) (causes []Cause) {
+	for _, d := range s.doubtsOf(t.Tenant) {
+		w := s.waitOf(d, t)
+		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: d.from.watermark(t)}
+		switch {
+		case d.closed:
+			c.Reason = ReasonSourceBack
+			c.Detail = "senders that could not get through are awaited until nothing has failed for " + span(d.horizon)
+		case w.patientSince == 0:
+			c.Detail = w.String() + "; the wait has no timer while the way to Tidemark is known to be broken"
+		default:
+			c.Detail = w.String() + "; it has used " + span(d.waited) + " of the tenant's patience_seconds"
+		}
+		causes = append(causes, c)
 	}
-	if l.kind == silent && l.freezeFrom > l.at && l.returned == 0 {
-		what += " with others, and may be serving beyond a split"
-	}
-	end := l.freezeEnd(t)
-	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
-		if !l.freezes(t, clock) && l.kind != unreachable {
-			c.Reason = ReasonRollCall
-		}
-		if l.kind == unreachable && r.missing > 0 && l.ongoing(clock) {
-			c.Detail = fmt.Sprintf("%s, and %d series that stopped then are still silent; they are awaited until it is back, or the tenant is released", what, r.missing)
-			return c
-		}
-		if r.horizonFrom == never && l.deadline == never {
-			c.Detail = fmt.Sprintf("%s, and %d series that may know no other have not turned up; they are awaited until it is back or removed, or the tenant is released", what, r.missing)
-			return c
-		}
-		if r.horizonFrom == never {
-			c.Detail = fmt.Sprintf("%s, and %d of the %d series last sent through it have not turned up; they are awaited for %s more at most",
-				what, r.missing, r.series, span(l.deadline+t.Horizon-clock))
-			return c
-		}
-		end = min(r.horizonFrom+t.Horizon, r.cleanStopEnd)
-		if l.freezes(t, clock) {
-			end = max(end, l.freezeEnd(t))
-		}
-	}
-	c.Detail = what + "; senders that it may have turned away are awaited"
-	if end > clock {
-		c.Detail += " for " + span(end-clock) + " more"
-	}
-	return c
+	return causes
 }
 
 func describe(id rpc.NodeID, name string) string {

@@ -116,7 +116,7 @@ func (s *State) putLateStream(tenant string, id uint32, l lateStream) {
 // expireLateStreams spares those that an outage may have kept away, or given a backlog.
 func (s *State) expireLateStreams() {
 	clock := s.Clock()
-	lastLoss := int64(0)
+	lastLoss := s.hindered.at
 	for _, l := range s.losses {
 		lastLoss = max(lastLoss, l.last)
 		if l.hasOpenRolls() {
@@ -125,7 +125,7 @@ func (s *State) expireLateStreams() {
 	}
 	for id, known := range s.lateStreams {
 		old := clock - lateStreamRetention
-		if len(s.troubles[id]) > 0 || lastLoss > old {
+		if len(s.troubles[id])+len(s.doubtsOf(id)) > 0 || lastLoss > old {
 			old = clock - retention
 		}
 		maps.DeleteFunc(known, func(_ uint32, l lateStream) bool { return l.seen < old })

@@ -20,6 +20,8 @@ type Trouble struct {
 	// NoHoles says that only series which have been silent ever since are awaited. No request is known to
 	// have left a hole in the span, but the sender may have stopped there, with all its later points in its queue.
 	NoHoles bool
+	// FreshHoles says that a hole is awaited all the same until a horizon after it closed.
+	FreshHoles bool `json:",omitempty"`
 	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
 	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
@@ -29,7 +31,7 @@ type Trouble struct {
 	Retried bool
 	// Siblings, if a rule sets it, says that a series is of use only together with the others of its target: see Outlook.WithSiblings.
 	Siblings bool
-	// Via, unless it is zero, says that the sender knows only the intake with this address.
+	// Via, unless it is zero, is the source whose series are awaited.
 	Via uint32
 }
 
@@ -165,7 +167,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
-	return o
+	return s.addDoubts(s.addRough(o, t), t)
 }
 
 // outlook returns what the trouble alone makes of a tenant's outlook. Only a lasting one can tell of strangers and retries.
@@ -208,35 +210,6 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	return o
 }
 
-// outlook returns what the loss alone makes of a tenant's outlook.
-func (l *loss) outlook(t Terms, clock int64, later sequel) Outlook {
-	// Senders that know only the lost node all come back with it, in no order, so their last horizon holds as much as an ordinary loss.
-	if l.kind == stranded && (later.extends || l.hasOpenRoll(t.Tenant) || !l.hasStickyRoll(t.Tenant)) {
-		return l.strandedOutlook(t, clock, later.awaitsRoamers)
-	}
-	mark := l.ceiling(t.Tenant).watermark(t)
-	awaited := Trouble{Span: Span{From: mark + 1, To: l.turnedAwayUntil(t, clock)}}
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
-	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
-	inherits := mark < l.clock-t.Lateness
-	if !l.patient && l.returned != 0 && !l.total && !later.extends && !inherits && clock >= l.retriedBy(l.clock) {
-		o.Unseen = o.Limit
-	}
-	return o
-}
-
-// turnedAwayUntil returns the last time at which the loss may have failed a sender without a record.
-func (l *loss) turnedAwayUntil(t Terms, clock int64) int64 {
-	if l.returned != 0 {
-		return l.returned + second // Whatever it turns away from then on, it reports.
-	}
-	end := l.freezeFrom
-	if r := l.rolls[t.Tenant]; r != nil {
-		end = max(end, min(r.horizonFrom, clock))
-	}
-	return end + loadBalancerDelay
-}
-
 // Append appends the outlook, in a few bytes if nothing holds the tenant.
 // It is encoded by hand because it travels in the requests of scans, which are.
 func (o *Outlook) Append(b []byte) []byte {
@@ -251,13 +224,14 @@ func (o *Outlook) Append(b []byte) []byte {
 	})
 }
 
-// The flags of a trouble. All but the first came with versionLastingWaits.
+// The flags of a trouble.
 const (
 	flagStuck = 1 << iota
 	flagStrangers
 	flagVia
 	flagSiblings
 	flagRetried
+	flagFreshHoles
 )
 
 func (t *Trouble) appendFlags(b []byte) []byte {
@@ -271,6 +245,9 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 	if t.Retried {
 		flags |= flagRetried
 	}
+	if t.FreshHoles {
+		flags |= flagFreshHoles
+	}
 	if t.Siblings {
 		flags |= flagSiblings
 	}
@@ -282,9 +259,10 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 
 func (t *Trouble) readFlags(r *codec.Reader) {
 	flags := r.Byte()
-	if flags >= flagRetried<<1 {
+	if flags >= flagFreshHoles<<1 {
 		r.Fail("a trouble with the unknown flags %#x", flags)
 	}
+	t.FreshHoles = flags&flagFreshHoles != 0
 	t.Stuck = flags&flagStuck != 0
 	t.Strangers = flags&flagStrangers != 0
 	t.Retried = flags&flagRetried != 0

@@ -35,14 +35,14 @@ type Evidence struct {
 	Sender model.SenderTag
 	// Recorded says that it was written by a rule, and not through an intake.
 	Recorded bool
-	// Via is the address through which it last came, or zero if that is not known. Roams says that it often changes.
+	// Via is the source from which it last came, or zero if that is not known. Roams says that it often changes.
 	Via   uint32
 	Roams bool
 }
 
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
-	return (t.Via == 0 || e.Via == 0 || (t.Via == e.Via && !e.Roams)) && t.Identity.mayHaveSent(e)
+	return (t.Via == 0 || e.Via == 0 || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
 }
 
 // Vouches reports whether a series shows that an absence is real, although some sender may be holding strangers.
@@ -233,9 +233,11 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	from := int64(never)
 	for _, t := range o.Troubles {
 		// A sender that has just been pointed at another node may send its newest points first.
-		justMoved := t.Via != 0 && !g.silent() && g.To >= o.Limit-o.Horizon
+		fresh := !g.silent() && g.To >= o.Limit-o.Horizon
+		justMoved := t.Via != 0 && fresh
+		mayBeFilled := g.silent() || !t.NoHoles || (t.FreshHoles && fresh)
 		queued := t.Stuck && g.silent()
-		if !(t.mayConcern(e) || justMoved || queued) || (t.NoHoles && !g.silent()) {
+		if !(t.mayConcern(e) || justMoved || queued) || !mayBeFilled {
 			continue
 		}
 		dueBy := g.dueBy

@@ -32,6 +32,9 @@ func (s *State) Snapshot() []byte {
 		})
 		m.LateStreams = append(m.LateStreams, streams...)
 	}
+	if s.version >= versionSources {
+		m.Evidence = s.evidence.toProto()
+	}
 	return codec.AppendProto(nil, m)
 }
 
@@ -50,6 +53,8 @@ func Restore(snapshot []byte) (*State, error) {
 	s.intakesVersion = m.IntakesVersion
 	s.intakes = codec.Convert(m.Intakes, intakeFromProto)
 	s.losses = codec.Convert(m.Losses, d.loss)
+	s.evidence = d.evidence(m.Evidence)
+	s.listVacant()
 	for _, t := range m.Troubles {
 		s.troubles[string(t.Tenant)] = append(s.troubles[string(t.Tenant)], d.trouble(t))
 	}
@@ -68,14 +73,14 @@ func Restore(snapshot []byte) (*State, error) {
 func (in Intake) toProto() *watermarkpb.Intake {
 	return &watermarkpb.Intake{
 		Id: uint64(in.ID), Name: []byte(in.Name), Epoch: in.Epoch, Joined: in.Joined, At: in.At,
-		Away: in.Away, Unready: in.Unready, Leaving: in.Leaving,
+		Away: in.Away, Unready: in.Unready, Leaving: in.Leaving, Zone: []byte(in.Zone), LostAt: in.LostAt,
 	}
 }
 
 func intakeFromProto(m *watermarkpb.Intake) Intake {
 	return Intake{
 		ID: rpc.NodeID(m.Id), Name: string(m.Name), Epoch: m.Epoch, Joined: m.Joined, At: m.At,
-		Away: m.Away, Unready: m.Unready, Leaving: m.Leaving,
+		Away: m.Away, Unready: m.Unready, Leaving: m.Leaving, Zone: string(m.Zone), LostAt: m.LostAt,
 	}
 }
 
@@ -104,58 +109,4 @@ func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 		request: request{Upload: uploadFromProto(m.Upload), unread: m.Unread, retried: m.Retried, grownTo: m.GrownTo},
 		origin:  origin{since: m.Since, intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail)},
 	}
-}
-
-func (l *loss) toProto() *watermarkpb.Loss {
-	var lasting uint32
-	switch {
-	case l.narrowed:
-		lasting = 2
-	case l.lasting:
-		lasting = 1
-	}
-	return &watermarkpb.Loss{
-		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt, PresumedGone: l.presumedGone, LongHorizons: longHorizonsToProto(l.longHorizons),
-		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
-		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
-		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
-			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
-		}),
-		Rolls: codec.ConvertMap(l.rolls, func(tenant string, r *roll) *watermarkpb.Roll {
-			return &watermarkpb.Roll{
-				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing), SilentSince: r.silentSince,
-				HorizonFrom: r.horizonFrom, CleanStopEnd: r.cleanStopEnd, Sticky: r.sticky, IncludesIdle: r.includesIdle, Closed: r.closed,
-			}
-		}),
-	}
-}
-
-func (d *decoder) loss(m *watermarkpb.Loss) *loss {
-	if m.Kind > uint32(stranded) {
-		d.fail("a loss of unknown kind %d", m.Kind)
-	}
-	l := &loss{
-		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1, patient: m.Patient,
-		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, goneAt: m.GoneAt, presumedGone: m.PresumedGone, last: m.Last, inherited: map[string]ceiling{},
-		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
-	}
-	for _, h := range m.Inherited {
-		l.inherited[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
-	}
-	l.longHorizons = map[string]longHorizon{}
-	for _, h := range m.LongHorizons {
-		l.longHorizons[string(h.Tenant)] = longHorizon{horizon: h.Horizon, since: h.Since}
-	}
-	for _, r := range m.Rolls {
-		l.rolls[string(r.Tenant)] = &roll{
-			series: int(r.Series), missing: int(r.Missing), silentSince: r.SilentSince,
-			horizonFrom: r.HorizonFrom, cleanStopEnd: r.CleanStopEnd, sticky: r.Sticky, includesIdle: r.IncludesIdle, closed: r.Closed,
-		}
-	}
-	for _, r := range l.rolls {
-		if !r.closed {
-			l.openRolls++
-		}
-	}
-	return l
 }

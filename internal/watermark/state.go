@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -34,6 +33,17 @@ type Shard interface {
 	CountSeries(address uint32, since int64) map[string]SeriesCount
 	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
 	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
+	// HasRunning reports, for each selection, whether any of its series has not ended.
+	HasRunning([]Selection) []bool
+	// TenantsOf returns, in order, the tenants with a running series that keeps to a source.
+	TenantsOf(source uint32) []string
+}
+
+// A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that keep to that source.
+type Selection = struct {
+	Tenant   string
+	Via      uint32
+	From, To int64
 }
 
 // A SeriesCount is a number of series, and how many of them are not in the habit of changing intakes.
@@ -54,6 +64,9 @@ type Intake struct {
 	Away bool
 	// Unready and Leaving say that it tells load balancers to stay away: as yet, and from now on.
 	Unready, Leaving bool
+	Zone             string
+	// LostAt is when it fell silent. It is zero if it is back, has been replaced, stopped cleanly or was declared dead.
+	LostAt int64
 }
 
 // address stands for the name by which senders know the intake. A node that is wiped gets a new ID, but keeps its address.
@@ -75,19 +88,49 @@ type State struct {
 	intakes        []Intake              // by ID
 	intakesVersion uint64                // changes when an intake comes or goes
 	troubles       map[string][]*trouble // by tenant
-	losses         []*loss               // oldest first
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
-	longestHorizon int64                            // the last that a tick has named
+	evidence
+
+	// The rest is used only by the rules of version 8.
+	losses         []*loss // oldest first
+	longestHorizon int64   // the last that a tick has named
 	// longHorizons are those of the tick that is being applied.
 	longHorizons map[string]int64
 	// lossesVisited counts how often recording a loss has looked at an earlier one for one tenant.
 	lossesVisited int
 }
 
+// evidence is what a partition knows of the failures that no intake has seen.
+type evidence struct {
+	// open is the clock that stands still in shut time.
+	open  int64
+	rough []*roughSpan // by their ends
+	// hindered is the last sign of rough time, or the return of a lost intake if that is later.
+	hindered   moment
+	way        Way
+	closedAt   int64
+	teams      map[string]*team
+	lastSerial uint64
+
+	// These follow from the above.
+	sources  map[uint64]*source // by serial number
+	vacant   map[uint32]*Intake // by address
+	doubting []*team            // in no order, as of the last tick
+	turnout  Turnout
+	shut     bool // during a tick, whether its time is
+}
+
+func newEvidence(lastSerial uint64) evidence {
+	return evidence{teams: map[string]*team{}, sources: map[uint64]*source{}, lastSerial: lastSerial}
+}
+
 // New returns the state of a partition that has heard nothing yet.
 func New() *State {
-	return &State{troubles: map[string][]*trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{}}
+	return &State{
+		troubles: map[string][]*trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{},
+		evidence: newEvidence(0),
+	}
 }
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
@@ -108,8 +151,6 @@ func (s *State) Lasts() bool {
 }
 
 func (s *State) lasts() bool { return s.version >= versionLastingWaits }
-
-func (s *State) remembers() bool { return s.version >= versionRememberedLosses }
 
 // LastTick returns the time at which the partition's leader last wrote a tick.
 func (s *State) LastTick() int64 {
@@ -146,6 +187,12 @@ func (s *State) ceiling(t Terms) ceiling {
 	}
 	for l := range s.lossesHolding(t) {
 		c = c.lower(l.ceiling(t.Tenant))
+	}
+	for r := range s.roughHolding(t) {
+		c = c.lower(r.ceiling(t.Tenant))
+	}
+	for _, d := range s.doubtsOf(t.Tenant) {
+		c = c.lower(d.from)
 	}
 	return c
 }
@@ -188,38 +235,50 @@ func (s *State) find(id rpc.NodeID) (int, bool) {
 func (s *State) Apply(entry []byte, shard Shard) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tick, released, err := decodeEntry(entry)
-	if err != nil {
+	tick, m, err := decodeEntry(entry)
+	switch {
+	case err != nil:
 		return err
+	case m.GetRelease() != nil:
+		s.release(string(m.GetRelease().Tenant), string(m.GetRelease().Source), m.GetRelease().At)
+	case m.GetDead() != nil:
+		s.declareDead(idsFromProto(m.GetDead().Nodes))
+	case max(s.version, tick.Version) < versionSources:
+		s.tickV8(tick, shard)
+	default:
+		s.tick(tick, shard)
 	}
-	if released != nil {
-		tenant := string(released.Tenant)
-		delete(s.troubles, tenant)
-		s.releaseRolls(tenant)
-		s.releases[tenant] = min(max(released.At, s.now), s.now+second) // A wrong clock must not void holds to come.
-		return nil
-	}
-	s.tick(tick, shard)
 	return nil
 }
 
-// tick places holds first and records losses next, so that both take their
-// ceilings from where things stood before the clock moves.
-func (s *State) tick(t *Tick, shard Shard) {
+// release lets go of one of a tenant's sources or, if none is named, of all that holds the tenant.
+func (s *State) release(tenant, source string, at int64) {
+	if t := s.teams[tenant]; t != nil && source != "" {
+		s.giveUpSource(t, source)
+	} else if t != nil {
+		s.giveUp(t, func(*doubt) bool { return true })
+	}
+	if source == "" {
+		delete(s.troubles, tenant)
+		s.releaseRolls(tenant)
+		s.releases[tenant] = min(max(at, s.now), s.now+second) // A wrong clock must not void holds to come.
+	}
+}
+
+// beginTick takes a tick's time and version, and returns its heartbeats that are new.
+func (s *State) beginTick(t *Tick) []Heartbeat {
 	heartbeats := slices.DeleteFunc(t.Heartbeats, s.isDuplicate)
 	s.version = max(s.version, t.Version)
-	s.longHorizons = t.LongHorizons
-	s.longestHorizon = cmp.Or(t.LongestHorizon, s.longestHorizon)
-	before := s.now
-	served := s.anyInService()
 	s.now = max(t.Now, t.All)
-	if !s.anyPresent() || s.now-before > minOutage {
-		s.pauseRollCalls(s.now - before)
-	}
 	if s.Clock() == 0 && len(heartbeats) > 0 {
 		first := slices.MinFunc(heartbeats, func(a, b Heartbeat) int { return cmp.Compare(a.At, b.At) })
 		s.clock.Store(min(first.At, t.Now))
 	}
+	return heartbeats
+}
+
+// applyHolds takes the heartbeats' holds, and notes how far the intakes without news have come.
+func (s *State) applyHolds(t *Tick, heartbeats []Heartbeat) {
 	for _, hb := range heartbeats {
 		for _, h := range hb.Holds {
 			s.addHold(h, hb.Intake)
@@ -235,38 +294,13 @@ func (s *State) tick(t *Tick, shard Shard) {
 			}
 		}
 	}
-	for _, id := range t.Lost {
-		s.markAway(s.findOrAdd(id), silent, shard)
-	}
-	for _, hb := range heartbeats {
-		s.applyHeartbeat(hb, shard)
-	}
-	s.noteRemovals(t.Removed)
-	s.noteRunning(t.Running)
-	s.notePresumedGone(t.PresumedGone)
-	s.noteGone(slices.Concat(t.Gone, t.Removed), shard)
-	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(t.Removed, in.ID) })
-	if !served && s.anyInService() && s.anyLeaving() {
-		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
-	}
-	if slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split }) {
-		s.prolongFreezes()
-	}
-	s.noteIngress(heartbeats, shard)
-	for _, l := range s.losses {
-		if l.hasOpenRolls() && s.now >= l.nextCall {
-			s.callRolls(l, shard)
-		}
-	}
-	s.awaitBacklogs(shard)
-	s.advance(t.Now)
-	s.expire()
-	if s.remembers() && len(t.LongHorizons) > 0 && s.hasManyLosses() {
-		s.handOnOldLosses()
-	}
-	if s.now/minute != before/minute {
-		s.expireLateStreams()
-	}
+}
+
+// isReplaced reports whether another intake has taken this one's name since its last heartbeat, as a wiped node does.
+func (s *State) isReplaced(in *Intake) bool {
+	return in.Name != "" && slices.ContainsFunc(s.intakes, func(other Intake) bool {
+		return !other.Away && other.Name == in.Name && other.Joined >= in.At
+	})
 }
 
 func (s *State) isDuplicate(hb Heartbeat) bool {
@@ -301,44 +335,16 @@ func (s *State) findOrAdd(id rpc.NodeID) *Intake {
 	return &s.intakes[i]
 }
 
-func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
-	_, known := s.find(hb.Intake)
-	in := s.findOrAdd(hb.Intake)
-	switch {
-	case !known:
-		in.Away = true
-	case in.Epoch != hb.Epoch && hb.Goodbye:
-		s.markAway(in, silent, shard) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
-	case in.Epoch != hb.Epoch && !in.Away:
-		s.markAway(in, restarted, shard)
-		if hb.Unready { // One that is ready has been running all along, and turning senders away.
-			s.noteGone([]rpc.NodeID{in.ID}, shard)
-		}
-	}
-	in.Epoch = hb.Epoch
-	in.At = hb.At
-	in.Name = cmp.Or(hb.Name, in.Name)
-	in.Unready = hb.Unready
-	in.Leaving = hb.Leaving
-	switch {
-	case hb.Goodbye:
-		s.markAway(in, saidGoodbye, shard)
-	case in.Away:
-		s.markPresent(in, shard)
-	}
-}
-
-func (s *State) markPresent(in *Intake, shard Shard) {
-	if !s.anySurvivor() && s.now-s.Clock() > minOutage {
-		s.recordOutage()
-	}
-	s.recordReturn(in, shard)
-	in.Away = false
-	in.Joined = in.At
-	s.intakesVersion++
-}
-
 func (s *State) advance(limit int64) {
+	if next, back := s.nextClock(limit); back {
+		s.rewind(next)
+	} else {
+		s.clock.Store(next)
+	}
+}
+
+// nextClock returns where the heartbeats take the clock, and whether that sets it back.
+func (s *State) nextClock(limit int64) (next int64, back bool) {
 	oldest := int64(math.MaxInt64)
 	newest := int64(math.MinInt64)
 	for _, in := range s.intakes {
@@ -349,11 +355,11 @@ func (s *State) advance(limit int64) {
 	}
 	switch {
 	case !s.anyInService():
+		return s.Clock(), false
 	case max(newest, limit) < s.Clock()-MaxClockLead:
-		s.rewind(min(oldest, limit))
-	default:
-		s.clock.Store(max(s.Clock(), min(oldest, limit)))
+		return min(oldest, limit), true
 	}
+	return max(s.Clock(), min(oldest, limit)), false
 }
 
 // rewind sets back a clock that every intake and the leader say is far in the
@@ -365,27 +371,21 @@ func (s *State) rewind(to int64) {
 	clear(s.troubles)
 	clear(s.releases)
 	clear(s.lateStreams)
-	s.recordOutage()
+	if s.version < versionSources {
+		s.recordOutage()
+		return
+	}
+	s.evidence = newEvidence(s.lastSerial)
+	s.listVacant()
+	s.noteRough(noIntakeServed, nil, true)
 }
 
-func (s *State) expire() {
+func (s *State) expireTroubles() {
 	clock := s.Clock()
 	for id, troubles := range s.troubles {
 		s.troubles[id] = slices.DeleteFunc(troubles, func(t *trouble) bool { return t.until <= clock })
 		if len(s.troubles[id]) == 0 {
 			delete(s.troubles, id)
 		}
-	}
-	old := clock - retention
-	s.expireLosses(old - s.longestHorizon)
-	// An intake stays listed until it is removed, since its removal may end a wait, and a split may bring it back.
-	if !s.lasts() {
-		s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
-	}
-	// An intake may go on reporting a wait that has been released for any length of time, so a tenant's last release stays.
-	if s.version < versionLastingReleases {
-		maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
-			return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
-		})
 	}
 }

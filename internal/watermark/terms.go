@@ -10,6 +10,8 @@ import (
 const (
 	second = 1000
 	minute = 60 * second
+	// never stands for a time that is not known yet.
+	never = math.MaxInt64
 )
 
 // Terms are all that a watermark depends on of a tenant. They are not kept in

@@ -113,14 +113,28 @@ func (s *State) beginning(h *Hold, current ceiling) (from, own ceiling) {
 	return own, own
 }
 
-// inherit returns the earliest point that a request may have had, if it was a retry after one of the tenant's
-// losses, or after one of its troubles of the given kinds.
+// inherit returns the earliest point that a request may have had, if it was a retry after rough time, after its
+// source's silence, or after one of the tenant's troubles of the given kinds.
 func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
+	c := s.passedOnByFailures(terms, kinds...)
+	for _, d := range s.doubtsOf(terms.Tenant) {
+		if d.closed { // An open one goes on waiting for its own series, and need not hold any others.
+			c = c.lower(d.own).lower(d.from.notBefore(s.Clock() - reachBack))
+		}
+	}
+	return c
+}
+
+// passedOnByFailures is inherit without the doubts.
+func (s *State) passedOnByFailures(terms Terms, kinds ...Kind) ceiling {
 	c := unlimited()
 	for _, t := range s.troubles[terms.Tenant] {
 		if slices.Contains(kinds, t.kind) {
 			c = c.lower(t.passedOn(s.Clock()))
 		}
+	}
+	for r := range s.roughHolding(terms) {
+		c = c.lower(clockCeiling(r.clock)).lower(r.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
 	}
 	for l, later := range s.lossesHolding(terms) {
 		if l.kind == stranded && (l.hasOpenRoll(terms.Tenant) || (l.patient && later.extends)) {
@@ -144,6 +158,9 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 		return
 	}
 	t.origin.intake = intake
+	if team := s.teams[h.Tenant]; team != nil && h.Kind == Refused {
+		team.failed = s.thisMoment()
+	}
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
 		t.noteEarlierTry(old, &h)

@@ -9,4 +9,5 @@ const (
 	versionLastingReleases    = 4
 	versionRememberedLosses   = 8
 	versionUnbrokenRuns       = 8
+	versionSources            = 9
 )

@@ -32,6 +32,9 @@ type Wait struct {
 	Until int64
 	// Trouble is the wait's part of Outlook.Troubles: which series it holds, and from when.
 	Trouble Trouble
+
+	// patientSince is Until less the patience, which a partition does not know.
+	patientSince int64
 }
 
 // String says who is awaited, as in "source eu-1 is silent".
@@ -71,6 +74,7 @@ func mergeWaits(known, more []Wait) []Wait {
 		k := &known[i]
 		k.Nodes, k.Zones = sortedUnion(k.Nodes, w.Nodes), sortedUnion(k.Zones, w.Zones)
 		k.Since, k.Until = min(k.Since, w.Since), max(k.Until, w.Until)
+		k.patientSince = max(k.patientSince, w.patientSince)
 		k.Trouble.Span = Span{From: min(k.Trouble.From, w.Trouble.From), To: max(k.Trouble.To, w.Trouble.To)}
 	}
 	return known
@@ -78,4 +82,23 @@ func mergeWaits(known, more []Wait) []Wait {
 
 func sortedUnion(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// WithPatience completes the waits of an outlook that has been merged from all of a tenant's partitions.
+func (o Outlook) WithPatience(patience int64) Outlook {
+	o.Waits, o.GivenUp = withoutWhole(o.Waits), withoutWhole(o.GivenUp)
+	for i, w := range o.Waits {
+		if w.patientSince != 0 {
+			o.Waits[i].Until = w.patientSince + patience
+		}
+	}
+	return o
+}
+
+// withoutWhole returns a copy that leaves out the tenant's silence as a whole, if that of named sources explains it.
+func withoutWhole(waits []Wait) []Wait {
+	isNamed := slices.ContainsFunc(waits, func(w Wait) bool { return w.Reason == ReasonSourceSilent && w.Source != "" })
+	return slices.DeleteFunc(slices.Clone(waits), func(w Wait) bool {
+		return isNamed && w.Reason == ReasonSourceSilent && w.Source == ""
+	})
 }

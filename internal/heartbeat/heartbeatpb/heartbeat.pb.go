@@ -31,8 +31,12 @@ type Message struct {
 	// One for each hold.
 	Targets []*Targets `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	// What the senders' timestamps say of the intake's time: 1 that it is right, 2 nothing, and 3 that it is behind.
-	// It is left out before cluster version 3, and then counts as 1.
-	Senders       uint32 `protobuf:"varint,15,opt,name=senders,proto3" json:"senders,omitempty"`
+	Senders uint32 `protobuf:"varint,15,opt,name=senders,proto3" json:"senders,omitempty"`
+	// The rest are set from cluster version 9 on. probes then always is, which tells a leader of that version.
+	Probes  *Probes               `protobuf:"bytes,4,opt,name=probes,proto3" json:"probes,omitempty"`
+	Reports []*watermarkpb.Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	// For each report, how many of the node's partitions it is for, and then those.
+	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +99,107 @@ func (x *Message) GetSenders() uint32 {
 	return 0
 }
 
+func (x *Message) GetProbes() *Probes {
+	if x != nil {
+		return x.Probes
+	}
+	return nil
+}
+
+func (x *Message) GetReports() []*watermarkpb.Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Message) GetReportTargets() []uint32 {
+	if x != nil {
+		return x.ReportTargets
+	}
+	return nil
+}
+
+// Probes are an intake's of --external-url, in the last 5 s.
+type Probes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if it has no such address.
+	Sent     bool   `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	Answered uint32 `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
+	Failed   uint32 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// None has been answered for 10 s.
+	Blind bool `protobuf:"varint,4,opt,name=blind,proto3" json:"blind,omitempty"`
+	// A write has come through a load balancer since then all the same.
+	Bypassed      bool `protobuf:"varint,5,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probes) Reset() {
+	*x = Probes{}
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probes) ProtoMessage() {}
+
+func (x *Probes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probes.ProtoReflect.Descriptor instead.
+func (*Probes) Descriptor() ([]byte, []int) {
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Probes) GetSent() bool {
+	if x != nil {
+		return x.Sent
+	}
+	return false
+}
+
+func (x *Probes) GetAnswered() uint32 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *Probes) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Probes) GetBlind() bool {
+	if x != nil {
+		return x.Blind
+	}
+	return false
+}
+
+func (x *Probes) GetBypassed() bool {
+	if x != nil {
+		return x.Bypassed
+	}
+	return false
+}
+
 // Targets are the partitions that a hold is for. None means all.
 type Targets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -105,7 +210,7 @@ type Targets struct {
 
 func (x *Targets) Reset() {
 	*x = Targets{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +222,7 @@ func (x *Targets) String() string {
 func (*Targets) ProtoMessage() {}
 
 func (x *Targets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +235,7 @@ func (x *Targets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Targets.ProtoReflect.Descriptor instead.
 func (*Targets) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Targets) GetPartitions() []uint32 {
@@ -166,7 +271,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +283,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +296,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ack) GetSkew() int64 {
@@ -260,7 +365,7 @@ type Questions struct {
 
 func (x *Questions) Reset() {
 	*x = Questions{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +377,7 @@ func (x *Questions) String() string {
 func (*Questions) ProtoMessage() {}
 
 func (x *Questions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +390,7 @@ func (x *Questions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Questions.ProtoReflect.Descriptor instead.
 func (*Questions) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Questions) GetQuestions() []*Question {
@@ -297,16 +402,19 @@ func (x *Questions) GetQuestions() []*Question {
 
 // A Question names one tenant in some of its partitions.
 type Question struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *watermarkpb.Terms     `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Partitions    []uint32               `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Terms      *watermarkpb.Terms     `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	Partitions []uint32               `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// In heartbeat.release, from cluster version 9 on: the only source to let go, or else the nodes to declare dead for all tenants.
+	Source        []byte   `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Dead          []uint64 `protobuf:"fixed64,4,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +426,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +439,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Question) GetTerms() *watermarkpb.Terms {
@@ -348,6 +456,20 @@ func (x *Question) GetPartitions() []uint32 {
 	return nil
 }
 
+func (x *Question) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Question) GetDead() []uint64 {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
+}
+
 // Readings answer heartbeat.marks, with one for each partition asked about.
 type Readings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +480,7 @@ type Readings struct {
 
 func (x *Readings) Reset() {
 	*x = Readings{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +492,7 @@ func (x *Readings) String() string {
 func (*Readings) ProtoMessage() {}
 
 func (x *Readings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +505,7 @@ func (x *Readings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readings.ProtoReflect.Descriptor instead.
 func (*Readings) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Readings) GetReadings() []*Reading {
@@ -397,15 +519,18 @@ func (x *Readings) GetReadings() []*Reading {
 type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a scan's request. See docs/formats/watermark.md.
-	Outlook       []byte `protobuf:"bytes,1,opt,name=outlook,proto3" json:"outlook,omitempty"`
-	Tick          int64  `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	Outlook []byte `protobuf:"bytes,1,opt,name=outlook,proto3" json:"outlook,omitempty"`
+	Tick    int64  `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	// The outlook has these only from cluster version 9 on.
+	Waits         []*watermarkpb.Wait `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
+	GivenUp       []*watermarkpb.Wait `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +542,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +555,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reading) GetOutlook() []byte {
@@ -447,16 +572,39 @@ func (x *Reading) GetTick() int64 {
 	return 0
 }
 
+func (x *Reading) GetWaits() []*watermarkpb.Wait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+func (x *Reading) GetGivenUp() []*watermarkpb.Wait {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xb3\x01\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xc4\x02\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
 	"\atargets\x18\x03 \x03(\v2\x1b.tidemark.heartbeat.TargetsR\atargets\x12\x18\n" +
-	"\asenders\x18\x0f \x01(\rR\asenders\")\n" +
+	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
+	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
+	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
+	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x82\x01\n" +
+	"\x06Probes\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
+	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\rR\x06failed\x12\x14\n" +
+	"\x05blind\x18\x04 \x01(\bR\x05blind\x12\x1a\n" +
+	"\bbypassed\x18\x05 \x01(\bR\bbypassed\")\n" +
 	"\aTargets\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
@@ -473,17 +621,21 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\rdisputed_skew\x18\x0e \x01(\x12R\fdisputedSkew\x12'\n" +
 	"\x0fconfirmed_ahead\x18\x0f \x01(\x12R\x0econfirmedAhead\"G\n" +
 	"\tQuestions\x12:\n" +
-	"\tquestions\x18\x01 \x03(\v2\x1c.tidemark.heartbeat.QuestionR\tquestions\"[\n" +
+	"\tquestions\x18\x01 \x03(\v2\x1c.tidemark.heartbeat.QuestionR\tquestions\"\x87\x01\n" +
 	"\bQuestion\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\rR\n" +
-	"partitions\"C\n" +
+	"partitions\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12\x12\n" +
+	"\x04dead\x18\x04 \x03(\x06R\x04dead\"C\n" +
 	"\bReadings\x127\n" +
-	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"7\n" +
+	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\x9c\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\aoutlook\x18\x01 \x01(\fR\aoutlook\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x03R\x04tickB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12.\n" +
+	"\x05waits\x18\x03 \x03(\v2\x18.tidemark.watermark.WaitR\x05waits\x123\n" +
+	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUpB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
@@ -497,29 +649,36 @@ func file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() []byte {
 	return file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescData
 }
 
-var file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*Message)(nil),               // 0: tidemark.heartbeat.Message
-	(*Targets)(nil),               // 1: tidemark.heartbeat.Targets
-	(*Ack)(nil),                   // 2: tidemark.heartbeat.Ack
-	(*Questions)(nil),             // 3: tidemark.heartbeat.Questions
-	(*Question)(nil),              // 4: tidemark.heartbeat.Question
-	(*Readings)(nil),              // 5: tidemark.heartbeat.Readings
-	(*Reading)(nil),               // 6: tidemark.heartbeat.Reading
-	(*watermarkpb.Heartbeat)(nil), // 7: tidemark.watermark.Heartbeat
-	(*watermarkpb.Terms)(nil),     // 8: tidemark.watermark.Terms
+	(*Probes)(nil),                // 1: tidemark.heartbeat.Probes
+	(*Targets)(nil),               // 2: tidemark.heartbeat.Targets
+	(*Ack)(nil),                   // 3: tidemark.heartbeat.Ack
+	(*Questions)(nil),             // 4: tidemark.heartbeat.Questions
+	(*Question)(nil),              // 5: tidemark.heartbeat.Question
+	(*Readings)(nil),              // 6: tidemark.heartbeat.Readings
+	(*Reading)(nil),               // 7: tidemark.heartbeat.Reading
+	(*watermarkpb.Heartbeat)(nil), // 8: tidemark.watermark.Heartbeat
+	(*watermarkpb.Report)(nil),    // 9: tidemark.watermark.Report
+	(*watermarkpb.Terms)(nil),     // 10: tidemark.watermark.Terms
+	(*watermarkpb.Wait)(nil),      // 11: tidemark.watermark.Wait
 }
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
-	7, // 0: tidemark.heartbeat.Message.heartbeat:type_name -> tidemark.watermark.Heartbeat
-	1, // 1: tidemark.heartbeat.Message.targets:type_name -> tidemark.heartbeat.Targets
-	4, // 2: tidemark.heartbeat.Questions.questions:type_name -> tidemark.heartbeat.Question
-	8, // 3: tidemark.heartbeat.Question.terms:type_name -> tidemark.watermark.Terms
-	6, // 4: tidemark.heartbeat.Readings.readings:type_name -> tidemark.heartbeat.Reading
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: tidemark.heartbeat.Message.heartbeat:type_name -> tidemark.watermark.Heartbeat
+	2,  // 1: tidemark.heartbeat.Message.targets:type_name -> tidemark.heartbeat.Targets
+	1,  // 2: tidemark.heartbeat.Message.probes:type_name -> tidemark.heartbeat.Probes
+	9,  // 3: tidemark.heartbeat.Message.reports:type_name -> tidemark.watermark.Report
+	5,  // 4: tidemark.heartbeat.Questions.questions:type_name -> tidemark.heartbeat.Question
+	10, // 5: tidemark.heartbeat.Question.terms:type_name -> tidemark.watermark.Terms
+	7,  // 6: tidemark.heartbeat.Readings.readings:type_name -> tidemark.heartbeat.Reading
+	11, // 7: tidemark.heartbeat.Reading.waits:type_name -> tidemark.watermark.Wait
+	11, // 8: tidemark.heartbeat.Reading.given_up:type_name -> tidemark.watermark.Wait
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }
@@ -533,7 +692,7 @@ func file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc), len(file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

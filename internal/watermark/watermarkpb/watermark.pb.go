@@ -28,6 +28,7 @@ type Entry struct {
 	//
 	//	*Entry_Tick
 	//	*Entry_Release
+	//	*Entry_Dead
 	Entry         isEntry_Entry `protobuf_oneof:"entry"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,6 +89,15 @@ func (x *Entry) GetRelease() *Release {
 	return nil
 }
 
+func (x *Entry) GetDead() *Dead {
+	if x != nil {
+		if x, ok := x.Entry.(*Entry_Dead); ok {
+			return x.Dead
+		}
+	}
+	return nil
+}
+
 type isEntry_Entry interface {
 	isEntry_Entry()
 }
@@ -100,9 +110,15 @@ type Entry_Release struct {
 	Release *Release `protobuf:"bytes,2,opt,name=release,proto3,oneof"`
 }
 
+type Entry_Dead struct {
+	Dead *Dead `protobuf:"bytes,3,opt,name=dead,proto3,oneof"`
+}
+
 func (*Entry_Tick) isEntry_Entry() {}
 
 func (*Entry_Release) isEntry_Entry() {}
+
+func (*Entry_Dead) isEntry_Entry() {}
 
 // A Tick moves the partition's clock. In good health it has only its first three fields.
 type Tick struct {
@@ -127,7 +143,16 @@ type Tick struct {
 	// Those of gone of which the leader knows only that they refuse connections.
 	PresumedGone []uint64 `protobuf:"fixed64,11,rep,packed,name=presumed_gone,json=presumedGone,proto3" json:"presumed_gone,omitempty"`
 	// The intakes that were presumed gone, and may be running after all.
-	Running       []uint64 `protobuf:"fixed64,12,rep,packed,name=running,proto3" json:"running,omitempty"`
+	Running []uint64 `protobuf:"fixed64,12,rep,packed,name=running,proto3" json:"running,omitempty"`
+	// The rest are set from cluster version 9 on, and fields 8 to 12 no longer. The tick that names version 9 has long_horizons.
+	Reports []*Report `protobuf:"bytes,13,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Five numbers for each known source that was heard: its serial number, the time from then to now, and its age, target and home as in a Report.
+	SerialReports []uint64 `protobuf:"varint,14,rep,packed,name=serial_reports,json=serialReports,proto3" json:"serial_reports,omitempty"`
+	// The serial numbers of the sources that are awaited no longer.
+	GivenUp []uint64 `protobuf:"varint,15,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// 0 is no news, 1 no probes, 2 open, 3 rough, 4 shut and 5 closed.
+	Way           uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
+	MostStopped   bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +271,182 @@ func (x *Tick) GetRunning() []uint64 {
 	return nil
 }
 
+func (x *Tick) GetReports() []*Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Tick) GetSerialReports() []uint64 {
+	if x != nil {
+		return x.SerialReports
+	}
+	return nil
+}
+
+func (x *Tick) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *Tick) GetWay() uint32 {
+	if x != nil {
+		return x.Way
+	}
+	return 0
+}
+
+func (x *Tick) GetMostStopped() bool {
+	if x != nil {
+		return x.MostStopped
+	}
+	return false
+}
+
+// A Report says that a source has been heard.
+type Report struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// It is left out if it is that of the report before.
+	Name  []byte `protobuf:"bytes,2,opt,name=name,proto3,oneof" json:"name,omitempty"`
+	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// How long before the time of its tick or heartbeat.
+	Ago        int64  `protobuf:"zigzag64,4,opt,name=ago,proto3" json:"ago,omitempty"`
+	AgeSeconds uint64 `protobuf:"varint,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// 0 if no target is known, 1 if there were several, and otherwise 2 more than the hash of the only one.
+	Target        uint32 `protobuf:"varint,6,opt,name=target,proto3" json:"target,omitempty"`
+	Home          uint32 `protobuf:"fixed32,7,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Report) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Report) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Report) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Report) GetAgo() int64 {
+	if x != nil {
+		return x.Ago
+	}
+	return 0
+}
+
+func (x *Report) GetAgeSeconds() uint64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *Report) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Report) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+// Dead declares that nodes which are away have died, with the senders that were lost with them. It needs cluster version 9.
+type Dead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint64               `protobuf:"fixed64,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dead) Reset() {
+	*x = Dead{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dead) ProtoMessage() {}
+
+func (x *Dead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dead.ProtoReflect.Descriptor instead.
+func (*Dead) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Dead) GetNodes() []uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type LongHorizon struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenant  []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -258,7 +459,7 @@ type LongHorizon struct {
 
 func (x *LongHorizon) Reset() {
 	*x = LongHorizon{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +471,7 @@ func (x *LongHorizon) String() string {
 func (*LongHorizon) ProtoMessage() {}
 
 func (x *LongHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +484,7 @@ func (x *LongHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongHorizon.ProtoReflect.Descriptor instead.
 func (*LongHorizon) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LongHorizon) GetTenant() []byte {
@@ -309,16 +510,18 @@ func (x *LongHorizon) GetSince() int64 {
 
 // A Release lets go of all that held a tenant's watermark at a time.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	At     int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// If it is set, only this source is let go. That needs cluster version 9.
+	Source        []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +533,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +546,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Release) GetTenant() []byte {
@@ -358,6 +561,13 @@ func (x *Release) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Release) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type Heartbeat struct {
@@ -376,15 +586,18 @@ type Heartbeat struct {
 	Holds  []byte   `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
 	Stored []*Retry `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
 	// These two are set only from cluster version 3 on.
-	SignAge       int64 `protobuf:"varint,12,opt,name=sign_age,json=signAge,proto3" json:"sign_age,omitempty"`
-	Unvisited     bool  `protobuf:"varint,13,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
+	SignAge   int64 `protobuf:"varint,12,opt,name=sign_age,json=signAge,proto3" json:"sign_age,omitempty"`
+	Unvisited bool  `protobuf:"varint,13,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
+	// These two are set from cluster version 9 on, and unreachable, sign_age and unvisited no longer.
+	Zone          []byte `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
+	Resumes       int64  `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +609,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +622,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetIntake() uint64 {
@@ -503,6 +716,20 @@ func (x *Heartbeat) GetUnvisited() bool {
 	return false
 }
 
+func (x *Heartbeat) GetZone() []byte {
+	if x != nil {
+		return x.Zone
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetResumes() int64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return 0
+}
+
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not a string, since a refusal may name a tenant that has not been looked up.
@@ -515,7 +742,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +754,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +767,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Terms) GetTenant() []byte {
@@ -575,7 +802,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +814,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +827,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Upload) GetKey() uint64 {
@@ -635,7 +862,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +874,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +887,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retry) GetUpload() *Upload {
@@ -689,7 +916,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +928,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +941,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backlog) GetSeriesHigh() uint64 {
@@ -761,13 +988,15 @@ type Snapshot struct {
 	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	// The last that a tick has had.
 	LongestHorizon int64 `protobuf:"varint,10,opt,name=longest_horizon,json=longestHorizon,proto3" json:"longest_horizon,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 9 on, this takes the place of losses and longest_horizon.
+	Evidence      *Evidence `protobuf:"bytes,11,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1008,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1021,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetClock() int64 {
@@ -865,23 +1094,839 @@ func (x *Snapshot) GetLongestHorizon() int64 {
 	return 0
 }
 
-type Intake struct {
+func (x *Snapshot) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Epoch         int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Joined        int64                  `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
-	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
-	Away          bool                   `protobuf:"varint,6,opt,name=away,proto3" json:"away,omitempty"`
-	Unready       bool                   `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
-	Leaving       bool                   `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Open          int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
+	Rough         []*RoughSpan           `protobuf:"bytes,2,rep,name=rough,proto3" json:"rough,omitempty"`
+	Hindered      *Moment                `protobuf:"bytes,3,opt,name=hindered,proto3" json:"hindered,omitempty"`
+	Way           uint32                 `protobuf:"varint,4,opt,name=way,proto3" json:"way,omitempty"`
+	ClosedAt      int64                  `protobuf:"varint,5,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	Teams         []*Team                `protobuf:"bytes,6,rep,name=teams,proto3" json:"teams,omitempty"`
+	LastSerial    uint64                 `protobuf:"varint,7,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Evidence) GetOpen() int64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Evidence) GetRough() []*RoughSpan {
+	if x != nil {
+		return x.Rough
+	}
+	return nil
+}
+
+func (x *Evidence) GetHindered() *Moment {
+	if x != nil {
+		return x.Hindered
+	}
+	return nil
+}
+
+func (x *Evidence) GetWay() uint32 {
+	if x != nil {
+		return x.Way
+	}
+	return 0
+}
+
+func (x *Evidence) GetClosedAt() int64 {
+	if x != nil {
+		return x.ClosedAt
+	}
+	return 0
+}
+
+func (x *Evidence) GetTeams() []*Team {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
+func (x *Evidence) GetLastSerial() uint64 {
+	if x != nil {
+		return x.LastSerial
+	}
+	return 0
+}
+
+type Moment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Open          int64                  `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Moment) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Moment) GetOpen() int64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+type RoughSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is an intake's silence, 1 its new epoch, 2 its goodbye, 3 a time without any, 4 failed probes and 5 a split.
+	Cause         uint32       `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Intake        uint64       `protobuf:"fixed64,2,opt,name=intake,proto3" json:"intake,omitempty"`
+	Name          []byte       `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Shut          bool         `protobuf:"varint,4,opt,name=shut,proto3" json:"shut,omitempty"`
+	Clock         int64        `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Began         int64        `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
+	End           *Moment      `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
+	Inherited     []*Inherited `protobuf:"bytes,8,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoughSpan) Reset() {
+	*x = RoughSpan{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoughSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoughSpan) ProtoMessage() {}
+
+func (x *RoughSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoughSpan.ProtoReflect.Descriptor instead.
+func (*RoughSpan) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RoughSpan) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
+func (x *RoughSpan) GetIntake() uint64 {
+	if x != nil {
+		return x.Intake
+	}
+	return 0
+}
+
+func (x *RoughSpan) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *RoughSpan) GetShut() bool {
+	if x != nil {
+		return x.Shut
+	}
+	return false
+}
+
+func (x *RoughSpan) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *RoughSpan) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *RoughSpan) GetEnd() *Moment {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RoughSpan) GetInherited() []*Inherited {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+type Team struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The first has no name, and stands for all.
+	Sources       []*Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Doubts        []*Doubt  `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	GivenUp       []*Wait   `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Failed        *Moment   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Team) Reset() {
+	*x = Team{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Team) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Team) ProtoMessage() {}
+
+func (x *Team) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Team.ProtoReflect.Descriptor instead.
+func (*Team) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Team) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Team) GetSources() []*Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Team) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *Team) GetGivenUp() []*Wait {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *Team) GetFailed() *Moment {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+type Source struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Token     []byte                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	First     int64                  `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Last      int64                  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Age       int64                  `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Pauses    []*Pause               `protobuf:"bytes,7,rep,name=pauses,proto3" json:"pauses,omitempty"`
+	Gap       int64                  `protobuf:"varint,8,opt,name=gap,proto3" json:"gap,omitempty"`
+	Target    uint32                 `protobuf:"varint,9,opt,name=target,proto3" json:"target,omitempty"`
+	SeveralAt int64                  `protobuf:"varint,10,opt,name=several_at,json=severalAt,proto3" json:"several_at,omitempty"`
+	Home      uint32                 `protobuf:"fixed32,11,opt,name=home,proto3" json:"home,omitempty"`
+	MovedAt   int64                  `protobuf:"varint,12,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	// 0 if its present silence has not been judged, 1 if it was as overdue, and 2 if it was for good.
+	Verdict       uint32 `protobuf:"varint,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Source) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Source) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Source) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Source) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Source) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Source) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Source) GetPauses() []*Pause {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
+}
+
+func (x *Source) GetGap() int64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Source) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Source) GetSeveralAt() int64 {
+	if x != nil {
+		return x.SeveralAt
+	}
+	return 0
+}
+
+func (x *Source) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Source) GetMovedAt() int64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
+func (x *Source) GetVerdict() uint32 {
+	if x != nil {
+		return x.Verdict
+	}
+	return 0
+}
+
+type Pause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time from its end to the source's last.
+	Ago           int64 `protobuf:"varint,1,opt,name=ago,proto3" json:"ago,omitempty"`
+	Length        int64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	AgeBefore     int64 `protobuf:"varint,3,opt,name=age_before,json=ageBefore,proto3" json:"age_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Pause) GetAgo() int64 {
+	if x != nil {
+		return x.Ago
+	}
+	return 0
+}
+
+func (x *Pause) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Pause) GetAgeBefore() int64 {
+	if x != nil {
+		return x.AgeBefore
+	}
+	return 0
+}
+
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The serial number of its source, or 0 if the senders were lost with nodes.
+	Source        uint64   `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Nodes         []uint64 `protobuf:"fixed64,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	UntilLast     bool     `protobuf:"varint,3,opt,name=until_last,json=untilLast,proto3" json:"until_last,omitempty"`
+	From          *Ceiling `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Own           *Ceiling `protobuf:"bytes,5,opt,name=own,proto3" json:"own,omitempty"`
+	QuietFrom     int64    `protobuf:"varint,6,opt,name=quiet_from,json=quietFrom,proto3" json:"quiet_from,omitempty"`
+	QuietTo       int64    `protobuf:"varint,7,opt,name=quiet_to,json=quietTo,proto3" json:"quiet_to,omitempty"`
+	Began         int64    `protobuf:"varint,8,opt,name=began,proto3" json:"began,omitempty"`
+	Waited        int64    `protobuf:"varint,9,opt,name=waited,proto3" json:"waited,omitempty"`
+	Deadline      int64    `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Unexplained   bool     `protobuf:"varint,11,opt,name=unexplained,proto3" json:"unexplained,omitempty"`
+	Closed        bool     `protobuf:"varint,12,opt,name=closed,proto3" json:"closed,omitempty"`
+	LastFailure   *Moment  `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	Horizon       int64    `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Doubt) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Doubt) GetNodes() []uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Doubt) GetUntilLast() bool {
+	if x != nil {
+		return x.UntilLast
+	}
+	return false
+}
+
+func (x *Doubt) GetFrom() *Ceiling {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Doubt) GetOwn() *Ceiling {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Doubt) GetQuietFrom() int64 {
+	if x != nil {
+		return x.QuietFrom
+	}
+	return 0
+}
+
+func (x *Doubt) GetQuietTo() int64 {
+	if x != nil {
+		return x.QuietTo
+	}
+	return 0
+}
+
+func (x *Doubt) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Doubt) GetWaited() int64 {
+	if x != nil {
+		return x.Waited
+	}
+	return 0
+}
+
+func (x *Doubt) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Doubt) GetUnexplained() bool {
+	if x != nil {
+		return x.Unexplained
+	}
+	return false
+}
+
+func (x *Doubt) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Doubt) GetLastFailure() *Moment {
+	if x != nil {
+		return x.LastFailure
+	}
+	return nil
+}
+
+func (x *Doubt) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+type Wait struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reason       string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Source       []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Token        []byte                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Nodes        [][]byte               `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Zones        [][]byte               `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Since        int64                  `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
+	Until        int64                  `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
+	PatientSince int64                  `protobuf:"varint,8,opt,name=patient_since,json=patientSince,proto3" json:"patient_since,omitempty"`
+	// Its trouble, which always has strangers. With partial, it has only fresh holes.
+	From          int64  `protobuf:"varint,9,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64  `protobuf:"varint,10,opt,name=to,proto3" json:"to,omitempty"`
+	Via           uint32 `protobuf:"fixed32,11,opt,name=via,proto3" json:"via,omitempty"`
+	Partial       bool   `protobuf:"varint,12,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Wait) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Wait) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Wait) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Wait) GetNodes() [][]byte {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Wait) GetZones() [][]byte {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Wait) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Wait) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Wait) GetPatientSince() int64 {
+	if x != nil {
+		return x.PatientSince
+	}
+	return 0
+}
+
+func (x *Wait) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Wait) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Wait) GetVia() uint32 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
+func (x *Wait) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type Intake struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name    []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Epoch   int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Joined  int64                  `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`
+	At      int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	Away    bool                   `protobuf:"varint,6,opt,name=away,proto3" json:"away,omitempty"`
+	Unready bool                   `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
+	Leaving bool                   `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// These two are set from cluster version 9 on.
+	Zone          []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	LostAt        int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1938,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1951,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -965,6 +2010,20 @@ func (x *Intake) GetLeaving() bool {
 	return false
 }
 
+func (x *Intake) GetZone() []byte {
+	if x != nil {
+		return x.Zone
+	}
+	return nil
+}
+
+func (x *Intake) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
 // A Ceiling keeps a watermark at or below both mark and clock less the tenant's lateness. 2^63-1 means no limit.
 type Ceiling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +2035,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +2047,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +2060,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -1046,7 +2105,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +2117,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +2130,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -1236,7 +2295,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +2307,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +2320,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -1422,7 +2481,7 @@ type Inherited struct {
 
 func (x *Inherited) Reset() {
 	*x = Inherited{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +2493,7 @@ func (x *Inherited) String() string {
 func (*Inherited) ProtoMessage() {}
 
 func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +2506,7 @@ func (x *Inherited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
 func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inherited) GetTenant() []byte {
@@ -1483,7 +2542,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +2554,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +2567,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -1588,7 +2647,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +2659,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +2672,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -1662,11 +2721,12 @@ var File_internal_watermark_watermarkpb_watermark_proto protoreflect.FileDescrip
 
 const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
-	".internal/watermark/watermarkpb/watermark.proto\x12\x12tidemark.watermark\"y\n" +
+	".internal/watermark/watermarkpb/watermark.proto\x12\x12tidemark.watermark\"\xa9\x01\n" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
-	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\xbd\x03\n" +
+	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\arelease\x12.\n" +
+	"\x04dead\x18\x03 \x01(\v2\x18.tidemark.watermark.DeadH\x00R\x04deadB\a\n" +
+	"\x05entry\"\xea\x04\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1683,15 +2743,33 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x0flongest_horizon\x18\n" +
 	" \x01(\x03R\x0elongestHorizon\x12#\n" +
 	"\rpresumed_gone\x18\v \x03(\x06R\fpresumedGone\x12\x18\n" +
-	"\arunning\x18\f \x03(\x06R\arunningB\r\n" +
-	"\v_all_within\"U\n" +
+	"\arunning\x18\f \x03(\x06R\arunning\x124\n" +
+	"\areports\x18\r \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
+	"\x0eserial_reports\x18\x0e \x03(\x04R\rserialReports\x12\x19\n" +
+	"\bgiven_up\x18\x0f \x03(\x04R\agivenUp\x12\x10\n" +
+	"\x03way\x18\x10 \x01(\rR\x03way\x12!\n" +
+	"\fmost_stopped\x18\x11 \x01(\bR\vmostStoppedB\r\n" +
+	"\v_all_within\"\xd0\x01\n" +
+	"\x06Report\x12/\n" +
+	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x12\x17\n" +
+	"\x04name\x18\x02 \x01(\fH\x00R\x04name\x88\x01\x01\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\x12\x10\n" +
+	"\x03ago\x18\x04 \x01(\x12R\x03ago\x12\x1f\n" +
+	"\vage_seconds\x18\x05 \x01(\x04R\n" +
+	"ageSeconds\x12\x16\n" +
+	"\x06target\x18\x06 \x01(\rR\x06target\x12\x12\n" +
+	"\x04home\x18\a \x01(\aR\x04homeB\a\n" +
+	"\x05_name\"\x1c\n" +
+	"\x04Dead\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\"U\n" +
 	"\vLongHorizon\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x03R\x05since\"1\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\"I\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xec\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"\x9a\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -1706,7 +2784,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	" \x01(\fR\x05holds\x121\n" +
 	"\x06stored\x18\v \x03(\v2\x19.tidemark.watermark.RetryR\x06stored\x12\x19\n" +
 	"\bsign_age\x18\f \x01(\x03R\asignAge\x12\x1c\n" +
-	"\tunvisited\x18\r \x01(\bR\tunvisited\"U\n" +
+	"\tunvisited\x18\r \x01(\bR\tunvisited\x12\x12\n" +
+	"\x04zone\x18\x0e \x01(\fR\x04zone\x12\x18\n" +
+	"\aresumes\x18\x0f \x01(\x03R\aresumes\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
@@ -1724,7 +2804,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xbb\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xf5\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -1736,7 +2816,88 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\flate_streams\x18\b \x03(\v2\x1e.tidemark.watermark.LateStreamR\vlateStreams\x12\x18\n" +
 	"\aversion\x18\t \x01(\rR\aversion\x12'\n" +
 	"\x0flongest_horizon\x18\n" +
-	" \x01(\x03R\x0elongestHorizon\"\xb2\x01\n" +
+	" \x01(\x03R\x0elongestHorizon\x128\n" +
+	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\x8b\x02\n" +
+	"\bEvidence\x12\x12\n" +
+	"\x04open\x18\x01 \x01(\x03R\x04open\x123\n" +
+	"\x05rough\x18\x02 \x03(\v2\x1d.tidemark.watermark.RoughSpanR\x05rough\x126\n" +
+	"\bhindered\x18\x03 \x01(\v2\x1a.tidemark.watermark.MomentR\bhindered\x12\x10\n" +
+	"\x03way\x18\x04 \x01(\rR\x03way\x12\x1b\n" +
+	"\tclosed_at\x18\x05 \x01(\x03R\bclosedAt\x12.\n" +
+	"\x05teams\x18\x06 \x03(\v2\x18.tidemark.watermark.TeamR\x05teams\x12\x1f\n" +
+	"\vlast_serial\x18\a \x01(\x04R\n" +
+	"lastSerial\",\n" +
+	"\x06Moment\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\x03R\x04open\"\xf8\x01\n" +
+	"\tRoughSpan\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\rR\x05cause\x12\x16\n" +
+	"\x06intake\x18\x02 \x01(\x06R\x06intake\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x12\n" +
+	"\x04shut\x18\x04 \x01(\bR\x04shut\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x14\n" +
+	"\x05began\x18\x06 \x01(\x03R\x05began\x12,\n" +
+	"\x03end\x18\a \x01(\v2\x1a.tidemark.watermark.MomentR\x03end\x12;\n" +
+	"\tinherited\x18\b \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\"\x89\x02\n" +
+	"\x04Team\x12/\n" +
+	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x124\n" +
+	"\asources\x18\x02 \x03(\v2\x1a.tidemark.watermark.SourceR\asources\x121\n" +
+	"\x06doubts\x18\x03 \x03(\v2\x19.tidemark.watermark.DoubtR\x06doubts\x123\n" +
+	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x122\n" +
+	"\x06failed\x18\x05 \x01(\v2\x1a.tidemark.watermark.MomentR\x06failed\"\xcb\x02\n" +
+	"\x06Source\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x03R\x04last\x12\x10\n" +
+	"\x03age\x18\x06 \x01(\x03R\x03age\x121\n" +
+	"\x06pauses\x18\a \x03(\v2\x19.tidemark.watermark.PauseR\x06pauses\x12\x10\n" +
+	"\x03gap\x18\b \x01(\x03R\x03gap\x12\x16\n" +
+	"\x06target\x18\t \x01(\rR\x06target\x12\x1d\n" +
+	"\n" +
+	"several_at\x18\n" +
+	" \x01(\x03R\tseveralAt\x12\x12\n" +
+	"\x04home\x18\v \x01(\aR\x04home\x12\x19\n" +
+	"\bmoved_at\x18\f \x01(\x03R\amovedAt\x12\x18\n" +
+	"\averdict\x18\r \x01(\rR\averdict\"P\n" +
+	"\x05Pause\x12\x10\n" +
+	"\x03ago\x18\x01 \x01(\x03R\x03ago\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1d\n" +
+	"\n" +
+	"age_before\x18\x03 \x01(\x03R\tageBefore\"\xcb\x03\n" +
+	"\x05Doubt\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\x06R\x05nodes\x12\x1d\n" +
+	"\n" +
+	"until_last\x18\x03 \x01(\bR\tuntilLast\x12/\n" +
+	"\x04from\x18\x04 \x01(\v2\x1b.tidemark.watermark.CeilingR\x04from\x12-\n" +
+	"\x03own\x18\x05 \x01(\v2\x1b.tidemark.watermark.CeilingR\x03own\x12\x1d\n" +
+	"\n" +
+	"quiet_from\x18\x06 \x01(\x03R\tquietFrom\x12\x19\n" +
+	"\bquiet_to\x18\a \x01(\x03R\aquietTo\x12\x14\n" +
+	"\x05began\x18\b \x01(\x03R\x05began\x12\x16\n" +
+	"\x06waited\x18\t \x01(\x03R\x06waited\x12\x1a\n" +
+	"\bdeadline\x18\n" +
+	" \x01(\x03R\bdeadline\x12 \n" +
+	"\vunexplained\x18\v \x01(\bR\vunexplained\x12\x16\n" +
+	"\x06closed\x18\f \x01(\bR\x06closed\x12=\n" +
+	"\flast_failure\x18\r \x01(\v2\x1a.tidemark.watermark.MomentR\vlastFailure\x12\x18\n" +
+	"\ahorizon\x18\x0e \x01(\x03R\ahorizon\"\x99\x02\n" +
+	"\x04Wait\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\fR\x05nodes\x12\x14\n" +
+	"\x05zones\x18\x05 \x03(\fR\x05zones\x12\x14\n" +
+	"\x05since\x18\x06 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\a \x01(\x03R\x05until\x12#\n" +
+	"\rpatient_since\x18\b \x01(\x03R\fpatientSince\x12\x12\n" +
+	"\x04from\x18\t \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\n" +
+	" \x01(\x03R\x02to\x12\x10\n" +
+	"\x03via\x18\v \x01(\aR\x03via\x12\x18\n" +
+	"\apartial\x18\f \x01(\bR\apartial\"\xdf\x01\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -1745,7 +2906,10 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04away\x18\x06 \x01(\bR\x04away\x12\x18\n" +
 	"\aunready\x18\a \x01(\bR\aunready\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleaving\"3\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\x12\x12\n" +
+	"\x04zone\x18\t \x01(\fR\x04zone\x12\x17\n" +
+	"\alost_at\x18\n" +
+	" \x01(\x03R\x06lostAt\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +
@@ -1828,51 +2992,79 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: tidemark.watermark.Entry
 	(*Tick)(nil),        // 1: tidemark.watermark.Tick
-	(*LongHorizon)(nil), // 2: tidemark.watermark.LongHorizon
-	(*Release)(nil),     // 3: tidemark.watermark.Release
-	(*Heartbeat)(nil),   // 4: tidemark.watermark.Heartbeat
-	(*Terms)(nil),       // 5: tidemark.watermark.Terms
-	(*Upload)(nil),      // 6: tidemark.watermark.Upload
-	(*Retry)(nil),       // 7: tidemark.watermark.Retry
-	(*Backlog)(nil),     // 8: tidemark.watermark.Backlog
-	(*Snapshot)(nil),    // 9: tidemark.watermark.Snapshot
-	(*Intake)(nil),      // 10: tidemark.watermark.Intake
-	(*Ceiling)(nil),     // 11: tidemark.watermark.Ceiling
-	(*Trouble)(nil),     // 12: tidemark.watermark.Trouble
-	(*Loss)(nil),        // 13: tidemark.watermark.Loss
-	(*Inherited)(nil),   // 14: tidemark.watermark.Inherited
-	(*Roll)(nil),        // 15: tidemark.watermark.Roll
-	(*LateStream)(nil),  // 16: tidemark.watermark.LateStream
+	(*Report)(nil),      // 2: tidemark.watermark.Report
+	(*Dead)(nil),        // 3: tidemark.watermark.Dead
+	(*LongHorizon)(nil), // 4: tidemark.watermark.LongHorizon
+	(*Release)(nil),     // 5: tidemark.watermark.Release
+	(*Heartbeat)(nil),   // 6: tidemark.watermark.Heartbeat
+	(*Terms)(nil),       // 7: tidemark.watermark.Terms
+	(*Upload)(nil),      // 8: tidemark.watermark.Upload
+	(*Retry)(nil),       // 9: tidemark.watermark.Retry
+	(*Backlog)(nil),     // 10: tidemark.watermark.Backlog
+	(*Snapshot)(nil),    // 11: tidemark.watermark.Snapshot
+	(*Evidence)(nil),    // 12: tidemark.watermark.Evidence
+	(*Moment)(nil),      // 13: tidemark.watermark.Moment
+	(*RoughSpan)(nil),   // 14: tidemark.watermark.RoughSpan
+	(*Team)(nil),        // 15: tidemark.watermark.Team
+	(*Source)(nil),      // 16: tidemark.watermark.Source
+	(*Pause)(nil),       // 17: tidemark.watermark.Pause
+	(*Doubt)(nil),       // 18: tidemark.watermark.Doubt
+	(*Wait)(nil),        // 19: tidemark.watermark.Wait
+	(*Intake)(nil),      // 20: tidemark.watermark.Intake
+	(*Ceiling)(nil),     // 21: tidemark.watermark.Ceiling
+	(*Trouble)(nil),     // 22: tidemark.watermark.Trouble
+	(*Loss)(nil),        // 23: tidemark.watermark.Loss
+	(*Inherited)(nil),   // 24: tidemark.watermark.Inherited
+	(*Roll)(nil),        // 25: tidemark.watermark.Roll
+	(*LateStream)(nil),  // 26: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
-	3,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
-	4,  // 2: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
-	2,  // 3: tidemark.watermark.Tick.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	7,  // 4: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
-	6,  // 5: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
-	10, // 6: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	12, // 7: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	13, // 8: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
-	3,  // 9: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	16, // 10: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
-	11, // 11: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	11, // 12: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	6,  // 13: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	8,  // 14: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	14, // 15: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	15, // 16: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	2,  // 17: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	11, // 18: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
+	3,  // 2: tidemark.watermark.Entry.dead:type_name -> tidemark.watermark.Dead
+	6,  // 3: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
+	4,  // 4: tidemark.watermark.Tick.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	2,  // 5: tidemark.watermark.Tick.reports:type_name -> tidemark.watermark.Report
+	7,  // 6: tidemark.watermark.Report.terms:type_name -> tidemark.watermark.Terms
+	9,  // 7: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
+	8,  // 8: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
+	20, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	22, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	23, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	5,  // 12: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
+	26, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	12, // 14: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
+	14, // 15: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
+	13, // 16: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
+	15, // 17: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
+	13, // 18: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
+	24, // 19: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	7,  // 20: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
+	16, // 21: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	18, // 22: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	19, // 23: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	13, // 24: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
+	17, // 25: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	21, // 26: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	21, // 27: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	13, // 28: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	21, // 29: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	21, // 30: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	8,  // 31: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	10, // 32: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	24, // 33: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	25, // 34: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	4,  // 35: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	21, // 36: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -1883,15 +3075,17 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Tick)(nil),
 		(*Entry_Release)(nil),
+		(*Entry_Dead)(nil),
 	}
 	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,14 +15,8 @@ const (
 	longestChain = 10 * minute
 	// longestRecurrence does the same for the losses of one node, for senders that know no other.
 	longestRecurrence = 2 * maxRollCall
-	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
-	lastRefusal = 14 * second
-	// A retry horizon of ampleHorizon has that much to spare over the backoff of any common sender.
-	ampleHorizon = 90 * second
 	// firstRetries is how long senders take to get past a failure that lasted only a moment.
 	firstRetries = 25 * second
-	// loadBalancerDelay is how long after its loss a load balancer may still send requests to an intake.
-	loadBalancerDelay = 8 * second
 )
 
 // lossKind is how service was lost.
@@ -305,13 +299,6 @@ func (s *State) prolongFreezes() {
 			s.recordLossOf(in, silent)
 		}
 	}
-}
-
-// isReplaced reports whether another intake has taken this one's name since its last heartbeat, as a wiped node does.
-func (s *State) isReplaced(in *Intake) bool {
-	return in.Name != "" && slices.ContainsFunc(s.intakes, func(other Intake) bool {
-		return !other.Away && other.Name == in.Name && other.Joined >= in.At
-	})
 }
 
 func (s *State) isBeingRefused(tenant string) bool {

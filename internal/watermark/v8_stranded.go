@@ -265,10 +265,10 @@ func (l *loss) strandedOutlook(t Terms, clock int64, awaitsRoamers bool) Outlook
 	return Outlook{Tenant: mark, Unseen: clock - t.Lateness, Limit: clock - t.Lateness, Troubles: awaited}
 }
 
-// Expected returns a test of whether a series that was last written through an address at a time is still being
+// expectedByLosses returns a test of whether a series that was last written through an address at a time is still being
 // waited for. A shard must not forget such a series, or it would seem to have turned up. The test is nil if
 // none is, and is good only until the next Apply.
-func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
+func (s *State) expectedByLosses() func(tenant string, address uint32, at int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	// Time stands still for the losses that an outage extends, since a loss after that may take over their series.

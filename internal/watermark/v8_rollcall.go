@@ -1,7 +1,6 @@
 package watermark
 
 import (
-	"math"
 	"slices"
 )
 
@@ -25,9 +24,6 @@ import (
 // testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.
 
 const (
-	// Recent is how lately a series must have come through an intake to be on its
-	// roll: long enough for a sender with an interval of a minute.
-	Recent = 62 * second
 	// maxRollCall is how long a roll stays open for an intake that stays away.
 	maxRollCall = 10 * minute
 	// rollCallAfterReturn is how long a roll is still called once an intake that stopped
@@ -36,9 +32,6 @@ const (
 
 	// rarestCall is the longest time between two calls of a roll.
 	rarestCall = 10 * second
-
-	// never stands for a time that is not known yet.
-	never = math.MaxInt64
 )
 
 // A rollCall is the part of a loss that follows the series which last came through the lost intake.

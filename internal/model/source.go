@@ -1,0 +1,14 @@
+package model
+
+import "github.com/zeebo/xxh3"
+
+// sourceBits are those of a number that name a source. The highest is free for a flag.
+const sourceBits = 1<<31 - 1
+
+// SourceID returns what a series remembers of the source with a name. Its bits are neither all clear nor all set.
+func SourceID(name string) uint32 {
+	return min(max(uint32(xxh3.HashString(name))&sourceBits, 1), sourceBits-1)
+}
+
+// SameSource reports whether two numbers stand for one source, whatever their flags.
+func SameSource(a, b uint32) bool { return (a^b)&sourceBits == 0 }

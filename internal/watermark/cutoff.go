@@ -1,0 +1,201 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// This file says what the coming and going of intakes means for senders.
+//
+// One node fails by itself. But when several fall silent together, or the last of a zone, the cause is most likely
+// a network or a power supply that hosts share. Those hosts may be alive and cut off, so their series are in doubt.
+
+// removedNodeWait is how long the senders that knew only a removed node are awaited, since a wiped node is about to return.
+const removedNodeWait = 10 * minute
+
+// A cutoff is the nodes that were lost together.
+type cutoff struct {
+	nodes []rpc.NodeID
+	// untilLast says that it lasts while any of them is away, as the waits of cluster version 8 did.
+	untilLast bool
+}
+
+// noteAway takes an intake off the list of those that the clock waits for.
+func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
+	if in.Away {
+		return
+	}
+	in.Away = true
+	s.intakesVersion++
+	if s.Clock() == 0 {
+		return
+	}
+	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
+	shut := !s.anySurvivor() || s.now-s.Clock() > minOutage
+	if cause == intakeStopped && !shut && s.isProbed() {
+		s.doubtDirectSenders()
+	} else {
+		s.noteRough(cause, in, shut)
+	}
+	if cause == intakeRestarted || s.isReplaced(in) {
+		return
+	}
+	s.adoptSources(in, shard)
+	if cause == intakeSilent {
+		in.LostAt = s.now
+	}
+}
+
+// doubtDirectSenders awaits the retries of the senders that no load balancer steers round a node.
+func (s *State) doubtDirectSenders() {
+	for _, t := range s.teams {
+		if slices.ContainsFunc(t.sources[1:], func(c *source) bool { return !c.isRelayed() && s.Clock() < c.dueBy()+reachBack }) {
+			d := &doubt{lost: &cutoff{}, quietFrom: never}
+			s.beginDoubt(t, d, s.Clock())
+			s.closeDoubt(t, d, s.now)
+		}
+	}
+}
+
+// adoptSources finds the tenants with series that know only an intake. It may have gone before it could report them.
+func (s *State) adoptSources(in *Intake, shard Shard) {
+	for _, id := range shard.TenantsOf(model.SourceID(in.Name)) {
+		t := s.teamOf(TermsOf(&tenant.Tenant{ID: id, Settings: tenant.Defaults()}))
+		if c := s.sourceOf(t, in.Name, ""); c != nil && c.first == 0 {
+			c.hear(Heard{At: in.At, Home: in.address()})
+		}
+	}
+}
+
+// noteCutoff begins a doubt for every tenant, if the intakes that this tick has lost were not alone.
+func (s *State) noteCutoff() {
+	lost, isNews := &cutoff{}, false
+	for _, in := range s.intakes {
+		if in.Away && in.LostAt > s.now-reachBack {
+			lost.nodes = append(lost.nodes, in.ID)
+			isNews = isNews || in.LostAt == s.now
+		}
+	}
+	if !isNews || !s.isCutOff(lost) {
+		return
+	}
+	for _, t := range s.teams {
+		if t.Horizon != 0 {
+			s.beginDoubt(t, &doubt{lost: lost, quietFrom: never, quietTo: s.now + loadBalancerDelay}, s.Clock())
+		}
+	}
+}
+
+// stillAway returns those of the nodes that have not returned, been replaced or removed, or been declared dead.
+func (s *State) stillAway(lost *cutoff) (away []*Intake) {
+	for _, id := range lost.nodes {
+		if i, ok := s.find(id); ok && s.intakes[i].LostAt != 0 {
+			away = append(away, &s.intakes[i])
+		}
+	}
+	return away
+}
+
+func (s *State) isCutOff(lost *cutoff) bool {
+	away := s.stillAway(lost)
+	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || s.isZoneLost(away[0].Zone)))
+}
+
+func (s *State) isZoneLost(zone string) bool {
+	return zone != "" && !slices.ContainsFunc(s.intakes, func(in Intake) bool { return in.Zone == zone && !in.Away })
+}
+
+func (s *State) describeCutoff(lost *cutoff) (nodes, zones []string) {
+	for _, in := range s.stillAway(lost) {
+		nodes = append(nodes, in.Name)
+		if !slices.Contains(zones, in.Zone) && s.isZoneLost(in.Zone) {
+			zones = append(zones, in.Zone)
+		}
+	}
+	return sortedUnion(nodes, nil), sortedUnion(zones, nil)
+}
+
+// awayAt returns the intake that had an address, unless one is there now.
+func (s *State) awayAt(address uint32) *Intake { return s.vacant[address] }
+
+// listVacant must follow every change of the intakes.
+func (s *State) listVacant() {
+	s.vacant = nil
+	if !slices.ContainsFunc(s.intakes, func(in Intake) bool { return in.Away }) {
+		return
+	}
+	s.vacant = map[uint32]*Intake{}
+	for _, in := range s.intakes {
+		if in.Away {
+			s.vacant[in.address()] = &in
+		}
+	}
+	for _, in := range s.intakes {
+		if !in.Away {
+			delete(s.vacant, in.address())
+		}
+	}
+}
+
+// noteBack has the clock wait for an intake again. A wiped node is back under a new ID, with its old address.
+func (s *State) noteBack(in *Intake) {
+	if !s.anySurvivor() && s.now-s.Clock() > minOutage {
+		s.noteRough(noIntakeServed, nil, true)
+	}
+	in.Away, in.Joined = false, in.At
+	s.intakesVersion++
+	address := in.address()
+	for i := range s.intakes {
+		if other := &s.intakes[i]; other.address() == address && other.LostAt != 0 {
+			other.LostAt, s.hindered = 0, s.thisMoment()
+		}
+	}
+	s.noteUnblocked(func(c *source) bool { return c.onlyNode() == address })
+}
+
+// takeBackLoss forgets that an intake fell silent, once it has shown that it only paused and has missed no request.
+func (s *State) takeBackLoss(in *Intake) {
+	i := slices.IndexFunc(s.rough, func(r *roughSpan) bool { return r.intake == in.ID && r.began == in.LostAt && !r.shut })
+	if i < 0 {
+		return
+	}
+	if s.hindered == s.rough[i].end {
+		s.hindered = moment{}
+	}
+	if s.rough = slices.Delete(s.rough, i, i+1); len(s.rough) > 0 {
+		s.hindered = latest(s.hindered, s.rough[len(s.rough)-1].end)
+	}
+	for _, t := range s.teams {
+		t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+			if d.began != in.LostAt || d.lost != nil {
+				return d.began == in.LostAt && slices.Equal(d.lost.nodes, []rpc.NodeID{in.ID})
+			}
+			wasBlocked := d.source.token == "" && d.source.onlyNode() == in.address()
+			if wasBlocked {
+				d.source.verdict = unjudged
+			}
+			return wasBlocked
+		})
+	}
+	in.LostAt = 0
+}
+
+// noteRemoved forgets the intakes that have left the cluster, and sets a deadline for the senders that knew no other.
+func (s *State) noteRemoved(removed []rpc.NodeID) {
+	if len(removed) == 0 {
+		return
+	}
+	for _, t := range s.teams {
+		for _, c := range t.sources {
+			if in := s.awayAt(c.onlyNode()); in != nil && slices.Contains(removed, in.ID) && t.openDoubt(c) != nil {
+				t.openDoubt(c).deadline = s.open + removedNodeWait
+			}
+		}
+	}
+	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(removed, in.ID) })
+	s.hindered = s.thisMoment()
+	s.listVacant()
+}

@@ -1,0 +1,366 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// This file keeps the doubts: the waits for senders that may be late or dead.
+//
+// A doubt is open while its senders are silent. It closes when they are heard, when none of their series is left, or
+// when its cause ends, and then holds until the timer of rough.go has run. Or it is given up, and ends at once.
+
+// recountEvery is the longest time between two counts of an open doubt's series. A count reads all of a partition's.
+const recountEvery = 10 * second
+
+type doubt struct {
+	// source is nil if the senders were lost with nodes. lost is nil otherwise.
+	source *source
+	lost   *cutoff
+	// The tenant's watermark stops at from, which may be inherited from other waits. Without them it would stop at own.
+	from, own ceiling
+	// The awaited series were last written from quietFrom to quietTo, which is never while a source is silent.
+	quietFrom, quietTo int64
+	began              int64
+	// waited is how much of the tenant's patience it has used.
+	waited int64
+	// deadline, unless it is zero, is the reading of the open clock at which it closes.
+	deadline int64
+	// unexplained says that it has outlasted the retries of every failure that is known.
+	unexplained bool
+	closed      bool
+	// Once it is closed, it awaits retries that come within horizon of lastFailure.
+	lastFailure moment
+	horizon     int64
+}
+
+func (s *State) doubtsOf(tenant string) []*doubt {
+	if t := s.teams[tenant]; t != nil {
+		return t.doubts
+	}
+	return nil
+}
+
+func (t *team) openDoubt(c *source) *doubt {
+	if i := slices.IndexFunc(t.doubts, func(d *doubt) bool { return d.source == c && !d.closed }); i >= 0 {
+		return t.doubts[i]
+	}
+	return nil
+}
+
+// beginDoubt opens one no later than the tenant's troubles and rough spans, since its senders may have been failing in those.
+// clock is the partition's before this tick, so that nothing is placed below the watermark.
+func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
+	d.own = clockCeiling(clock)
+	for r := range s.roughHolding(t.Terms) {
+		d.own = d.own.lower(clockCeiling(r.clock))
+	}
+	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
+	d.began, d.horizon = s.now, t.retryTime()
+	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
+	for _, earlier := range t.doubts {
+		if earlier.source == d.source { // Its senders may not have had a try since.
+			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
+		}
+	}
+	t.doubts = append(t.doubts, d)
+}
+
+// doubtSource begins the wait for a source that has fallen silent.
+func (s *State) doubtSource(c *source, clock int64) *doubt {
+	d := c.team.openDoubt(c)
+	if d == nil {
+		d = &doubt{source: c, quietFrom: c.last - max(c.gap, Recent), quietTo: never}
+		s.beginDoubt(c.team, d, clock)
+	}
+	return d
+}
+
+// judgeSilence begins a doubt for a source that is overdue at the time to which the clock is about to move, or cannot get through.
+// The silence of one host is its own page, unless something has failed.
+func (s *State) judgeSilence(c *source, next int64, mostStopped bool) {
+	switch {
+	case c.token != "" || c.verdict == judgedForGood || c.team.Horizon == 0:
+	case s.isBlocked(c):
+		c.verdict = judgedForGood
+		s.doubtSource(c, s.Clock()).quietFrom = 0 // However seldom its series are written, none can be now.
+	case c.verdict == judgedOverdue || !c.isOverdue(next):
+	case c.hasSeveralHosts() || (mostStopped && next < c.dueBy()+Recent):
+		c.verdict = judgedOverdue
+		s.doubtSource(c, s.Clock())
+	}
+}
+
+// isBlocked reports whether a source is known to have no way in.
+func (s *State) isBlocked(c *source) bool {
+	if c.isRelayed() {
+		return s.way == WayClosed && c.last < s.closedAt
+	}
+	return s.awayAt(c.onlyNode()) != nil
+}
+
+// noteHeard closes the doubt of a source that is back.
+func (s *State) noteHeard(c *source, h Heard) {
+	t := c.team
+	if d := t.openDoubt(c); d != nil && h.At > c.last {
+		explained := s.closeDoubt(t, d, c.last)
+		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as short.
+		if length := h.At - c.last; !explained && length <= t.Lateness+second {
+			d.horizon = min(d.horizon, (length-c.gap)*3/2)
+		}
+	}
+	for _, d := range t.doubts {
+		if d.source == c && h.Age > t.Lateness {
+			d.horizon = t.retryTime()
+		}
+	}
+	c.hear(h)
+}
+
+// noteExpiredToken awaits the series of a source that stopped as the token expired.
+func (s *State) noteExpiredToken(c *source, h Heard) {
+	c.hear(h)
+	if c.verdict == unjudged && c.team.Horizon != 0 {
+		c.verdict = judgedForGood
+		s.doubtSource(c, s.Clock()).quietTo = h.At
+	}
+}
+
+// closeDoubt starts a doubt's timer. A silence in which a failure was recorded is put down to that, and awaited no longer.
+func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool) {
+	d.closed, d.lastFailure, d.quietTo = true, s.thisMoment(), s.now+second
+	if explained = !d.unexplained && s.isHindered(t, silentSince); explained {
+		d.lastFailure = latest(s.hindered, t.failed)
+	}
+	return explained
+}
+
+// isHindered reports whether requests are known to have failed since a time, and so lately that their retries are awaited.
+func (s *State) isHindered(t *team, since int64) bool {
+	last := latest(s.hindered, t.failed)
+	return last.at >= since && s.timer(t.retryTime()).awaits(last)
+}
+
+// passTime brings a tenant's doubts up to date after a tick, of which so much time was not shut.
+func (s *State) passTime(t *team, open int64) {
+	for i, d := range t.doubts {
+		c := d.source
+		switch {
+		case d.closed:
+			continue
+		case c == nil && !s.isCutOff(d.lost):
+			s.closeDoubt(t, d, d.began)
+		case c == nil || s.isBlocked(c):
+		case c.token != "" && s.Clock() > c.last+c.gap+t.Horizon:
+			s.closeDoubt(t, d, s.now) // Nobody uses the token any more.
+		case d.deadline != 0 && s.open >= d.deadline:
+			s.closeDoubt(t, d, s.now)
+		default:
+			d.waited += open
+			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.last))
+		}
+		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is shut time to them.
+		for _, earlier := range t.doubts[:i] {
+			if earlier.closed && earlier.source == c {
+				earlier.lastFailure.at = s.now
+				if s.now-d.began > t.retryTime() || (c != nil && s.isBlocked(c)) {
+					earlier.lastFailure.open += open
+				}
+			}
+		}
+	}
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool { return d.closed && !s.timer(d.horizon).awaits(d.lastFailure) })
+}
+
+// noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
+func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
+	for _, t := range s.teams {
+		for _, d := range t.doubts {
+			c := d.source
+			if d.closed || c == nil || c.token != "" || c.verdict != judgedForGood || !wasBlocked(c) {
+				continue
+			}
+			t.failed, d.deadline = s.thisMoment(), 0
+			if c.verdict = judgedOverdue; !c.hasSeveralHosts() {
+				s.closeDoubt(t, d, s.now)
+			}
+		}
+	}
+}
+
+// countSeries closes the doubts that have no series left to wait for: all have ended, or have come from another source.
+// A silence that has none from the start was never a doubt.
+func (s *State) countSeries(teams []*team, shard Shard, all bool) {
+	var selections []Selection
+	var doubts []*doubt
+	for _, t := range teams {
+		for _, d := range t.doubts {
+			if d.closed || !(all || (d.began == s.now && d.source != nil)) {
+				continue
+			}
+			selections = append(selections, Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo})
+			doubts = append(doubts, d)
+		}
+	}
+	if len(doubts) == 0 {
+		return
+	}
+	for i, running := range shard.HasRunning(selections) {
+		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
+		case running || (d.lost != nil && s.Clock() <= d.quietTo):
+		case d.began == s.now:
+			t.doubts = slices.DeleteFunc(t.doubts, func(other *doubt) bool { return other == d })
+		default:
+			s.closeDoubt(t, d, d.began-recountEvery)
+		}
+	}
+}
+
+func (d *doubt) via() uint32 {
+	if d.source == nil {
+		return 0
+	}
+	return d.source.via()
+}
+
+// giveUp ends at once those of a tenant's doubts that match.
+func (s *State) giveUp(t *team, matches func(*doubt) bool) {
+	waits := s.waitsOf(t, matches)
+	for i := range waits {
+		waits[i].Until = s.now
+		t.givenUp = slices.DeleteFunc(t.givenUp, func(old Wait) bool { return old.compareCause(waits[i]) == 0 })
+	}
+	t.givenUp = mergeWaits(t.givenUp, waits)
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		if matches(d) && !d.closed && d.source != nil {
+			d.source.verdict = judgedForGood
+		}
+		return matches(d)
+	})
+}
+
+// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited either.
+func (s *State) giveUpSource(t *team, name string) {
+	named := t.source(name, "")
+	wasSilent := named != nil && t.openDoubt(named) != nil
+	s.giveUp(t, func(d *doubt) bool {
+		return d.source != nil && (d.source.name == name || (wasSilent && d.source == t.whole()))
+	})
+}
+
+// applyGivenUp takes a leader's word that sources are no longer worth waiting for.
+func (s *State) applyGivenUp(serials []uint64) {
+	for _, serial := range slices.Backward(serials) { // A tenant's named sources come first, so that they are the ones named.
+		c := s.sources[serial]
+		if c == nil || c.team.openDoubt(c) == nil {
+			continue
+		}
+		if named := c.team.source(c.name, ""); named != nil && c.team.openDoubt(named) != nil {
+			s.giveUpSource(c.team, c.name)
+		} else { // Other senders of the source get through, and this one may just have been given a new token.
+			s.closeDoubt(c.team, c.team.openDoubt(c), s.now)
+		}
+	}
+}
+
+// Hopeless returns, in order, the serial numbers of the sources that have used up their tenant's patience, or whose expired
+// token has been deleted. A leader logs them, since applying the log must not depend on the catalog.
+func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(token string) bool) (serials []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, t := range s.doubting {
+		for _, d := range t.doubts {
+			c := d.source
+			if c != nil && !d.closed && (d.waited >= patienceOf(t.Tenant) || (c.token != "" && isDeleted(c.token))) {
+				serials = append(serials, c.serial)
+			}
+		}
+	}
+	slices.Sort(serials)
+	return serials
+}
+
+// trouble says which series an open doubt holds. Its senders may have gained series meanwhile, which have never been seen.
+func (d *doubt) trouble(t Terms, clock int64) Trouble {
+	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
+	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
+	partial := !d.closed && d.quietTo != never
+	return Trouble{Span: span, Via: d.via(), Strangers: true, NoHoles: partial, FreshHoles: partial}
+}
+
+// addDoubts lowers an outlook by the tenant's doubts.
+func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
+	t := s.teams[terms.Tenant]
+	if t == nil || len(t.doubts)+len(t.givenUp) == 0 {
+		return o
+	}
+	own := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit, GivenUp: t.givenUp}
+	for _, d := range t.doubts {
+		awaited := d.trouble(terms, s.Clock())
+		mark := awaited.From - 1
+		own.Tenant = min(own.Tenant, mark)
+		own.Troubles = append(own.Troubles, awaited)
+		// A source with uneven gaps is missed late. The series that it had stopped before then are awaited all the same.
+		if c := d.source; c != nil && !d.closed && c.last < mark && c.dueBy() >= d.own.clock {
+			own.Troubles = append(own.Troubles, Trouble{Span: Span{From: c.last, To: mark}, Via: awaited.Via, NoHoles: true})
+		}
+		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go by.
+		if t.openDoubt(d.source) == nil || d.source == t.whole() {
+			own.Unseen = min(own.Unseen, mark)
+		}
+		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
+	}
+	own.Waits = s.waitsOf(t, func(*doubt) bool { return true })
+	return o.Merge(own)
+}
+
+// waitsOf describes the open doubts that match.
+func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
+	for _, d := range t.doubts {
+		if !d.closed && matches(d) {
+			waits = mergeWaits(waits, []Wait{s.waitOf(d, t.Terms)})
+		}
+	}
+	return waits
+}
+
+func (s *State) waitOf(d *doubt, t Terms) Wait {
+	w := Wait{Reason: ReasonSourceSilent, Since: d.began, Trouble: d.trouble(t, s.Clock())}
+	c := d.source
+	if c == nil {
+		w.Reason = ReasonLostWithNodes
+		w.Nodes, w.Zones = s.describeCutoff(d.lost)
+		return w
+	}
+	if w.Source, w.Token = c.name, c.token; c.token != "" {
+		w.Reason = ReasonTokenExpired
+	}
+	if in := s.awayAt(c.onlyNode()); in != nil {
+		w.Nodes = []string{in.Name}
+	}
+	if !s.isBlocked(c) {
+		w.patientSince = s.now - d.waited
+	}
+	return w
+}
+
+// declareDead takes an operator's word that nodes which are away have died, and the senders that were lost with them too.
+func (s *State) declareDead(nodes []rpc.NodeID) {
+	isDeclared := func(in *Intake) bool { return in != nil && slices.Contains(nodes, in.ID) }
+	for _, t := range s.teams {
+		for _, c := range t.sources {
+			if isDeclared(s.awayAt(c.onlyNode())) {
+				s.giveUpSource(t, c.name)
+			}
+		}
+		s.giveUp(t, func(d *doubt) bool {
+			return d.lost != nil && !d.closed && !slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
+		})
+	}
+	for i := range s.intakes {
+		if in := &s.intakes[i]; in.Away && isDeclared(in) {
+			in.LostAt = 0
+		}
+	}
+}

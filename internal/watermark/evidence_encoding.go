@@ -1,0 +1,206 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
+)
+
+// ReportsToProto returns the messages of the reports of a heartbeat or tick with the given time.
+func ReportsToProto(reports []Report, now int64) []*watermarkpb.Report {
+	var name string
+	return codec.Convert(reports, func(r Report) *watermarkpb.Report {
+		m := &watermarkpb.Report{
+			Terms: r.ToProto(), Token: []byte(r.Token),
+			Ago: now - r.At, AgeSeconds: uint64(r.Age / second), Target: r.Target, Home: r.Home,
+		}
+		if r.Name != name {
+			name, m.Name = r.Name, []byte(r.Name)
+		}
+		return m
+	})
+}
+
+// ReportsFromProto is the inverse of ReportsToProto.
+func ReportsFromProto(ms []*watermarkpb.Report, now int64) []Report {
+	var name string
+	return codec.Convert(ms, func(m *watermarkpb.Report) Report {
+		if m.Name != nil {
+			name = string(m.Name)
+		}
+		return Report{
+			Source{Terms: TermsFromProto(m.Terms), Name: name, Token: string(m.Token)},
+			Heard{At: now - m.Ago, Age: int64(uint32(m.AgeSeconds)) * second, Target: m.Target, Home: m.Home},
+		}
+	})
+}
+
+const numbersPerReport = 5
+
+func serialReportsToProto(reports []SerialReport, now int64) []uint64 {
+	numbers := make([]uint64, 0, numbersPerReport*len(reports))
+	for _, r := range reports {
+		numbers = append(numbers, r.Serial, uint64(now-r.At), uint64(r.Age/second), uint64(r.Target), uint64(r.Home))
+	}
+	return numbers
+}
+
+func (d *decoder) serialReports(numbers []uint64, now int64) (reports []SerialReport) {
+	if len(numbers)%numbersPerReport != 0 {
+		d.fail("reports of %d numbers in all", len(numbers))
+		return nil
+	}
+	for n := range slices.Chunk(numbers, numbersPerReport) {
+		h := Heard{At: now - int64(n[1]), Age: int64(uint32(n[2])) * second, Target: uint32(n[3]), Home: uint32(n[4])}
+		reports = append(reports, SerialReport{n[0], h})
+	}
+	return reports
+}
+
+func (d *decoder) way(way uint32) Way {
+	if way > uint32(WayClosed) {
+		d.fail("the unknown verdict %d of probes", way)
+	}
+	return Way(way)
+}
+
+// ToProto returns the wait's message.
+func (w Wait) ToProto() *watermarkpb.Wait {
+	bytesOf := func(s string) []byte { return []byte(s) }
+	return &watermarkpb.Wait{
+		Reason: w.Reason, Source: []byte(w.Source), Token: []byte(w.Token),
+		Nodes: codec.Convert(w.Nodes, bytesOf), Zones: codec.Convert(w.Zones, bytesOf),
+		Since: w.Since, Until: w.Until, PatientSince: w.patientSince,
+		From: w.Trouble.From, To: w.Trouble.To, Via: w.Trouble.Via, Partial: w.Trouble.FreshHoles,
+	}
+}
+
+// WaitFromProto is the inverse of Wait.ToProto.
+func WaitFromProto(m *watermarkpb.Wait) Wait {
+	textOf := func(b []byte) string { return string(b) }
+	return Wait{
+		Reason: m.Reason, Source: string(m.Source), Token: string(m.Token),
+		Nodes: codec.Convert(m.Nodes, textOf), Zones: codec.Convert(m.Zones, textOf),
+		Since: m.Since, Until: m.Until, patientSince: m.PatientSince,
+		Trouble: Trouble{Span: Span{m.From, m.To}, Via: m.Via, Strangers: true, NoHoles: m.Partial, FreshHoles: m.Partial},
+	}
+}
+
+func (m moment) toProto() *watermarkpb.Moment { return &watermarkpb.Moment{At: m.at, Open: m.open} }
+
+func momentFromProto(m *watermarkpb.Moment) moment { return moment{at: m.GetAt(), open: m.GetOpen()} }
+
+func (e *evidence) toProto() *watermarkpb.Evidence {
+	return &watermarkpb.Evidence{
+		Open: e.open, Rough: codec.Convert(e.rough, (*roughSpan).toProto), Hindered: e.hindered.toProto(),
+		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial,
+		Teams: codec.ConvertMap(e.teams, func(_ string, t *team) *watermarkpb.Team { return t.toProto() }),
+	}
+}
+
+func (d *decoder) evidence(m *watermarkpb.Evidence) evidence {
+	e := newEvidence(m.GetLastSerial())
+	e.open, e.hindered = m.GetOpen(), momentFromProto(m.GetHindered())
+	e.way, e.closedAt = d.way(m.GetWay()), m.GetClosedAt()
+	e.rough = codec.Convert(m.GetRough(), d.roughSpan)
+	for _, saved := range m.GetTeams() {
+		t := d.team(saved, e.sources)
+		if e.teams[t.Tenant] = t; len(t.doubts) > 0 {
+			e.doubting = append(e.doubting, t)
+		}
+	}
+	return e
+}
+
+func (r *roughSpan) toProto() *watermarkpb.RoughSpan {
+	return &watermarkpb.RoughSpan{
+		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut,
+		Clock: r.clock, Began: r.began, End: r.end.toProto(),
+		Inherited: codec.ConvertMap(r.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
+			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
+		}),
+	}
+}
+
+func (d *decoder) roughSpan(m *watermarkpb.RoughSpan) *roughSpan {
+	if m.Cause > uint32(maybeSplit) {
+		d.fail("a rough span of unknown cause %d", m.Cause)
+	}
+	r := &roughSpan{
+		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut,
+		clock: m.Clock, began: m.Began, end: momentFromProto(m.End), inherited: map[string]ceiling{},
+	}
+	for _, h := range m.Inherited {
+		r.inherited[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
+	}
+	return r
+}
+
+func (t *team) toProto() *watermarkpb.Team {
+	return &watermarkpb.Team{
+		Terms: t.ToProto(), Failed: t.failed.toProto(), GivenUp: codec.Convert(t.givenUp, Wait.ToProto),
+		Sources: codec.Convert(t.sources, (*source).toProto), Doubts: codec.Convert(t.doubts, (*doubt).toProto),
+	}
+}
+
+// team also enters the tenant's sources under their serial numbers.
+func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
+	t := &team{Terms: TermsFromProto(m.Terms), failed: momentFromProto(m.Failed), givenUp: codec.Convert(m.GivenUp, WaitFromProto)}
+	t.sources = codec.Convert(m.Sources, sourceFromProto)
+	for _, c := range t.sources {
+		c.team, bySerial[c.serial] = t, c
+	}
+	if len(t.sources) == 0 || t.whole().name != "" {
+		d.fail("a tenant lacks the source that stands for all")
+	}
+	t.doubts = codec.Convert(m.Doubts, func(m *watermarkpb.Doubt) *doubt { return doubtFromProto(m, bySerial[m.Source]) })
+	return t
+}
+
+func (c *source) toProto() *watermarkpb.Source {
+	return &watermarkpb.Source{
+		Serial: c.serial, Name: []byte(c.name), Token: []byte(c.token), First: c.first, Last: c.last, Age: c.age, Gap: c.gap,
+		Target: c.target, SeveralAt: c.severalAt, Home: c.home, MovedAt: c.movedAt, Verdict: uint32(c.verdict),
+		Pauses: codec.Convert(c.pauses, func(p pause) *watermarkpb.Pause {
+			return &watermarkpb.Pause{Ago: c.last - p.end, Length: p.length, AgeBefore: p.ageBefore}
+		}),
+	}
+}
+
+func sourceFromProto(m *watermarkpb.Source) *source {
+	return &source{
+		serial: m.Serial, name: string(m.Name), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
+		target: m.Target, severalAt: m.SeveralAt, home: m.Home, movedAt: m.MovedAt, verdict: verdict(m.Verdict),
+		pauses: codec.Convert(m.Pauses, func(p *watermarkpb.Pause) pause {
+			return pause{end: m.Last - p.Ago, length: p.Length, ageBefore: p.AgeBefore}
+		}),
+	}
+}
+
+func (d *doubt) toProto() *watermarkpb.Doubt {
+	m := &watermarkpb.Doubt{
+		From: d.from.toProto(), Own: d.own.toProto(), QuietFrom: d.quietFrom, QuietTo: d.quietTo,
+		Began: d.began, Waited: d.waited, Deadline: d.deadline, Unexplained: d.unexplained,
+		Closed: d.closed, LastFailure: d.lastFailure.toProto(), Horizon: d.horizon,
+	}
+	if d.source != nil {
+		m.Source = d.source.serial
+	} else {
+		m.Nodes, m.UntilLast = idsToProto(d.lost.nodes), d.lost.untilLast
+	}
+	return m
+}
+
+func doubtFromProto(m *watermarkpb.Doubt, c *source) *doubt {
+	d := &doubt{
+		source: c, from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), quietFrom: m.QuietFrom, quietTo: m.QuietTo,
+		began: m.Began, waited: m.Waited, deadline: m.Deadline, unexplained: m.Unexplained,
+		closed: m.Closed, lastFailure: momentFromProto(m.LastFailure), horizon: m.Horizon,
+	}
+	if c == nil {
+		d.lost = &cutoff{nodes: idsFromProto(m.Nodes), untilLast: m.UntilLast}
+	}
+	return d
+}

@@ -1,0 +1,213 @@
+package watermark
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// This file keeps the rough spans: the times in which requests may have failed without any record.
+//
+// It also has the one timer by which every wait ends. A sender tries again within a retry horizon, so after a
+// horizon without rough time, each has had a try that was stored or recorded. If rough time keeps coming, three
+// horizons must do. Time in which most requests fail is shut, and does not count towards those.
+
+const (
+	mostHorizons = 3
+	// longestSpan cuts rough time that goes on into spans which end one by one, so that it delays alerts and never stops them.
+	longestSpan = 10 * second
+	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
+	lastRefusal = 14 * second
+	// A retry horizon of ampleHorizon has that much to spare over the backoff of any common sender.
+	ampleHorizon = 90 * second
+	// loadBalancerDelay is how long after its loss a load balancer may still send requests to an intake.
+	loadBalancerDelay = 8 * second
+)
+
+// A moment is a reading of two clocks: the partition's, and one that stands still in shut time.
+type moment struct{ at, open int64 }
+
+func (s *State) thisMoment() moment { return moment{at: s.now, open: s.open} }
+
+func latest(a, b moment) moment { return moment{at: max(a.at, b.at), open: max(a.open, b.open)} }
+
+type roughCause uint8
+
+const (
+	intakeSilent roughCause = iota
+	intakeRestarted
+	intakeStopped
+	noIntakeServed
+	probesFailed
+	maybeSplit
+)
+
+type roughSpan struct {
+	cause roughCause
+	// intake and name are set if the span is one intake's alone.
+	intake rpc.NodeID
+	name   string
+	shut   bool
+	// clock is the partition's when the span began, and began the time of that tick. end is its last sign.
+	clock, began int64
+	end          moment
+	// inherited has the tenants whose troubles began earlier. The span may have failed the retries that those awaited.
+	inherited map[string]ceiling
+}
+
+func (r *roughSpan) ceiling(tenant string) ceiling {
+	if inherited, ok := r.inherited[tenant]; ok {
+		return inherited.lower(clockCeiling(r.clock))
+	}
+	return clockCeiling(r.clock)
+}
+
+// noteRough makes the time from the partition's clock until now rough. in is the intake concerned, or nil.
+func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
+	s.shut = s.shut || shut
+	s.hindered = s.thisMoment()
+	r := s.takeOngoingSpan(cause, shut, in == nil)
+	switch {
+	case r != nil:
+		r.intake, r.name = 0, ""
+	case in != nil:
+		r = &roughSpan{intake: in.ID, name: in.Name}
+	default:
+		r = &roughSpan{}
+	}
+	if r.began == 0 {
+		r.cause, r.shut, r.clock, r.began = cause, shut, s.Clock(), s.now
+		r.inherited = s.passedOnByTroubles(shut)
+	}
+	r.end = s.thisMoment()
+	s.rough = append(s.rough, r)
+}
+
+// takeOngoingSpan removes and returns the span that a sign prolongs, if any. The loss of an intake joins only those of its tick.
+func (s *State) takeOngoingSpan(cause roughCause, shut, lastingSign bool) *roughSpan {
+	for i, r := range slices.Backward(s.rough) {
+		if r.end.at <= s.Clock() {
+			break
+		}
+		hasRoom := shut || s.now-r.began < longestSpan
+		if r.cause == cause && r.shut == shut && (r.began == s.now || (lastingSign && hasRoom)) {
+			s.rough = slices.Delete(s.rough, i, i+1)
+			return r
+		}
+	}
+	return nil
+}
+
+func (s *State) passedOnByTroubles(shut bool) map[string]ceiling {
+	inherited := map[string]ceiling{}
+	for tenant, troubles := range s.troubles {
+		c := unlimited()
+		for _, t := range troubles {
+			if shut { // Nobody can have got through, however long ago the trouble began.
+				c = c.lower(t.from)
+			}
+			c = c.lower(t.passedOn(s.Clock()))
+		}
+		inherited[tenant] = c
+	}
+	return inherited
+}
+
+// A timer tells which failures have had their retries. It is good until the state changes.
+type timer moment
+
+// timer returns that of senders which try again within a horizon. It looks only at the spans that still hold those.
+func (s *State) timer(horizon int64) timer {
+	t := timer{at: s.Clock() - horizon, open: s.open - mostHorizons*horizon}
+	for _, r := range slices.Backward(s.rough) {
+		if !t.awaits(r.end) {
+			break
+		}
+		t.at = min(t.at, r.clock-horizon)
+	}
+	return t
+}
+
+// awaits reports whether a request that failed at a moment may still have to be tried again.
+func (t timer) awaits(failure moment) bool { return failure.at > t.at && failure.open > t.open }
+
+// retryTime is the horizon for failures that left no record. A short one also allows for a request that hung first.
+func (t Terms) retryTime() int64 {
+	if t.Horizon == 0 {
+		return 0
+	}
+	return max(t.Horizon, min(t.Horizon+lastRefusal, ampleHorizon))
+}
+
+// roughHolding yields the spans that keep a tenant back, the latest first.
+func (s *State) roughHolding(t Terms) iter.Seq[*roughSpan] {
+	return func(yield func(*roughSpan) bool) {
+		timer := s.timer(t.retryTime())
+		for _, r := range slices.Backward(s.rough) {
+			if !timer.awaits(r.end) || (r.began > s.releases[t.Tenant] && !yield(r)) {
+				return
+			}
+		}
+	}
+}
+
+// addRough lowers an outlook by the rough spans. Any sender may have failed in one, with series that have never been seen.
+func (s *State) addRough(o Outlook, t Terms) Outlook {
+	rough := Outlook{Tenant: o.Limit, Limit: o.Limit}
+	for r := range s.roughHolding(t) {
+		span := Span{From: r.ceiling(t.Tenant).watermark(t) + 1, To: r.end.at + loadBalancerDelay}
+		rough.Tenant = min(rough.Tenant, span.From-1)
+		if n := len(rough.Troubles); n > 0 && rough.Troubles[n-1].From <= span.To {
+			rough.Troubles[n-1].From = min(rough.Troubles[n-1].From, span.From)
+		} else {
+			rough.Troubles = append(rough.Troubles, Trouble{Span: span})
+		}
+	}
+	if rough.Troubles == nil {
+		return o
+	}
+	rough.Unseen = rough.Tenant
+	return o.Merge(rough)
+}
+
+// expireRough forgets the spans that hold no tenant whose horizon is at most the given one.
+func (s *State) expireRough(longestHorizon int64) {
+	timer := s.timer(longestHorizon)
+	s.rough = slices.DeleteFunc(s.rough, func(r *roughSpan) bool { return !timer.awaits(r.end) })
+}
+
+// A Way is what the intakes' probes of --external-url say of the senders' way to the cluster.
+type Way uint8
+
+// The verdicts on the way.
+const (
+	WayUnknown  Way = iota // no intake has reported
+	WayUnprobed            // there is no such address, or senders get through where probes do not
+	WayOpen
+	WayRough  // a few probes fail
+	WayShut   // over a tenth fail
+	WayClosed // none has been answered for a while
+)
+
+// noteWay takes a leader's verdict. A way that stays closed is not rough time, or it would hold the tenants that write
+// straight to a node. The sources behind it are awaited instead.
+func (s *State) noteWay(way Way) {
+	switch {
+	case way == WayUnknown:
+		return
+	case way == WayClosed && s.way <= WayUnprobed:
+		return // An address that has never answered is most likely wrong.
+	case way == WayRough || way == WayShut:
+		s.noteRough(probesFailed, nil, way == WayShut)
+	case way != s.way && (way == WayClosed || s.way == WayClosed):
+		s.noteRough(probesFailed, nil, true)
+	}
+	if way == WayClosed && s.way != WayClosed {
+		s.closedAt = s.now
+	}
+	s.way = way
+}
+
+// isProbed reports whether probes would show the requests that fail on their way through the load balancer.
+func (s *State) isProbed() bool { return s.way >= WayOpen && s.way != WayClosed }

@@ -1,0 +1,213 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// This file follows when each source is heard, and says when one is overdue.
+
+const (
+	// MaxSources bounds those that are told apart in one tenant. The others count only towards the tenant as a whole.
+	MaxSources = 64
+	// Recent is long enough for a sender with an interval of a minute to have written.
+	Recent = 62 * second
+	// followedAfter is how long a source must have written to be missed.
+	followedAfter = 20 * second
+	// leastGap is the usual gap of a source that writes all the time, since it is reported only once a second.
+	leastGap = 2 * second
+	// leastGapMemory is how long a pause is remembered at least. A long one is remembered until it could have come thrice.
+	leastGapMemory = 5 * minute
+	maxPauses      = 32
+)
+
+// A team is what a partition knows of one tenant's senders.
+type team struct {
+	// Terms are those of its last request.
+	Terms
+	// sources begin with one that has no name, and is heard whenever any is. It stands for senders that change sources.
+	sources []*source
+	doubts  []*doubt // oldest first
+	givenUp []Wait
+	// failed is when one of its requests was last seen to fail.
+	failed moment
+}
+
+func (t *team) whole() *source { return t.sources[0] }
+
+func (t *team) source(name, token string) *source {
+	if i := slices.IndexFunc(t.sources, func(c *source) bool { return c.name == name && c.token == token }); i >= 0 {
+		return t.sources[i]
+	}
+	return nil
+}
+
+type source struct {
+	team *team
+	// serial stands for it in the log.
+	serial uint64
+	name   string
+	// token is set if the record follows only the source's requests with that token, which has expired.
+	token string
+
+	first, last int64
+	// age is that of the oldest point when it was last heard.
+	age    int64
+	pauses []pause
+	// gap is the longest that it usually stays silent.
+	gap int64
+
+	// target is the last that it was heard with, and severalAt when it was last heard with another.
+	target    uint32
+	severalAt int64
+	// home is the address of the intake that it last wrote straight to, or zero. movedAt is when that last changed.
+	home    uint32
+	movedAt int64
+
+	verdict verdict
+}
+
+// A verdict says how far a source's present silence has been dealt with.
+type verdict uint8
+
+const (
+	unjudged verdict = iota
+	// judgedOverdue silences are judged again if the source's way turns out to be blocked.
+	judgedOverdue
+	judgedForGood
+)
+
+// A pause is a time between two requests. ageBefore is that of the oldest point of the first.
+type pause struct{ end, length, ageBefore int64 }
+
+func (c *source) via() uint32 {
+	if c.name == "" {
+		return 0
+	}
+	return model.SourceID(c.name)
+}
+
+func (c *source) hear(h Heard) {
+	if h.At <= c.last {
+		return
+	}
+	if c.first == 0 {
+		c.first, c.last, c.target, c.home = h.At, h.At, h.Target, h.Home
+	}
+	if h.Target == SeveralHosts || (h.Target != NoHost && c.target != NoHost && h.Target != c.target) {
+		c.severalAt = h.At
+	}
+	if h.Target != NoHost {
+		c.target = h.Target
+	}
+	if h.Home != c.home {
+		c.home, c.movedAt = h.Home, h.At
+	}
+	c.learnGap(h)
+	c.last, c.age = h.At, h.Age
+	if c.token == "" {
+		c.verdict = unjudged
+	}
+}
+
+// learnGap takes the second longest recent pause for the usual gap, so that one outage teaches nothing.
+func (c *source) learnGap(h Heard) {
+	if length := h.At - c.last; length > leastGap {
+		c.pauses = append(c.pauses, pause{end: h.At, length: length, ageBefore: c.age})
+	}
+	lateness := c.team.Lateness
+	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool {
+		keptPoints := h.At-h.Age < p.end && h.Age > max(lateness, p.ageBefore+lateness/3)
+		wasOutage := keptPoints && p.end >= h.At-c.team.Horizon
+		return wasOutage || p.end < h.At-max(leastGapMemory, 3*p.length)
+	})
+	var longest, second int64
+	shortest := 0
+	for i, p := range c.pauses {
+		longest, second = max(longest, p.length), max(second, min(longest, p.length))
+		if i < maxPauses/2 && p.length < c.pauses[shortest].length {
+			shortest = i
+		}
+	}
+	if len(c.pauses) > maxPauses { // The newer half stays, to take over when the longest are forgotten.
+		c.pauses = slices.Delete(c.pauses, shortest, shortest+1)
+	}
+	if h.At-c.first < 3*longest { // It is too young to have repeated itself.
+		second = longest
+	}
+	c.gap = max(second, leastGap)
+}
+
+// dueBy is when the source's next request is overdue. Four fifths of the lateness are left for the age of its points.
+func (c *source) dueBy() int64 { return c.last + c.gap + c.team.Lateness/5 }
+
+func (c *source) isOverdue(clock int64) bool {
+	return clock > c.dueBy() && c.last-c.first >= followedAfter
+}
+
+func (c *source) hasSeveralHosts() bool { return c.severalAt > c.last-max(2*c.gap, Recent) }
+
+// onlyNode returns the address of the one intake that the source knows, or zero.
+func (c *source) onlyNode() uint32 {
+	if c.name == "" || (c.movedAt != 0 && c.last-c.movedAt < Recent) {
+		return 0
+	}
+	return c.home
+}
+
+func (c *source) isRelayed() bool { return c.name != "" && c.home == 0 }
+
+// teamOf returns a tenant's record, with the given terms if it is new.
+func (s *State) teamOf(terms Terms) *team {
+	t := s.teams[terms.Tenant]
+	if t == nil {
+		t = &team{Terms: terms}
+		s.teams[terms.Tenant] = t
+		s.sourceOf(t, "", "")
+	}
+	return t
+}
+
+// sourceOf returns a source's record. It adds one if need be, unless the tenant has too many, and then returns nil.
+func (s *State) sourceOf(t *team, name, token string) *source {
+	c := t.source(name, token)
+	if c == nil && len(t.sources) <= MaxSources {
+		s.lastSerial++
+		c = &source{team: t, serial: s.lastSerial, name: name, token: token}
+		t.sources = append(t.sources, c)
+		s.sources[c.serial] = c
+	}
+	return c
+}
+
+// expireSources forgets those that have long been silent and are not awaited, and reports whether any are left.
+func (s *State) expireSources(t *team) bool {
+	old := s.Clock() - retention
+	isIdle := func(c *source) bool { return c.last+3*c.gap < old && len(t.doubts) == 0 }
+	t.givenUp = slices.DeleteFunc(t.givenUp, func(w Wait) bool { return w.Until < old })
+	t.sources = slices.DeleteFunc(t.sources, func(c *source) bool {
+		idle := c.name != "" && isIdle(c)
+		if idle {
+			delete(s.sources, c.serial)
+		}
+		return idle
+	})
+	return len(t.sources) > 1 || len(t.givenUp) > 0 || !isIdle(t.whole())
+}
+
+// DeleteTenant forgets a tenant's sources, so that a later tenant of the name neither waits for them nor sees them.
+func (s *State) DeleteTenant(tenant string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deleteTeam(tenant)
+}
+
+func (s *State) deleteTeam(tenant string) {
+	if t := s.teams[tenant]; t != nil {
+		for _, c := range t.sources {
+			delete(s.sources, c.serial)
+		}
+		delete(s.teams, tenant)
+	}
+}

@@ -1,0 +1,140 @@
+package watermark
+
+import (
+	"cmp"
+	"slices"
+)
+
+// tick begins every wait before the clock moves, so that each takes its ceiling from where the watermark stood.
+func (s *State) tick(t *Tick, shard Shard) {
+	if s.version < versionSources {
+		s.takeOverLosses(t, shard)
+	}
+	before, served := s.now, s.anyInService()
+	s.shut = false
+	heartbeats := s.beginTick(t)
+	s.applyReports(t)
+	s.applyGivenUp(t.GivenUp)
+	s.applyHolds(t, heartbeats)
+	for _, id := range t.Lost {
+		s.noteAway(s.findOrAdd(id), intakeSilent, shard)
+	}
+	for _, hb := range heartbeats {
+		s.applyHeartbeat(hb, shard)
+	}
+	s.listVacant()
+	if !served && s.anyInService() && s.anyLeaving() {
+		s.noteRough(noIntakeServed, nil, true) // Load balancers had nowhere to send.
+	}
+	if s.way == WayClosed && t.Way != WayClosed && t.Way != WayUnknown {
+		s.noteUnblocked((*source).isRelayed)
+	}
+	s.noteWay(t.Way)
+	s.noteSplit(heartbeats)
+	s.noteCutoff()
+	next, _ := s.nextClock(t.Now)
+	s.judgeSources(next, t.MostStopped)
+	s.noteRemoved(t.Removed)
+	s.countSeries(s.doubting, shard, s.now/recountEvery != before/recountEvery)
+
+	open := next - s.Clock()
+	if s.shut || open < 0 || open > minOutage {
+		open = 0
+	}
+	s.open += open
+	s.advance(t.Now)
+	for _, team := range s.doubting {
+		s.passTime(team, open)
+	}
+	s.expireTroubles()
+	if s.now/minute != before/minute {
+		s.expireTeams()
+		s.expireLateStreams()
+	}
+}
+
+func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
+	_, known := s.find(hb.Intake)
+	in := s.findOrAdd(hb.Intake)
+	switch {
+	case !known:
+		in.Away = true
+	case in.Epoch == hb.Epoch:
+	case in.Epoch == hb.Resumes && s.way == WayOpen && s.anySurvivor():
+		s.takeBackLoss(in)
+	case hb.Goodbye:
+		s.noteAway(in, intakeSilent, shard) // It may have missed senders, and it stays away.
+	default:
+		s.noteAway(in, intakeRestarted, shard)
+	}
+	in.Epoch, in.At, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Unready, hb.Leaving
+	in.Name, in.Zone = cmp.Or(hb.Name, in.Name), hb.Zone
+	switch {
+	case hb.Goodbye:
+		s.noteAway(in, intakeStopped, shard)
+	case in.Away:
+		s.noteBack(in)
+	}
+}
+
+// noteSplit is for a sign that lost intakes may be serving beyond a split, where they turn senders away without a record.
+// Probes would meet them too, and so tell better.
+func (s *State) noteSplit(heartbeats []Heartbeat) {
+	isSplit := slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split })
+	if isSplit && !s.isProbed() && slices.ContainsFunc(s.intakes, func(in Intake) bool { return in.LostAt != 0 }) {
+		s.noteRough(maybeSplit, nil, false)
+	}
+}
+
+// judgeSources looks at every source once, and lists the tenants that have doubts.
+func (s *State) judgeSources(next int64, mostStopped bool) {
+	s.doubting, s.turnout = s.doubting[:0], Turnout{}
+	for _, t := range s.teams {
+		for _, c := range t.sources {
+			s.judgeSilence(c, next, mostStopped)
+		}
+		if len(t.doubts) > 0 {
+			s.doubting = append(s.doubting, t)
+		}
+		if whole := t.whole(); next < whole.dueBy()+Recent {
+			s.turnout.Tenants++
+			if whole.isOverdue(next) {
+				s.turnout.Overdue = append(s.turnout.Overdue, t.Tenant)
+			}
+		}
+	}
+}
+
+func (s *State) expireTeams() {
+	longestHorizon := int64(reachBack)
+	for id, t := range s.teams {
+		longestHorizon = max(longestHorizon, t.Horizon)
+		if !s.expireSources(t) {
+			s.deleteTeam(id)
+		}
+	}
+	s.expireRough(longestHorizon)
+}
+
+// Expected returns a test of whether a series that was last written by a source at a time is still being waited for.
+// A shard must not forget such a series, or it would seem to have turned up. The test is nil if none is, and is good
+// only until the next Apply.
+func (s *State) Expected() func(tenant string, via uint32, at int64) bool {
+	if s.Version() < versionSources {
+		return s.expectedByLosses()
+	}
+	return func(tenant string, via uint32, at int64) bool {
+		t := s.teams[tenant]
+		if t == nil {
+			return false
+		}
+		for r := range s.roughHolding(t.Terms) {
+			if at > r.clock-History && at < r.began+loadBalancerDelay {
+				return true
+			}
+		}
+		return slices.ContainsFunc(t.doubts, func(d *doubt) bool {
+			return (d.via() == 0 || d.via() == via) && at+History > d.quietFrom && at <= d.quietTo
+		})
+	}
+}

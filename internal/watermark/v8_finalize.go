@@ -1,0 +1,59 @@
+package watermark
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// takeOverLosses turns the losses that hold each tenant into doubts, as the log reaches cluster version 9.
+// The tick names the horizons of all the partition's tenants.
+func (s *State) takeOverLosses(tick *Tick, shard Shard) {
+	for i := range s.intakes {
+		if in := &s.intakes[i]; in.Away && !s.isReplaced(in) {
+			in.LostAt = in.At
+			s.adoptSources(in, shard)
+		}
+	}
+	s.listVacant()
+	for _, id := range slices.Sorted(maps.Keys(tick.LongHorizons)) {
+		terms := Terms{Tenant: id, Lateness: tenant.Defaults().Lateness().Milliseconds(), Horizon: tick.LongHorizons[id]}
+		s.takeOverLossesOf(terms)
+	}
+	s.losses, s.longHorizons, s.longestHorizon = nil, nil, 0
+}
+
+func (s *State) takeOverLossesOf(terms Terms) {
+	d := doubt{from: unlimited(), quietFrom: never, began: s.now, horizon: terms.retryTime()}
+	lost, unreachable := &cutoff{untilLast: true}, false
+	for l := range s.lossesHolding(terms) {
+		d.from = d.from.lower(l.ceiling(terms.Tenant))
+		d.began = min(d.began, l.at)
+		d.quietFrom, d.quietTo = min(d.quietFrom, l.clock-Recent), max(d.quietTo, l.stoppedBy())
+		unreachable = unreachable || l.ongoing(s.Clock())
+		if l.hasOpenRoll(terms.Tenant) && !slices.Contains(lost.nodes, l.intake) {
+			lost.nodes = append(lost.nodes, l.intake)
+		}
+	}
+	if d.own = d.from; d.from == unlimited() {
+		return
+	}
+	t := s.teamOf(terms)
+	t.Terms = terms
+	add := func(d doubt) { t.doubts = append(t.doubts, &d) }
+
+	// Whatever else is awaited, the senders that a loss has turned away get a whole horizon.
+	freeze := d
+	freeze.lost, freeze.closed, freeze.lastFailure, freeze.quietTo = &cutoff{}, true, s.thisMoment(), s.now
+	add(freeze)
+	if d.lost = lost; len(lost.nodes) > 0 {
+		add(d)
+	}
+	for _, c := range t.sources {
+		if s.isBlocked(c) || (unreachable && c == t.whole()) {
+			c.verdict = judgedForGood
+			add(doubt{source: c, from: d.from, own: d.own, quietTo: never, began: d.began, horizon: d.horizon})
+		}
+	}
+}
