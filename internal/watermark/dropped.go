@@ -36,7 +36,7 @@ func (o Outages) Dropped(e Evidence) (after int64, found bool) {
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
 func (o *Outlook) OwnFailures() (spans []Span) {
 	for _, t := range o.Troubles {
-		if t.Identity == (Identity{}) && !t.Stuck && !o.IsSilence(t) {
+		if t.Identity == (Identity{}) && !t.Strangers {
 			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
 		}
 	}
