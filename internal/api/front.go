@@ -24,9 +24,14 @@ type Backend struct {
 	Handler http.Handler
 	// Ready returns nil if the node can take writes and queries, or else the reason.
 	Ready func() error
+	// Admits, unless nil, reports whether the node would admit a write all the same, as it does while it stops.
+	Admits func() bool
 	// Checked, unless nil, is given the address and the User-Agent of each check that found the node ready.
 	Checked func(address, userAgent string)
 }
+
+// AdmitsHeader tells a probe that a node which is not ready would still admit a write.
+const AdmitsHeader = "X-Tidemark-Admits-Writes"
 
 // A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
 // its cluster. It answers health checks itself, and passes all other requests to the Backend, waiting a few seconds
@@ -53,6 +58,9 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
+		if b == nil || !f.isReady(b) {
+			conntrack.CloseAfterAnswer(w, r) // A probe must fare as a sender does.
+		}
 		serveReady(w, r, b)
 	default:
 		for deadline := time.Now().Add(startupTimeout); b == nil && time.Now().Before(deadline); b = f.backend.Load() {
@@ -86,6 +94,9 @@ func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {
 	}
 	w.Header().Set("X-Tidemark-Node", b.Node)
 	if err := b.Ready(); err != nil {
+		if b.Admits != nil && b.Admits() {
+			w.Header().Set(AdmitsHeader, "true")
+		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -3,6 +3,7 @@ package heartbeat_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -415,4 +416,25 @@ func (r replica) DeletedAt(string) uint64 { return 0 }
 
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)
+}
+
+func (sh shard) HasRunning(selections []watermark.Selection) []bool {
+	running := make([]bool, len(selections))
+	for i, of := range selections {
+		for _, s := range sh {
+			fromSource := of.Via == 0 || (model.SameSource(s.Via, of.Via) && !s.Roams())
+			running[i] = running[i] || (s.tenant == of.Tenant && fromSource && of.From <= s.at && s.at <= of.To)
+		}
+	}
+	return running
+}
+
+func (sh shard) TenantsOf(source uint32) []string {
+	tenants := map[string]bool{}
+	for _, s := range sh {
+		if model.SameSource(s.Via, source) && !s.Roams() {
+			tenants[s.tenant] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(tenants))
 }

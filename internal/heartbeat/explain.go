@@ -77,7 +77,7 @@ func (a explanation) causes(now int64) []watermark.Cause {
 // Explain returns a tenant's watermark and what keeps it behind, the strictest
 // cause first. It asks every replica, so that all nodes give the same answer.
 func (w *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	best := w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
+	best := w.explanations(ctx, questionAbout(t))
 	// This node may not have heard that the tenant is deleted. What holds a later one of the name is not for it to see.
 	maps.DeleteFunc(best, func(_ model.Partition, a explanation) bool { return a.DeletedAt > t.Generation })
 	mark, causes := w.summarize(t, best)
@@ -86,7 +86,11 @@ func (w *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Ca
 
 // Preview is Explain for a tenant that does not exist yet. Its answer binds no later one.
 func (w *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	return w.summarize(t, w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()}))
+	return w.summarize(t, w.explanations(ctx, questionAbout(t)))
+}
+
+func questionAbout(t *tenant.Tenant) question {
+	return question{Terms: watermark.TermsOf(t), Partitions: t.Layout.Partitions()}
 }
 
 func (w *Watermarks) summarize(t *tenant.Tenant, best map[model.Partition]explanation) (int64, []Cause) {
@@ -116,10 +120,10 @@ func (w *Watermarks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64
 // distinct sorts causes, and keeps one of those that many partitions repeat.
 func distinct(causes []Cause) []Cause {
 	type identity struct {
-		reason    string
-		limit     string
-		intake    rpc.NodeID
-		partition model.Partition
+		reason               string
+		limit, source, token string
+		intake               rpc.NodeID
+		partition            model.Partition
 	}
 	rank := func(c Cause) int {
 		if c.Reason == watermark.ReasonPartition {
@@ -132,7 +136,7 @@ func distinct(causes []Cause) []Cause {
 	})
 	seen := map[identity]bool{}
 	return slices.DeleteFunc(causes, func(c Cause) bool {
-		id := identity{reason: c.Reason, intake: c.Intake}
+		id := identity{reason: c.Reason, intake: c.Intake, source: c.Source, token: c.Token}
 		if c.Reason == watermark.ReasonPartition {
 			id.partition = c.Partition
 		}
@@ -153,7 +157,7 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 	answered := map[model.Partition]int{}
 	scatter.Gather[model.Partition, []explanation]{
 		Replicas: w.cfg.Placement.Replicas,
-		Ask:      askAbout[[]explanation](w.cfg.Network, methodExplain, q.Terms),
+		Ask:      askAbout[[]explanation](w.cfg.Network, methodExplain, q),
 		Take: func(_ []model.Partition, explanations []explanation) {
 			for _, a := range explanations {
 				answered[a.Partition]++
@@ -174,9 +178,11 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 }
 
 // askAbout returns a function that asks a node about one tenant, by a method that answers in JSON.
-func askAbout[Answer any](n rpc.Caller, method rpc.Method, terms watermark.Terms) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
+func askAbout[Answer any](n rpc.Caller, method rpc.Method, q question) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
 	return func(ctx context.Context, node rpc.NodeID, partitions []model.Partition) (answer Answer, err error) {
-		body, err := n.Call(ctx, node, rpc.Control, method, encodeQuestions([]question{{terms, partitions}}))
+		part := q
+		part.Partitions = partitions
+		body, err := n.Call(ctx, node, rpc.Control, method, encodeQuestions([]question{part}))
 		if err == nil {
 			err = json.Unmarshal(body, &answer)
 		}
@@ -185,7 +191,7 @@ func askAbout[Answer any](n rpc.Caller, method rpc.Method, terms watermark.Terms
 }
 
 // each calls f for every replica here that the questions name.
-func (w *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
+func (w *Watermarks) each(body []byte, f func(Replica, question)) error {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return err
@@ -193,7 +199,7 @@ func (w *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	for _, q := range questions {
 		for _, p := range q.Partitions {
 			if replica, ok := w.cfg.Replicas.Get(p); ok {
-				f(replica, q.Terms)
+				f(replica, q)
 			}
 		}
 	}
@@ -202,24 +208,47 @@ func (w *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
 
 func (w *Watermarks) serveExplain(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	var explanations []explanation
-	if err := w.each(body, func(r Replica, terms watermark.Terms) { explanations = append(explanations, explanationOf(r, terms)) }); err != nil {
+	if err := w.each(body, func(r Replica, q question) { explanations = append(explanations, explanationOf(r, q.Terms)) }); err != nil {
 		return nil, err
 	}
 	return json.Marshal(explanations)
 }
 
-// Release lets go of the holds, freezes and roll calls that now keep a tenant's
-// watermark behind. What happens afterwards holds it again.
+// Release lets go of all that now keeps a tenant's watermark behind. What happens afterwards holds it again.
 func (w *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
+	return w.release(ctx, questionAbout(t))
+}
+
+// ReleaseSource gives up one of a tenant's sources, until that is heard again. It needs cluster version 9.
+func (w *Watermarks) ReleaseSource(ctx context.Context, t *tenant.Tenant, source string) error {
+	q := questionAbout(t)
+	q.Source = source
+	return w.release(ctx, q)
+}
+
+// DeclareDead gives up, in all of the cluster's partitions, the senders that were lost with some nodes. It does
+// nothing to a node that is running, and lasts until a node returns. It needs cluster version 9.
+func (w *Watermarks) DeclareDead(ctx context.Context, partitions int, nodes []rpc.NodeID) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	q := question{Dead: nodes}
+	for p := range model.Partition(partitions) {
+		q.Partitions = append(q.Partitions, p)
+	}
+	return w.release(ctx, q)
+}
+
+func (w *Watermarks) release(ctx context.Context, q question) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	left := map[model.Partition]bool{}
-	for _, p := range t.Layout.Partitions() {
+	for _, p := range q.Partitions {
 		left[p] = true
 	}
 	release := scatter.Gather[model.Partition, []model.Partition]{
 		Replicas: w.cfg.Placement.Replicas,
-		Ask:      askAbout[[]model.Partition](w.cfg.Network, methodRelease, watermark.TermsOf(t)),
+		Ask:      askAbout[[]model.Partition](w.cfg.Network, methodRelease, q),
 		Take: func(_, released []model.Partition) {
 			for _, p := range released {
 				delete(left, p)
@@ -229,7 +258,7 @@ func (w *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 	}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)
-		release.Run(attempt, t.Layout.Partitions())
+		release.Run(attempt, q.Partitions)
 		cancel()
 		if len(left) == 0 {
 			return nil
@@ -246,12 +275,19 @@ func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
 	defer cancel()
 	outcomes := map[model.Partition]chan error{}
-	err := w.each(body, func(r Replica, terms watermark.Terms) {
+	err := w.each(body, func(r Replica, q question) {
 		if r.Status().Leading {
 			outcome := make(chan error, 1)
 			outcomes[r.ID()] = outcome
-			entry := watermark.Release(terms.Tenant, w.cfg.Clock.Now().UnixMilli())
-			go r.ProposeRelease(ctx, terms.Tenant, entry, func(_ any, err error) { outcome <- err })
+			done := func(_ any, err error) { outcome <- err }
+			switch {
+			case len(q.Dead) > 0:
+				r.ProposeWatermark(watermark.DeclareDead(q.Dead), done)
+			case q.Source != "":
+				go r.ProposeRelease(ctx, q.Tenant, watermark.ReleaseSource(q.Tenant, q.Source), done)
+			default:
+				go r.ProposeRelease(ctx, q.Tenant, watermark.Release(q.Tenant, w.cfg.Clock.Now().UnixMilli()), done)
+			}
 		}
 	})
 	if err != nil {

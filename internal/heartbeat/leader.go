@@ -30,11 +30,13 @@ type arrival struct {
 	everywhere []watermark.Hold
 	received   int64 // monotonic
 	senders    testimony
+	probes     *probeCount
+	reports    map[model.Partition][]*watermark.Report
 }
 
 func newArrival(m *message, mono int64) *arrival {
 	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono, senders: m.senders}
-	a.heartbeat.Holds = nil
+	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
 	for i, h := range m.Holds {
 		if m.targets[i] == nil {
 			a.everywhere = append(a.everywhere, h)
@@ -55,9 +57,16 @@ type round struct {
 	senders    []rpc.NodeID            // the keys of arrivals, sorted
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
-	gone            []rpc.NodeID // those of absent whose processes have ended
-	refusing        []rpc.NodeID // those of absent that refuse connections, and were never seen to run
-	running         []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
+	// way is unknown until some intake writes version 9, which shows that the cluster has reached it.
+	way            watermark.Way
+	mostStopped    bool
+	patienceOf     func(tenant string) int64
+	isTokenDeleted func(token string) bool
+
+	// The rest is for the rules of version 8.
+	gone     []rpc.NodeID // those of absent whose processes have ended
+	refusing []rpc.NodeID // those of absent that refuse connections, and were never seen to run
+	running  []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
 	// horizons and longHorizons, if they are set, return those of each partition's tenants. They read all tenants, so they are called only for losses.
 	horizons, longHorizons func() map[model.Partition]map[string]int64
 }
@@ -105,19 +114,12 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 
 	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
-	if state.Version() < release.V8 {
-		tick.Version = release.V8
-	}
 	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {
 		if _, known := intakeOf(id); returning && !known && state.Clock() != 0 {
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
-	tick.Gone = l.newsOfGone(r, state, tick.Lost)
-	tick.PresumedGone = slices.DeleteFunc(slices.Clone(tick.Gone), func(id rpc.NodeID) bool { return !slices.Contains(r.refusing, id) })
-	tick.Running = l.newsOfRunning(r, state)
-	mayRecordLoss := len(tick.Lost) > 0
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
@@ -131,30 +133,49 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		if in.Name == hb.Name {
 			hb.Name = ""
 		}
-		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready
-		mayRecordLoss = mayRecordLoss || in.Epoch != hb.Epoch || hb.Goodbye
+		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone
 		hb.Unvisited = hb.Unvisited && (hb.Unreachable || state.Unreachable())
-		if tick.All == 0 || changed || hb.Unvisited || hb.Leaving || hb.Goodbye || hb.Split || hb.Unreachable || len(hb.Holds)+len(hb.Stored) > 0 {
+		if tick.All == 0 || changed || hb.HasNews() {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}
-	if r.horizons != nil {
-		l.nameHorizons(r, state, tick, mayRecordLoss)
+	if r.way == watermark.WayUnknown && state.Version().WritesV8() {
+		l.completeV8(r, state, tick)
+	} else {
+		l.complete(r, state, tick)
 	}
 	return tick, live
 }
 
-// nameHorizons adds what the tick needs of the tenants' settings, since applying it must not depend on the catalog.
-func (l *leaderState) nameHorizons(r *round, state *watermark.State, tick *watermark.Tick, mayRecordLoss bool) {
-	mayBeginOutage := slices.ContainsFunc(tick.Heartbeats, func(hb watermark.Heartbeat) bool { return state.MayBeginOutage(hb.Ingress) })
-	if mayRecordLoss || mayBeginOutage || len(tick.Running) > 0 || state.HasManyLosses() {
-		tick.LongHorizons = r.horizons()[l.partition]
-	}
-	if state.HasLosses() {
-		if longest := watermark.LongestOf(r.longHorizons()[l.partition]); longest != state.LongestHorizon() {
-			tick.LongestHorizon = longest
+// complete adds what is known of the sources and their way.
+func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark.Tick) {
+	if state.Version().WritesV8() {
+		tick.Version = release.V9
+		if r.horizons != nil && state.HasLosses() {
+			tick.LongHorizons = r.horizons()[l.partition]
 		}
 	}
+	var reports []*watermark.Report
+	for _, id := range r.senders {
+		reports = append(reports, r.arrivals[id].reports[l.partition]...)
+	}
+	state.AddReports(tick, reports)
+	tick.Way, tick.MostStopped = r.way, r.mostStopped
+	tick.GivenUp = state.Hopeless(r.patienceOf, r.isTokenDeleted)
+}
+
+// haveMostStopped reports whether over half of the tenants that a node knows of have just stopped writing, and at least three.
+func haveMostStopped(replicas []Replica) bool {
+	const leastTenants = 3
+	all, overdue, distinct := 0, 0, map[string]bool{}
+	for _, replica := range replicas {
+		turnout := replica.Watermark().Turnout()
+		all, overdue = all+turnout.Tenants, overdue+len(turnout.Overdue)
+		for _, tenant := range turnout.Overdue[:min(len(turnout.Overdue), leastTenants)] {
+			distinct[tenant] = true
+		}
+	}
+	return 2*overdue > all && len(distinct) >= leastTenants
 }
 
 // dateFor returns the time of a partition's tick. It is before the partition's clock only if that is to be set back.

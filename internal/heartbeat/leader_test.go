@@ -61,3 +61,6 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 	l.heartbeat.Epoch++
 	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
 }
+
+func (*loneLeader) HasRunning(all []watermark.Selection) []bool { return make([]bool, len(all)) }
+func (*loneLeader) TenantsOf(uint32) []string                   { return nil }

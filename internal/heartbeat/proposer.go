@@ -37,6 +37,10 @@ type ProposerConfig struct {
 	Members func() []rpc.NodeID
 	// Tenants lists them all. If it is nil, none has a long retry horizon.
 	Tenants func() []*tenant.Tenant
+	// Tenant finds one. If it is nil, all have the default patience.
+	Tenant func(id string) (*tenant.Tenant, bool)
+	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
+	IsTokenDeleted func(token string) bool
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -91,6 +95,9 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
+	}
+	if cfg.IsTokenDeleted == nil {
+		cfg.IsTokenDeleted = func(string) bool { return false }
 	}
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
 	p.fates = map[rpc.NodeID]*inquiry{}
@@ -204,7 +211,10 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	if len(leaders) > 0 {
 		p.ledRounds++
 	}
-	p.findGone(ctx, round)
+	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
+	if round.way == watermark.WayUnknown {
+		p.findGone(ctx, round)
+	}
 
 	finished := make(chan struct{}, len(leaders))
 	proposed := 0
@@ -230,6 +240,16 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	}
 	result.awaited = awaitedBy(result.led)
 	return round.now
+}
+
+// patienceOf gives the default for a tenant that this node has yet to hear of.
+func (p *Proposer) patienceOf(id string) int64 {
+	if p.cfg.Tenant != nil {
+		if t, ok := p.cfg.Tenant(id); ok {
+			return t.Settings.Patience().Milliseconds()
+		}
+	}
+	return tenant.Defaults().Patience().Milliseconds()
 }
 
 // horizonsOf puts off reading the tenants until their horizons are needed.
@@ -306,7 +326,13 @@ func (p *Proposer) beginRound(members []rpc.NodeID, mono, recorded int64) *round
 		}
 	}
 	round.senders = slices.Sorted(maps.Keys(round.arrivals))
-	round.members = members
+	var probes []probeCount
+	for _, a := range round.arrivals {
+		if a.probes != nil {
+			probes = append(probes, *a.probes)
+		}
+	}
+	round.members, round.way = members, judgeWay(probes)
 	for _, id := range members {
 		if p.arrivals[id] == nil {
 			round.absent = append(round.absent, id)

@@ -314,5 +314,6 @@ func (r Request) end(outcome func(t *tracker, now int64)) {
 	if _, ok := s.tracker.active[r.active]; ok {
 		delete(s.tracker.active, r.active)
 		outcome(s.tracker, s.now())
+		s.hear(r.active, s.now())
 	}
 }

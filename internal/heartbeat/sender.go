@@ -24,6 +24,9 @@ const (
 	// longPause is the gap between two heartbeats in which a sender may have given up
 	// unseen. The least patient of them wait five seconds.
 	longPause = 4500
+	// shortPause is the longest such gap that is no failure if probes show none. Requests lie in their sockets
+	// meanwhile, and the intake reports those whose senders have left.
+	shortPause = 6500
 	// unheardTimeout is how long an intake stays ready when no partition commits its heartbeats.
 	unheardTimeout = 6 * second
 	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
@@ -47,7 +50,13 @@ const MaxSuspension = 1200 * time.Millisecond
 // SenderConfig is what a Sender needs.
 type SenderConfig struct {
 	// Name is the URL at which senders reach this intake.
-	Name       string
+	Name string
+	Zone string
+	// ExternalURL is the load balancer's, and Probe calls it. Both are unset if it is not known.
+	ExternalURL string
+	Probe       Probe
+	// WritesV8 is the cluster version's. Nil means false.
+	WritesV8   func() bool
 	Partitions int
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
@@ -57,7 +66,7 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	// Ingress reports whether senders seem able to reach the cluster. Nil means that they always can.
+	// Ingress reports, while WritesV8, whether senders seem able to reach the cluster. Nil means that they always can.
 	Ingress func() watermark.Ingress
 	Network rpc.Caller
 	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
@@ -75,11 +84,17 @@ type Sender struct {
 	wake      wakeup.Signal
 	sentBytes prometheus.Counter
 	epochs    prometheus.Counter
+	// These stand for the name and the external URL.
+	address               uint32
+	ownHost, externalHost string
+	startedAt             int64 // monotonic
 
 	mu                 sync.Mutex
 	time               steadyClock
 	tracker            *tracker
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
+	resumes            int64 // the epoch before, if only a short pause has ended it
+	probes             probeLog
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
 	goodbye            int64 // the time from which heartbeats say so, or zero
 	leaving, suspended bool
@@ -115,6 +130,9 @@ func NewSender(cfg SenderConfig) *Sender {
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
 	}
+	if cfg.WritesV8 == nil {
+		cfg.WritesV8 = func() bool { return false }
+	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock, 0)
 		cfg.Time.doubt.Store(new(error))
@@ -124,6 +142,8 @@ func NewSender(cfg SenderConfig) *Sender {
 		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
 		refusing: map[rpc.NodeID]refuser{}, waitedFor: make([]bool, cfg.Partitions),
 	}
+	s.address, s.ownHost, s.externalHost = watermark.AddressOf(cfg.Name), hostOf(cfg.Name), hostOf(cfg.ExternalURL)
+	s.startedAt = s.mono()
 	s.time.adopt(cfg.Clock.Now().UnixMilli(), s.mono())
 	cfg.Time.hasIntake.Store(true)
 	cfg.Time.own.Store(s.time.offset)
@@ -137,6 +157,14 @@ func NewSender(cfg SenderConfig) *Sender {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_heartbeat_missing_partitions", Help: "Partitions that do not wait for this intake, whose tenants it cannot serve.",
 	}, s.missingPartitions)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_load_balancer_down", Help: "1 while this node's probes of --external-url fail, so that senders seem unable to reach the cluster.",
+	}, func() float64 {
+		if s.balancerDown() {
+			return 1
+		}
+		return 0
+	})
 	return s
 }
 
@@ -308,11 +336,16 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	}
 	s.checkContinuity()
 	s.unanswered++
-	return watermark.Heartbeat{
+	hb := watermark.Heartbeat{
 		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
 		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
-		Ingress: s.ingress(),
-	}, true
+	}
+	if s.cfg.WritesV8() {
+		hb.Ingress = s.ingress()
+	} else {
+		hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
+	}
+	return hb, true
 }
 
 func (s *Sender) ingress() watermark.Ingress {
@@ -330,11 +363,15 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	}
 	if s.missed != "" && hb.At-s.epoch >= missedEvery {
 		s.startEpoch(s.missed) // Not before now, as it may have been a request for which this heartbeat has waited.
-		s.missed, hb.Epoch = "", s.epoch
+		s.missed, hb.Epoch, hb.Resumes = "", s.epoch, 0
 	}
 	s.lastSent = hb.At
 	holds := s.tracker.holds(hb.At)
 	hb.Stored = s.tracker.retries.stored(hb.At)
+	for f := range s.tracker.active {
+		s.hear(f, hb.At)
+	}
+	reports, probes := s.tracker.heard.due(hb.At, s.tracker.committed), s.countProbes()
 	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
 	for id, node := range s.peers {
 		leads[id] = node.leads
@@ -354,6 +391,12 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	}
 	s.testify(messages, senders)
+	if !s.cfg.WritesV8() {
+		addReports(messages, reports, s.cfg.Placement)
+		for _, m := range messages {
+			m.probes = &probes
+		}
+	}
 	return messages
 }
 
@@ -367,12 +410,16 @@ func (s *Sender) checkContinuity() {
 	gap := mono - s.time.followed
 	lostTouch := s.checkTouch(mono)
 	var why string
+	var resumes int64
 	switch jumped := s.followClock(mono); {
 	case jumped:
 		why = "its clock was set"
 		s.forgetOldTime()
 	case gap > longPause:
 		why = "it was paused"
+		if gap <= shortPause && !lostTouch {
+			resumes = s.epoch
+		}
 	case lostTouch:
 		why = "no partition records its heartbeats"
 	case s.time.step != 0 && s.time.step-oldStep > tolerance:
@@ -388,6 +435,7 @@ func (s *Sender) checkContinuity() {
 		s.epoch = s.last
 	} else if why != "" {
 		s.startEpoch(why)
+		s.resumes = resumes
 	}
 }
 
@@ -395,7 +443,7 @@ func (s *Sender) checkContinuity() {
 func (s *Sender) startEpoch(why string) {
 	s.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
 	s.epochs.Inc()
-	s.epoch = s.last
+	s.epoch, s.resumes = s.last, 0
 }
 
 // forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.

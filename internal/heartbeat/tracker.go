@@ -44,7 +44,8 @@ type activeRequest struct {
 	terms      watermark.Terms
 	partitions []model.Partition // none while its tenant is looked up
 	sender     string
-	began      int64
+	route
+	began int64
 	// arrived is earlier if heartbeats are late: it may have lain unread since the last.
 	arrived int64
 
@@ -143,12 +144,16 @@ type tracker struct {
 	backlog      []*pendingHold // from earlier heartbeats
 	committed    []int64        // by partition, the time of the last heartbeat
 	released     int64
+	heard        pendingReports
 	retries      retries
 	repeats      repeats
 }
 
 func newTracker(partitions int) *tracker {
-	return &tracker{active: map[*activeRequest]struct{}{}, refusals: map[string]*refusal{}, late: spans{}, committed: make([]int64, partitions)}
+	return &tracker{
+		active: map[*activeRequest]struct{}{}, refusals: map[string]*refusal{}, late: spans{},
+		committed: make([]int64, partitions), heard: pendingReports{},
+	}
 }
 
 // accept holds the watermark for as long again as the request was late, up to

@@ -123,7 +123,7 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		o.Tenant = w.raise(key(t), o.Tenant)
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
-		outlooks[i] = o
+		outlooks[i] = o.WithPatience(t.Settings.Patience().Milliseconds())
 		slots = slots[n:]
 	}
 	return outlooks

@@ -41,13 +41,42 @@ type message struct {
 	// targets are the partitions of each hold. None means all.
 	targets [][]model.Partition
 	senders testimony
+	// probes is nil while the intake writes version 8.
+	probes  *probeCount
+	reports []watermark.Report
+	// reportTargets has, for each report, the number of its partitions and then those. lastCount is where the last report's begin.
+	reportTargets []uint32
+	lastCount     int
 }
 
 func (m *message) encode() []byte {
 	targets := codec.Convert(m.targets, func(partitions []model.Partition) *heartbeatpb.Targets {
 		return &heartbeatpb.Targets{Partitions: partitionsToProto(partitions)}
 	})
-	return codec.AppendProto(nil, &heartbeatpb.Message{Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets, Senders: uint32(m.senders)})
+	encoded := &heartbeatpb.Message{
+		Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
+		Reports: watermark.ReportsToProto(m.reports, m.At), ReportTargets: m.reportTargets,
+	}
+	if c := m.probes; c != nil {
+		encoded.Probes = &heartbeatpb.Probes{
+			Sent: c.sent, Answered: uint32(c.answered), Failed: uint32(c.failed), Blind: c.blind, Bypassed: c.bypassed,
+		}
+	}
+	return codec.AppendProto(nil, encoded)
+}
+
+// reportsByPartition leaves out the reports that have no targets.
+func (m *message) reportsByPartition() map[model.Partition][]*watermark.Report {
+	reports := map[model.Partition][]*watermark.Report{}
+	targets := m.reportTargets
+	for i := 0; i < len(m.reports) && len(targets) > 0; i++ {
+		end := min(1+int(targets[0]), len(targets))
+		for _, p := range targets[1:end] {
+			reports[model.Partition(p)] = append(reports[model.Partition(p)], &m.reports[i])
+		}
+		targets = targets[end:]
+	}
+	return reports
 }
 
 func decodeMessage(body []byte) (*message, error) {
@@ -63,7 +92,14 @@ func decodeMessage(body []byte) (*message, error) {
 		return nil, fmt.Errorf("%w: a heartbeat has %d holds and targets for %d", codec.ErrMalformed, len(hb.Holds), len(m.Targets))
 	}
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
-	return &message{Heartbeat: hb, complete: m.Complete, targets: targets, senders: testimony(m.Senders)}, nil
+	decoded := &message{
+		Heartbeat: hb, complete: m.Complete, targets: targets, senders: testimony(m.Senders),
+		reports: watermark.ReportsFromProto(m.Reports, hb.At), reportTargets: m.ReportTargets,
+	}
+	if c := m.Probes; c != nil {
+		decoded.probes = &probeCount{sent: c.Sent, answered: int(c.Answered), failed: int(c.Failed), blind: c.Blind, bypassed: c.Bypassed}
+	}
+	return decoded, nil
 }
 
 func partitionsToProto(partitions []model.Partition) []uint32 {
@@ -126,11 +162,17 @@ func decodeAck(body []byte, sentAt int64) (*ack, error) {
 type question struct {
 	watermark.Terms
 	Partitions []model.Partition
+	// A release may be of one Source only, or declare nodes Dead instead.
+	Source string
+	Dead   []rpc.NodeID
 }
 
 func encodeQuestions(questions []question) []byte {
 	return codec.AppendProto(nil, &heartbeatpb.Questions{Questions: codec.Convert(questions, func(q question) *heartbeatpb.Question {
-		return &heartbeatpb.Question{Terms: q.ToProto(), Partitions: partitionsToProto(q.Partitions)}
+		return &heartbeatpb.Question{
+			Terms: q.ToProto(), Partitions: partitionsToProto(q.Partitions),
+			Source: []byte(q.Source), Dead: codec.Convert(q.Dead, func(id rpc.NodeID) uint64 { return uint64(id) }),
+		}
 	})})
 }
 
@@ -140,7 +182,10 @@ func decodeQuestions(body []byte) ([]question, error) {
 		return nil, err
 	}
 	return codec.Convert(m.Questions, func(q *heartbeatpb.Question) question {
-		return question{Terms: watermark.TermsFromProto(q.Terms), Partitions: partitionsFromProto(q.Partitions)}
+		return question{
+			Terms: watermark.TermsFromProto(q.Terms), Partitions: partitionsFromProto(q.Partitions),
+			Source: string(q.Source), Dead: codec.Convert(q.Dead, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
+		}
 	}), nil
 }
 
@@ -158,7 +203,10 @@ func (r reading) after(other reading) bool {
 
 func encodeReadings(readings []reading) []byte {
 	return codec.AppendProto(nil, &heartbeatpb.Readings{Readings: codec.Convert(readings, func(r reading) *heartbeatpb.Reading {
-		return &heartbeatpb.Reading{Outlook: r.Append(nil), Tick: r.Tick}
+		return &heartbeatpb.Reading{
+			Outlook: r.Append(nil), Tick: r.Tick,
+			Waits: codec.Convert(r.Waits, watermark.Wait.ToProto), GivenUp: codec.Convert(r.GivenUp, watermark.Wait.ToProto),
+		}
 	})})
 }
 
@@ -171,6 +219,8 @@ func decodeReadings(body []byte) ([]reading, error) {
 	for i, encoded := range m.Readings {
 		r := codec.NewReader(encoded.Outlook)
 		readings[i] = reading{Outlook: watermark.ReadOutlook(r), Tick: encoded.Tick}
+		readings[i].Waits = codec.Convert(encoded.Waits, watermark.WaitFromProto)
+		readings[i].GivenUp = codec.Convert(encoded.GivenUp, watermark.WaitFromProto)
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}

@@ -46,7 +46,9 @@ func FuzzAck(f *testing.F) {
 }
 
 func FuzzQuestions(f *testing.F) {
-	fuzzCodec(f, []question{{watermark.Terms{Tenant: "acme", Lateness: 1, Horizon: 2}, []model.Partition{1, 400}}}, encodeQuestions, decodeQuestions)
+	fuzzCodec(f, []question{{
+		Terms: watermark.Terms{Tenant: "acme", Lateness: 1, Horizon: 2}, Partitions: []model.Partition{1, 400}, Source: "eu",
+	}}, encodeQuestions, decodeQuestions)
 }
 
 func FuzzReadings(f *testing.F) {

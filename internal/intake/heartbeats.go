@@ -23,6 +23,7 @@ func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
 		r.watch.Headers(r.SenderTag, r.Length)
+		r.watch.From(r.Addressing)
 	}
 }
 
@@ -31,8 +32,12 @@ func (in *Intake) beginUnidentified(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.BeginUnidentified(r.Tenant, r.Sender)
 		r.watch.Headers(r.SenderTag, r.Length)
+		r.watch.From(r.Addressing)
 	}
 }
+
+// source returns what the request's series are to remember of where it came from.
+func (r *request) source() uint32 { return r.watch.Source() }
 
 // noteTenant follows beginUnidentified once r.tenant is set.
 func (r *request) noteTenant() { r.watch.Identify(r.tenant) }

@@ -41,6 +41,8 @@ type Request struct {
 	Sender string
 	// SenderTag stands for that address if it is sure to be the sender's own, and is zero otherwise.
 	SenderTag model.SenderTag
+	// Addressing says which source it belongs to.
+	Addressing heartbeat.Addressing
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.

@@ -74,6 +74,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		if err := r.awaitHeartbeats(ctx); err != nil {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
+		j.write.source = r.source()
 		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)

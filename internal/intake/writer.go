@@ -122,6 +122,8 @@ type write struct {
 	request forward.Request
 	tenant  *tenant.Tenant
 	sender  model.SenderTag
+	// source is that of a live request, as batch.Stamp has it.
+	source uint32
 	// stamp is encoded, and goes before each batch.
 	stamp []byte
 	// origins is set while a request with deltas is being delivered.
@@ -172,7 +174,7 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 // deliver sends the batches of a sorted write, and sends again those that a leader returns, until none is left.
 // Failovers do not show here, because the forwarder retries those itself.
 func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, limiter seriesLimiter) error {
-	job.stamp = w.appendStamp(job.stamp[:0], t, class)
+	job.stamp = w.appendStamp(job.stamp[:0], t, class, job.source)
 	job.begin(t)
 	w.forwarder.Open(&job.request, class)
 	defer func() { job.stillInUse = !job.request.Close() }()
@@ -215,8 +217,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 }
 
 // appendStamp appends what tells a leader which tenant of the name a batch is for.
-func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class) []byte {
-	stamp := batch.Stamp{Generation: t.Generation}
+func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, source uint32) []byte {
+	stamp := batch.Stamp{Generation: t.Generation, Source: source}
 	if class != forward.Derived {
 		stamp.Revision, stamp.ReplicaLabel = t.Revision, t.Settings.ReplicaLabelSum()
 	}

@@ -164,6 +164,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.datedDeletions.forget(e.Tenant)
 		delete(r.deleters, e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)
+		r.watermark.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)

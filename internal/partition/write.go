@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -68,12 +69,13 @@ func (r *Replica) Warm(batches [][]byte) {
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
-	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock(), Lasting: r.watermark.Lasts()}
+	intake := r.watermark.Address(in.Uint32())
+	from := shard.Origin{At: r.watermark.Clock(), Lasting: r.watermark.Lasts()}
 	for i := 0; in.Len() > 0; i++ {
 		if err := p.Decode(in.Bytes()); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", i, err)
 		}
-		from.Sender = p.Sender
+		from.Sender, from.Via = p.Sender, cmp.Or(p.Stamp.Source, intake)
 		if p.Predates(r.deletedTenants[p.Tenant]) {
 			failed = append(failed, BatchError{Batch: i, Deleted: true})
 		} else if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {

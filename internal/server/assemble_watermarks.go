@@ -13,7 +13,7 @@ import (
 func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 	local := heartbeat.Local(n.replicas)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: local, Intakes: n.intakes, Placement: n.catalog,
+		Replicas: local, Intakes: n.intakes, Placement: n.catalog, Tenant: n.catalog.Tenant, IsTokenDeleted: n.isTokenDeleted,
 		Members: n.memberIDs, Tenants: n.catalog.Tenants, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
@@ -41,4 +41,24 @@ func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Contex
 		}
 		return 0
 	}
+}
+
+// livingMembers returns the members that have a role, leaving out those that the catalog lists as dead.
+func (n *node) livingMembers(role catalog.Role) (ids []rpc.NodeID) {
+	for _, m := range n.catalog.Members() {
+		if m.Has(role) && m.State != catalog.Dead {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// memberIDs includes the members that seem dead, since they may only be cut off.
+func (n *node) memberIDs() (ids []rpc.NodeID) {
+	for _, m := range n.catalog.Members() {
+		if !m.State.Gone() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
 }

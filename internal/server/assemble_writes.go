@@ -23,12 +23,13 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		monitor := n.assembleIngress()
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
+			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL), WritesV8: n.writesV8,
 			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
-		n.tasks = append(n.tasks, n.sender.Run)
+		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor}, n.meter}
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.writesV8}, n.meter}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

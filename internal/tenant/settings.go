@@ -54,6 +54,7 @@ type Settings struct {
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
+	PatienceSeconds     float64 `json:"patience_seconds"`
 	RetentionDays       float64 `json:"retention_days"`
 	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
 	LossAcceptedUntil int64 `json:"loss_accepted_until"`
@@ -101,6 +102,7 @@ func Defaults() Settings {
 		HAReplicaLabel:        defaultReplicaLabel,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
+		PatienceSeconds:       7200,
 		RetentionDays:         15,
 		ExemplarBytes:         4 << 20,
 		MaxQuerySeries:        2_000_000,
@@ -131,6 +133,9 @@ func (s Settings) Lateness() time.Duration { return seconds(s.LatenessSeconds) }
 
 // RetryHorizon is the longest that the tenant's agents wait before they try again.
 func (s Settings) RetryHorizon() time.Duration { return seconds(s.RetryHorizonSeconds) }
+
+// Patience is how long a source that has fallen silent is awaited.
+func (s Settings) Patience() time.Duration { return seconds(s.PatienceSeconds) }
 
 // MaxRetentionDays is a century.
 const MaxRetentionDays = 36500
@@ -229,6 +234,8 @@ func (s Settings) check() error {
 		return errors.New("restored_loss_at must be a time in Unix seconds, as date +%s prints it")
 	case s.LossAcceptedUntil > latestAcceptance:
 		return errors.New("loss_accepted_until must be a time in Unix seconds, as date +%s prints it")
+	case s.PatienceSeconds > 7*day:
+		return fmt.Errorf("patience_seconds must be at most %d", 7*day)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
 	}

@@ -65,6 +65,12 @@ type Heartbeat struct {
 	Stored []Retry
 }
 
+// HasNews reports whether the heartbeat says more than that its intake goes on as before.
+func (hb *Heartbeat) HasNews() bool {
+	stopping, hindered := hb.Leaving || hb.Goodbye, hb.Split || hb.Unreachable || hb.Unvisited
+	return stopping || hindered || len(hb.Holds)+len(hb.Stored) > 0
+}
+
 // A Retry is a request that was stored, and resembles one that had failed.
 type Retry struct {
 	Upload

@@ -62,11 +62,12 @@ type SerialReport struct {
 }
 
 // AddReports puts those of the intakes' reports into a tick that are news, with one for each known source.
-func (s *State) AddReports(tick *Tick, reports []Report) {
+func (s *State) AddReports(tick *Tick, reports []*Report) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	places := map[uint64]int{}
-	for _, r := range reports {
+	for _, report := range reports {
+		r := *report
 		r.At = min(r.At, tick.Now)
 		c := s.knownAs(r.Source)
 		if c == nil {

@@ -309,3 +309,7 @@ func (s *scenario) mark() {
 		fmt.Fprintf(&s.out, "       %s: %s\n", c.Reason, strings.ReplaceAll(c.Detail, "000000000000000", ""))
 	}
 }
+
+// The scenarios are of version 8 and before, which ask neither of these.
+func (*scenario) HasRunning(all []Selection) []bool { return make([]bool, len(all)) }
+func (*scenario) TenantsOf(uint32) []string         { return nil }

@@ -74,8 +74,11 @@ func (in *Intake) address() uint32 {
 	if in.Name == "" {
 		return uint32(in.ID)
 	}
-	return max(uint32(xxh3.HashString(in.Name)), 1)
+	return AddressOf(in.Name)
 }
+
+// AddressOf returns the number that stands for the intake with a name.
+func AddressOf(name string) uint32 { return max(uint32(xxh3.HashString(name)), 1) }
 
 // State is one partition's watermarks. Apply has one caller at a time; all else
 // is safe for concurrent use beside it.

@@ -24,6 +24,8 @@ type randomSeries struct {
 	sticky bool
 }
 
+func (randomShard) HasRunning(all []Selection) []bool                { return make([]bool, len(all)) }
+func (randomShard) TenantsOf(uint32) []string                        { return nil }
 func (randomShard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 
 func (r randomShard) CountSeries(address uint32, since int64) map[string]SeriesCount {

@@ -22,7 +22,7 @@ type Wait struct {
 	Reason string
 	// Source is the source's name. It is empty if the senders may be any of the tenant's.
 	Source string
-	// Token is the ID of the token that has expired.
+	// Token is the ID and name of the token that has expired.
 	Token string
 	// Nodes are the addresses of the nodes that the senders were lost with, and Zones the zones that have no node left.
 	Nodes, Zones []string

@@ -60,6 +60,9 @@ type Authorizer struct {
 	// node then holds the tenant's watermark for the retry.
 	OnLookupFailure func(tenant, sender, why string)
 
+	// OnExpiry, if set, is called when a live write is turned away only because its token has expired.
+	OnExpiry func(*http.Request, catalog.Token)
+
 	// Span returns the times between which the true one lies. A token that expires between them is told
 	// to try again. Both are the clock's time unless it is replaced.
 	Span func() (earliest, latest time.Time)
@@ -85,8 +88,8 @@ func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
 type Denial struct {
 	Status int
 	Reason string
-	// expired says that the token probably has. It must not hold its tenant's watermark by retrying.
-	expired bool
+	// expired is the token, if it has expired or probably has. Its retries must not hold all of its tenant's alerts.
+	expired *catalog.Token
 }
 
 func deny(status int, format string, args ...any) *Denial {
@@ -120,8 +123,12 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	named := r.Header.Get("X-Scope-OrgID")
 	token, denial := a.identify(r)
 	if denial != nil {
-		if denial.Status == http.StatusServiceUnavailable && !denial.expired && need == rest.Write && !rest.IsBackfill(r) {
+		switch expired := denial.expired; {
+		case need != rest.Write || rest.IsBackfill(r):
+		case expired == nil && denial.Status == http.StatusServiceUnavailable:
 			a.reportRetry(r, named, denial.Reason)
+		case expired != nil && a.OnExpiry != nil && slices.Contains(expired.Scopes, string(rest.Write)):
+			a.OnExpiry(r, *expired)
 		}
 		return Caller{}, denial
 	}
@@ -196,14 +203,14 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
 	}
 	if earliest, latest := a.Span(); token.ExpiredAt(latest) {
-		if !token.ExpiredAt(earliest) {
-			denial := deny(http.StatusServiceUnavailable,
-				"the token may have expired, but this node is not sure of the date; check the node's clock, or ask for a new token")
-			denial.expired = true
-			return catalog.Token{}, denial
-		}
-		return catalog.Token{}, deny(http.StatusUnauthorized, "the token expired at %s; ask an administrator for a new one",
+		denial := deny(http.StatusUnauthorized, "the token expired at %s; ask an administrator for a new one",
 			time.UnixMilli(token.ExpiresAt).UTC().Format(time.RFC3339))
+		if !token.ExpiredAt(earliest) {
+			denial = deny(http.StatusServiceUnavailable,
+				"the token may have expired, but this node is not sure of the date; check the node's clock, or ask for a new token")
+		}
+		denial.expired = new(token)
+		return catalog.Token{}, denial
 	}
 	return token, nil
 }

@@ -7,6 +7,7 @@
 package writeapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -110,9 +112,18 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
-		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
+		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 	})
+}
+
+// AddressingOf returns what a request's headers say of its source. A sender that lies can mislead only its own tenant.
+func AddressingOf(r *http.Request) heartbeat.Addressing {
+	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
+	return heartbeat.Addressing{
+		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
+		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "",
+	}
 }
 
 // senderTag stands for the address that a load balancer gives. The connection's own address may be one

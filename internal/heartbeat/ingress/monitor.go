@@ -1,5 +1,7 @@
 // Package ingress notices that senders cannot reach the cluster because the load balancer in front of it is down.
 //
+// Only cluster version 8 uses it. From version 9 on, probes and sources take its place.
+//
 // Every node is healthy during such an outage, so heartbeats would go on saying that no data is on its way,
 // and every alert about missing data would fire. There are three signs of it:
 //
@@ -27,8 +29,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -70,7 +70,6 @@ type Config struct {
 	Seed    uint64
 	Network rpc.Caller
 	Logger  *slog.Logger
-	Metrics prometheus.Registerer
 }
 
 // A Monitor is one intake's part in watching the load balancer. It is safe for concurrent use.
@@ -108,14 +107,6 @@ func New(cfg Config) *Monitor {
 			m.evidence.add(r)
 		}
 		return struct{}{}, nil
-	})
-	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_load_balancer_down", Help: "1 while this node holds the watermarks because senders seem unable to reach the cluster.",
-	}, func() float64 {
-		if m.Signs().Unreachable {
-			return 1
-		}
-		return 0
 	})
 	return m
 }

@@ -6,8 +6,11 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-// stamped is the first byte of a batch that has a Stamp. An ordinary batch follows the stamp.
-const stamped = 4
+// The first byte of a batch that has a Stamp, without a source and with one. An ordinary batch follows the stamp.
+const (
+	stamped           = 4
+	stampedWithSource = 8
+)
 
 // A Stamp says what the sender of a batch took its tenant to be.
 type Stamp struct {
@@ -16,21 +19,31 @@ type Stamp struct {
 	Revision uint64
 	// ReplicaLabel is tenant.Settings.ReplicaLabelSum of those settings.
 	ReplicaLabel uint32
+	// Source is the model.SourceID of a live request from cluster version 9 on, and otherwise 0.
+	Source uint32
 }
 
 // Append appends the stamp to dst. The batch must come next.
 func (s Stamp) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, stamped), s.Generation)
+	if s.Source == 0 {
+		dst = append(dst, stamped)
+	} else {
+		dst = binary.LittleEndian.AppendUint32(append(dst, stampedWithSource), s.Source)
+	}
+	dst = binary.AppendUvarint(dst, s.Generation)
 	return binary.AppendUvarint(binary.AppendUvarint(dst, s.Revision), uint64(s.ReplicaLabel))
 }
 
 // cutStamp returns a batch's stamp, if it has one, and the rest. A malformed stamp is left in place, where it is an unknown version.
 func cutStamp(data []byte) (s Stamp, rest []byte, found bool) {
-	if len(data) == 0 || data[0] != stamped {
+	if len(data) == 0 || (data[0] != stamped && data[0] != stampedWithSource) {
 		return Stamp{}, data, false
 	}
 	r := codec.NewReader(data[1:])
-	s = Stamp{Generation: r.Uvarint(), Revision: r.Uvarint(), ReplicaLabel: uint32(r.Uvarint())}
+	if data[0] == stampedWithSource {
+		s.Source = r.Uint32()
+	}
+	s.Generation, s.Revision, s.ReplicaLabel = r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())
 	if r.Err() != nil {
 		return Stamp{}, data, false
 	}

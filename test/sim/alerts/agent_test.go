@@ -3,8 +3,10 @@ package alerts
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -24,6 +26,10 @@ type agent struct {
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
 	direct bool
+	// source is its X-Tidemark-Source, if it sends one.
+	source string
+	// Until cutUntil, its requests are lost on their way.
+	cutUntil time.Duration
 	// besideBalancer says that it does so from the load balancer's own address.
 	besideBalancer bool
 
@@ -123,6 +129,11 @@ func (a *agent) address() *life {
 	if w.pinned || a.direct {
 		return a.home.life
 	}
+	return w.balance()
+}
+
+// balance returns the process that the load balancer chooses, or nil.
+func (w *world) balance() *life {
 	if w.Now < w.balancerDownUntil {
 		return nil
 	}
@@ -154,7 +165,8 @@ func (b *batch) series() (all []model.Series) {
 // A request is one attempt.
 type request struct {
 	*batch
-	over bool
+	addressing heartbeat.Addressing
+	over       bool
 	// abandoned says that the sender hangs up in the middle of the body.
 	abandoned bool
 }
@@ -175,7 +187,11 @@ func (b *batch) try() {
 		r.fail("no connection")
 		return
 	}
-	if !b.direct && w.Now < l.unreachedUntil {
+	r.addressing = heartbeat.Addressing{Name: b.source, Host: balancerAddress, Proxied: w.forwardedFor}
+	if w.pinned || b.direct {
+		r.addressing = heartbeat.Addressing{Name: b.source, Host: strings.TrimPrefix(l.name, "http://")}
+	}
+	if (!b.direct && w.Now < l.unreachedUntil) || w.Now < b.cutUntil {
 		w.After(sendTimeout, func() { r.fail("timeout") })
 		return
 	}

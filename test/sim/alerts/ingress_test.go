@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -85,4 +86,38 @@ func (l *life) newMonitor() *ingress.Monitor {
 func (l *life) probeBalancer(ctx context.Context) bool {
 	up, _ := await(ctx, l, "probe", func(answer func(bool, error)) { answer(l.w.Now >= l.w.balancerDownUntil, nil) })
 	return up
+}
+
+// externalURL is known in the stories that had only health checks to go by, since version 9 asks for it.
+func (w *world) externalURL() string {
+	if w.sign == byProbe || (w.sign == byChecks && !w.writesV8.Load()) {
+		return "http://" + balancerAddress
+	}
+	return ""
+}
+
+// newProbe returns one that fares as an agent's request does.
+func (l *life) newProbe() heartbeat.Probe {
+	w := l.w
+	if w.externalURL() == "" {
+		return nil
+	}
+	return func(ctx context.Context, kept bool) rpc.NodeID {
+		id, _ := await(ctx, l, fmt.Sprint("probe ", kept), func(answer func(rpc.NodeID, error)) {
+			switch to := w.balance(); {
+			case to == nil || to.closed:
+				answer(0, nil)
+			case w.Now >= to.unreachedUntil:
+				to.after(max(to.starvedUntil-w.Now, 0), func() { answer(to.admitsAs(), nil) })
+			}
+		})
+		return id
+	}
+}
+
+func (l *life) admitsAs() rpc.NodeID {
+	if l.sender.Ready() {
+		return l.id
+	}
+	return 0
 }

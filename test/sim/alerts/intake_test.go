@@ -80,6 +80,7 @@ func (l *life) accept(r *request) {
 			old := watch
 			t, watch = now, l.sender.Begin(now, "the balancer")
 			watch.Headers(r.tag(), r.length())
+			watch.From(r.addressing)
 			watch.Received(r.prefix(), false)
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
 			old.Superseded()
@@ -98,7 +99,7 @@ func (l *life) accept(r *request) {
 		case err != nil:
 			finish(err)
 		default:
-			l.forward(t, uint32(l.id), r.tag().For(identified(t, batch)), route(t, batch), deadline, func(err error) {
+			l.forward(t, uint32(l.id), watch.Source(), r.tag().For(identified(t, batch)), route(t, batch), deadline, func(err error) {
 				switch {
 				case errors.Is(err, errFenced):
 					l.followFence(r.team, t)
@@ -141,6 +142,7 @@ func (l *life) acceptPart(r *request) {
 	t, _ := l.Tenant(r.id)
 	watch := l.sender.Begin(t, "the balancer")
 	watch.Headers(r.tag(), r.length())
+	watch.From(r.addressing)
 	l.after(w.UpTo(sec), func() {
 		if !w.bodiesLost {
 			watch.Received(r.prefix(), false)
@@ -160,7 +162,7 @@ func (l *life) acceptPart(r *request) {
 // Write stores the output of rules.
 func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, _ func(model.Labels) int) ([]model.Labels, error) {
 	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]model.Labels, error)) {
-		l.forward(t, 0, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
+		l.forward(t, 0, 0, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
 			if errors.Is(err, errFenced) {
 				l.followFence(l.w.team(t.ID), t)
 			}
@@ -186,12 +188,12 @@ func route(t *tenant.Tenant, batch []model.Series) (s seriesByPartition) {
 }
 
 // forward acts as the forwarder and the append handlers: it sends each batch to whoever may lead, again and again.
-func (l *life) forward(t *tenant.Tenant, via uint32, sender model.SenderTag, s seriesByPartition, deadline time.Duration, done func(error)) {
+func (l *life) forward(t *tenant.Tenant, via, source uint32, sender model.SenderTag, s seriesByPartition, deadline time.Duration, done func(error)) {
 	w := l.w
 	var encoded [partitions][]byte
 	for p, batch := range s {
 		if len(batch) > 0 {
-			encoded[p] = batchpkg.Append(nil, t.ID, t.Layout.ShardSize(), sender, batch)
+			encoded[p] = batchpkg.Append(batchpkg.Stamp{Source: source}.Append(nil), t.ID, t.Layout.ShardSize(), sender, batch)
 		}
 	}
 	over := false

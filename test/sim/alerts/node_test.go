@@ -23,11 +23,11 @@ import (
 
 // node is a machine with its disk.
 type node struct {
-	w     *world
-	name  string
-	id    rpc.NodeID
-	skew  time.Duration
-	saved [partitions]savedSnapshot
+	w          *world
+	name, zone string
+	id         rpc.NodeID
+	skew       time.Duration
+	saved      [partitions]savedSnapshot
 	// remembered is what its disk says of the load balancer.
 	remembered ingress.Memory
 	life       *life // nil while it is down
@@ -107,9 +107,11 @@ func (n *node) start() {
 	nodeTime := heartbeat.NewNodeTime(l, 0)
 	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Ingress: l.monitor.Signs,
+		Zone: n.zone, ExternalURL: w.externalURL(), Probe: l.newProbe(), WritesV8: w.writesV8.Load,
 	})
 	l.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l, Time: nodeTime,
+		Tenant:  l.Tenant,
 		Tenants: func() []*tenant.Tenant { return slices.Collect(maps.Values(l.view.Load().tenants)) },
 	})
 	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: nodeTime})
@@ -136,7 +138,10 @@ func (l *life) startHeartbeats() {
 	ctx, l.stopHeartbeats = context.WithCancel(l.ctx)
 	l.launch(ctx, l.sender.Run)
 	l.launch(ctx, l.proposer.Run)
-	if l.w.sign != unwatched {
+	if l.w.externalURL() != "" {
+		l.launch(ctx, l.sender.RunProbes)
+	}
+	if l.w.sign != unwatched && l.w.writesV8.Load() {
 		l.launch(ctx, l.monitor.Run)
 	}
 }

@@ -166,11 +166,11 @@ func (l *life) tellFormerPartitions(t *tenant.Tenant, stored seriesByPartition, 
 			}
 		}
 	}
-	l.forward(t, uint32(l.id), 0, kept, deadline, func(err error) {
+	l.forward(t, uint32(l.id), 0, 0, kept, deadline, func(err error) {
 		if err != nil {
 			done(err)
 		} else {
-			l.forward(t, 0, 0, signedOff, deadline, done)
+			l.forward(t, 0, 0, 0, signedOff, deadline, done)
 		}
 	})
 }

@@ -3,11 +3,13 @@ package alerts
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +31,8 @@ const (
 	// The load balancer's health checks are as docs/on-call.md asks.
 	checkEvery, checkTimeout = 2 * sec, 5 * sec
 )
+
+var allAtV8 = flag.Bool("v8", false, "play every story by the rules of cluster version 8")
 
 func TestSimulation(t *testing.T) {
 	paths := []string{
@@ -61,6 +65,7 @@ func playing(script func(*world)) func(*testing.T, *sim.World) {
 		bubble.Test(t, func(*testing.T) {
 			w := &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
 			w.Sleep = w.sleep
+			w.writesV8.Store(*allAtV8)
 			w.Play(func() { script(w) }, w.describe)
 			for _, n := range w.nodes {
 				n.halt()
@@ -82,6 +87,8 @@ type world struct {
 	catalog *view
 	teams   []*team
 	pager   pager
+	// writesV8 says that the cluster has not been finalized since its upgrade.
+	writesV8 atomic.Bool
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
 	// aloneUntil is when a cluster of one node got its second, or 0.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -43,11 +45,32 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		Await:      func(t *tenant.Tenant, since int64) func() { return n.sender.Await(t, since) },
 		Now:        func() time.Time { return n.sender.Now() },
 		Seed:       n.catalog.Cluster().Seed,
-		Network:    n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Network:    n.network, Logger: n.cfg.Logger,
 	})
-	n.tasks = append(n.tasks, monitor.Run, n.probeRefusingNodes, func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) })
-	n.checked = monitor.Checked
+	keepBalancer := func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) }
+	n.tasks = append(n.tasks, n.whileV8(monitor.Run), n.whileV8(n.probeRefusingNodes), n.whileV8(keepBalancer))
+	n.checked = func(address, userAgent string) {
+		if n.writesV8() {
+			monitor.Checked(address, userAgent)
+		}
+	}
 	return monitor
+}
+
+// whileV8 returns a task that does nothing more once the cluster has been finalized.
+func (n *node) whileV8(task func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		running, stop := context.WithCancel(ctx)
+		var group errgroup.Group
+		if n.writesV8() {
+			group.Go(func() error { return task(running) })
+		}
+		for n.writesV8() && clock.Sleep(ctx, time.Second) {
+		}
+		stop()
+		<-ctx.Done()
+		return group.Wait()
+	}
 }
 
 // keepBalancer saves what the monitor must know after a restart, whenever that has changed.
@@ -94,26 +117,6 @@ func (n *node) probeRefusingNodes(ctx context.Context) error {
 	return nil
 }
 
-// livingMembers returns the members that have a role, leaving out those that the catalog lists as dead.
-func (n *node) livingMembers(role catalog.Role) (ids []rpc.NodeID) {
-	for _, m := range n.catalog.Members() {
-		if m.Has(role) && m.State != catalog.Dead {
-			ids = append(ids, m.ID)
-		}
-	}
-	return ids
-}
-
-// memberIDs includes the members that seem dead, since they may only be cut off.
-func (n *node) memberIDs() (ids []rpc.NodeID) {
-	for _, m := range n.catalog.Members() {
-		if !m.State.Gone() {
-			ids = append(ids, m.ID)
-		}
-	}
-	return ids
-}
-
 // probeOf returns a function that reports whether any node answers at externalURL, or nil if that is empty.
 // If that node is ready, it tells serving which it is.
 func probeOf(externalURL string, serving func(rpc.NodeID)) func(context.Context) bool {
@@ -144,11 +147,12 @@ func probeOf(externalURL string, serving func(rpc.NodeID)) func(context.Context)
 // A monitoredIntake tells the monitor of each live write, and of how it ended.
 type monitoredIntake struct {
 	writeapi.Intake
-	monitor *ingress.Monitor
+	monitor  *ingress.Monitor
+	writesV8 func() bool
 }
 
 func (in monitoredIntake) Accept(ctx context.Context, r intake.Request) (written intake.Written, err error) {
-	if r.Backfill {
+	if r.Backfill || !in.writesV8() {
 		return in.Intake.Accept(ctx, r)
 	}
 	request := in.monitor.Begin(conntrack.Address(ctx), r.Tenant)

@@ -1,0 +1,183 @@
+package heartbeat
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// This file finds the source of each request, and reports to a tenant's partitions which of its sources are heard.
+
+// An Addressing is what a request's headers say of where it comes from.
+type Addressing struct {
+	// Name is its X-Tidemark-Source, and Host the address that its sender was given.
+	Name, Host string
+	// Proxied says that a proxy has added a header of its own.
+	Proxied bool
+}
+
+// A route is a request's source, and its way to this intake.
+type route struct {
+	source string
+	// relayed says that a load balancer chose the intake.
+	relayed bool
+}
+
+// routeOf names a source that has not named itself by the address that it writes to. Every machine has a loopback address, so
+// that stands for this node.
+func (s *Sender) routeOf(a Addressing) route {
+	host := canonicalHost(a.Host)
+	isOwn := host != s.externalHost && (host == s.ownHost || isLoopback(host))
+	if isOwn || host == "" {
+		return route{source: cmp.Or(clip(a.Name), s.cfg.Name)}
+	}
+	return route{source: clip(cmp.Or(a.Name, host)), relayed: a.Proxied || host == s.externalHost}
+}
+
+func canonicalHost(host string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(host), ":80"), ":443")
+}
+
+func hostOf(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return ""
+	}
+	return canonicalHost(u.Host)
+}
+
+func isLoopback(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	if !strings.HasPrefix(name, "127.") && name != "::1" {
+		return name == "localhost" // Parsing a name that is no number would allocate an error for each request.
+	}
+	_, err := netip.ParseAddr(name)
+	return err == nil
+}
+
+// From gives the request's source. It must come before the request's end.
+func (r Request) From(a Addressing) {
+	if r.sender == nil || r.sender.cfg.WritesV8() {
+		return
+	}
+	route := r.sender.routeOf(a)
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.route = route
+	if route.relayed {
+		r.sender.probes.relayedAt = r.sender.mono()
+	}
+}
+
+// Source returns what the request's series are to remember of its source, or zero while the cluster writes version 8.
+func (r Request) Source() uint32 {
+	if r.sender == nil || r.active.source == "" {
+		return 0
+	}
+	return model.SourceID(r.active.source)
+}
+
+// Expired reports that a write was turned away because its token has expired. Some senders keep such points, and try again.
+func (s *Sender) Expired(t *tenant.Tenant, a Addressing, token string) {
+	if s.cfg.WritesV8() {
+		return
+	}
+	source := watermark.Source{Terms: watermark.TermsOf(t), Name: s.routeOf(a).source, Token: clip(token)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tracker.heard.add(source, t.Layout.Partitions(), watermark.Heard{At: s.now()})
+}
+
+// hear notes that a request is with the intake. s.mu must be held.
+func (s *Sender) hear(f *activeRequest, now int64) {
+	if f.source == "" || f.partitions == nil {
+		return
+	}
+	h := watermark.Heard{At: now, Target: f.identity.Host()}
+	if f.covered {
+		h.Age = max(f.began-f.oldest, 0) / second * second
+	}
+	if !f.relayed {
+		h.Home = s.address
+	}
+	s.tracker.heard.add(watermark.Source{Terms: f.terms, Name: f.source}, f.partitions, h)
+}
+
+// A pendingReport is sent with every heartbeat until its partitions have committed one of those.
+type pendingReport struct {
+	watermark.Report
+	partitions []model.Partition
+	first      int64 // the time of the first such heartbeat, or zero
+}
+
+// pendingReports are by tenant.
+type pendingReports map[string][]pendingReport
+
+func (p pendingReports) add(source watermark.Source, partitions []model.Partition, h watermark.Heard) {
+	reports := p[source.Tenant]
+	matches := func(r pendingReport) bool { return r.Name == source.Name && r.Token == source.Token }
+	i := slices.IndexFunc(reports, matches)
+	if i < 0 && len(reports) >= watermark.MaxSources {
+		if source.Token != "" {
+			return
+		}
+		source.Name = ""
+		i = slices.IndexFunc(reports, matches)
+	}
+	if i < 0 {
+		i, reports = len(reports), append(reports, pendingReport{})
+		p[source.Tenant] = reports
+	}
+	reports[i] = pendingReport{Report: watermark.Report{Source: source, Heard: reports[i].With(h)}, partitions: partitions}
+}
+
+// due returns what a heartbeat at this time must carry, each report with the partitions that still lack it.
+func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) {
+	for _, tenant := range slices.Sorted(maps.Keys(p)) {
+		left := p[tenant][:0]
+		for _, r := range p[tenant] {
+			r.first = cmp.Or(r.first, now)
+			if has := func(id model.Partition) bool { return committed[id] >= r.first }; slices.ContainsFunc(r.partitions, has) {
+				r.partitions = slices.DeleteFunc(slices.Clone(r.partitions), has)
+			}
+			if len(r.partitions) > 0 {
+				left = append(left, r)
+			}
+		}
+		if due, p[tenant] = append(due, left...), left; len(left) == 0 {
+			delete(p, tenant)
+		}
+	}
+	return due
+}
+
+// addReports gives each node the reports for the partitions that it holds. Followers get them too, since one may be about to lead.
+func addReports(messages map[rpc.NodeID]*message, reports []pendingReport, placement Placement) {
+	var touched []*message
+	for _, r := range reports {
+		touched = touched[:0]
+		for _, p := range r.partitions {
+			for _, id := range placement.Replicas(p) {
+				m := messages[id]
+				if m == nil {
+					continue
+				}
+				if !slices.Contains(touched, m) {
+					touched = append(touched, m)
+					m.reports, m.reportTargets = append(m.reports, r.Report), append(m.reportTargets, 0)
+					m.lastCount = len(m.reportTargets) - 1
+				}
+				m.reportTargets[m.lastCount]++
+				m.reportTargets = append(m.reportTargets, uint32(p))
+			}
+		}
+	}
+}

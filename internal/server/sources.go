@@ -1,0 +1,65 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+func (n *node) writesV8() bool { return n.catalog.Versions().Current.WritesV8() }
+
+func (n *node) admitsWrites() bool { return n.sender != nil && n.sender.Ready() }
+
+// newProbe returns the probe of an external URL, or nil if that is empty.
+func newProbe(externalURL string) heartbeat.Probe {
+	if externalURL == "" {
+		return nil
+	}
+	target, _ := url.JoinPath(externalURL, "/-/ready") // An address that does not parse fails every probe.
+	clients := map[bool]*http.Client{
+		false: {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}},
+		true:  {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 1, IdleConnTimeout: 5 * time.Second}},
+	}
+	return func(ctx context.Context, keptConnection bool) rpc.NodeID {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+		if err != nil {
+			return 0
+		}
+		response, err := clients[keptConnection].Do(request)
+		if err != nil {
+			return 0
+		}
+		const longestAnswer = 4 << 10
+		_, _ = io.CopyN(io.Discard, response.Body, longestAnswer) // A connection is kept only once its answer has been read.
+		_ = response.Body.Close()
+		node, err := rpc.ParseID(response.Header.Get("X-Tidemark-Node"))
+		if err != nil || (response.StatusCode != http.StatusOK && response.Header.Get(api.AdmitsHeader) == "") {
+			return 0
+		}
+		return node
+	}
+}
+
+// awaitExpired has the partitions wait for the sender of an expired token, unless that expired over a patience ago.
+func (n *node) awaitExpired(r *http.Request, token catalog.Token) {
+	t, known := n.catalog.Tenant(cmp.Or(token.Tenant, r.Header.Get("X-Scope-OrgID")))
+	if known && n.sender != nil && n.time.Now().Sub(time.UnixMilli(token.ExpiresAt)) < t.Settings.Patience() {
+		n.sender.Expired(t, writeapi.AddressingOf(r), strings.TrimSpace(token.ID+" "+token.Name))
+	}
+}
+
+func (n *node) isTokenDeleted(idAndName string) bool {
+	id, _, _ := strings.Cut(idAndName, " ")
+	_, known := n.catalog.Token(id)
+	return !known
+}
