@@ -37,7 +37,13 @@ func (in *Intake) beginUnidentified(r *request) {
 }
 
 // source returns what the request's series are to remember of where it came from.
-func (r *request) source() uint32 { return r.watch.Source() }
+func (r *request) source() uint32 {
+	source := r.watch.Source()
+	if source != 0 && r.MayDrop {
+		source |= model.SourceMayDrop
+	}
+	return source
+}
 
 // noteTenant follows beginUnidentified once r.tenant is set.
 func (r *request) noteTenant() { r.watch.Identify(r.tenant) }

@@ -43,6 +43,8 @@ type Request struct {
 	SenderTag model.SenderTag
 	// Addressing says which source it belongs to.
 	Addressing heartbeat.Addressing
+	// MayDrop is as in model.SourceMayDrop.
+	MayDrop bool
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.

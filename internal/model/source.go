@@ -2,8 +2,11 @@ package model
 
 import "github.com/zeebo/xxh3"
 
-// sourceBits are those of a number that name a source. The highest is free for a flag.
+// sourceBits are those of a number that name a source. The highest is a flag.
 const sourceBits = 1<<31 - 1
+
+// SourceMayDrop is the flag of a request by OTLP. An SDK drops the points that it cannot send within seconds.
+const SourceMayDrop = 1 << 31
 
 // SourceID returns what a series remembers of the source with a name. Its bits are neither all clear nor all set.
 func SourceID(name string) uint32 {

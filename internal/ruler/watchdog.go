@@ -216,11 +216,13 @@ func (w *watchdog) isLateForSilence(ctx context.Context, t *tenant.Tenant, v *ve
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	_, causes := w.cfg.Marks.Explain(ctx, t)
-	isOtherAndOld := func(c heartbeat.Cause) bool { return !c.IsSilence() && w.present()-c.Since > tooLong.Milliseconds() }
-	if slices.ContainsFunc(causes, func(c heartbeat.Cause) bool { return c.IsSilence() }) {
-		v.graceEnds = w.cfg.Clock.Mono() + tooLong
-		if slices.ContainsFunc(causes, isOtherAndOld) {
-			v.graceEnds = 0
+	for _, c := range causes {
+		isBack := c.Reason == watermark.ReasonSourceBack
+		switch {
+		case c.IsSilence(), isBack && v.graceEnds == 0:
+			v.graceEnds = w.cfg.Clock.Mono() + tooLong
+		case !isBack && w.present()-c.Since > tooLong.Milliseconds():
+			return false
 		}
 	}
 	return w.cfg.Clock.Mono() < v.graceEnds

@@ -212,7 +212,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 
 func (s *State) explainDoubts(t Terms) (causes []Cause) {
 	for _, d := range s.doubtsOf(t.Tenant) {
-		w := s.waitOf(d, t)
+		w := s.waitOf(d, t).ForTenant()
 		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: d.from.watermark(t)}
 		switch {
 		case d.closed:

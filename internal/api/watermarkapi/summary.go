@@ -29,6 +29,8 @@ func summarize(c heartbeat.Cause) string {
 		return "the load balancer was down"
 	case watermark.ReasonSourceSilent:
 		return "a source has been silent"
+	case watermark.ReasonSourceBack:
+		return "some agents can get through again, and have yet to retry"
 	case watermark.ReasonLostWithNodes:
 		return "some of your hosts fell silent as several nodes were lost"
 	case watermark.ReasonTokenExpired:

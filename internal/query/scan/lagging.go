@@ -209,7 +209,7 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	write := set.LastWrite(i)
 	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Target: set.ID(i).TargetHash(), Sender: write.Sender, Recorded: write.Via == 0}
 	if !write.Ended {
-		e.Via, e.Roams = write.Via, write.Roams
+		e.Via, e.Roams, e.MayDrop = write.Via, write.Roams, write.Via&model.SourceMayDrop != 0
 	}
 	if len(buffer.Histograms) > 0 {
 		e.Times = slices.Clone(e.Times)
