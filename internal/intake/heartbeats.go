@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 

@@ -114,7 +114,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		MayDrop: strings.HasSuffix(r.URL.Path, "/v1/metrics"),
-		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
+		Seen:    conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 	})
 }
 
