@@ -75,7 +75,6 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-}
 func (c *Config) writesV8() bool { return c.ClusterVersion != nil && c.ClusterVersion().WritesV8() }
 
 // Catalog is this node's copy of the catalog.

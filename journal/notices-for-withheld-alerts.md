@@ -1,0 +1,34 @@
+# How does a team hear of the pages that are withheld?
+
+**Decision.** The early passes say which rules they keep back. The leaders of a tenant's groups pool that, and one of them sends a notice for each set of the rules' labels.
+
+## The problem
+
+A silent source is awaited for two hours, and hosts that were lost with a zone without any timer. If they are dead, that is the outage which most needs a page.
+`TidemarkAlertsDelayed` came after five minutes, with fixed labels, named no alert, and the team could not act on it.
+
+## The options
+
+These were weighed by argument, and only the chosen ones were built.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who sends it? | The first node that withholds anything, after one call to each other node for all its tenants. A healthy cluster makes no call | Each group's leader for itself: they would overwrite each other's list. Asking tenant by tenant: 30,000 tenants, 8 leaders and 24 replicas make 5.8 million calls a round when the load balancer is down |
+| Is the source a label? | No, an annotation. A cut uplink silences all of a tenant's sources, and should page once | A label, by which a second source would page anew. That now only changes the text of the notice that is firing |
+| Would a rule fire that cannot be evaluated early, or whose recorded input waits? | It is taken to, so its notice comes early | Waiting five minutes, for the usual alert on a recorded error ratio |
+| Do series that were never seen hold an aggregate? | For a retry horizon, if the sender is only silent. Absences wait unless a series of another sender vouches for them | Holding every aggregate for two hours. Or holding those in which a series has ended, which is all of them where pods come and go |
+
+The last row is an assumption. A service that moves into a site while that site is cut off can page for being gone.
+
+The first version named every alert that was not yet decided. That included a sum over a healthy site, which was only a horizon late, so its team got a notice and then the page.
+`TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts` found it. A rule is now named only if an awaited series, or a doubt that lasts as long, holds it.
+
+## An SDK's gap
+
+An OpenTelemetry SDK drops an export after ten seconds, so Tidemark's own outage looks like the sender's. Excusing every gap within an outage would also excuse a host that really was down then,
+whose agent would have kept its points. So a series remembers, in a spare bit of its source, that it came by OTLP, and only such a gap is excused. A Collector's series have that bit too.
+
+Only windows inside the gap are excused. Excusing all whose range covers it would mute an hour's error ratio for an hour. The check costs one more query, and only in such a window in which an alert would start or end.
+
+Three cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
+A gap that is read through a recording rule pages. So does one that an early pass reaches while something else still holds the tenant.
