@@ -65,6 +65,7 @@
 - [Where metric metadata lives](metadata.md)
 - [Calling things what the field calls them](names.md)
 - [A newcomer follows the docs](newcomer.md)
+- [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [A pager for each of 30,000 teams](pager.md)
