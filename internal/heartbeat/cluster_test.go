@@ -418,12 +418,14 @@ func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done 
 	r.ProposeWatermark(entry, done)
 }
 
-func (sh shard) HasRunning(selections []watermark.Selection) []bool {
-	running := make([]bool, len(selections))
+func (sh shard) CountRunning(selections []watermark.Selection) []int {
+	running := make([]int, len(selections))
 	for i, of := range selections {
 		for _, s := range sh {
 			fromSource := of.Via == 0 || (model.SameSource(s.Via, of.Via) && !s.Roams())
-			running[i] = running[i] || (s.tenant == of.Tenant && fromSource && of.From <= s.at && s.at <= of.To)
+			if s.tenant == of.Tenant && fromSource && of.From <= s.at && s.at <= of.To {
+				running[i]++
+			}
 		}
 	}
 	return running

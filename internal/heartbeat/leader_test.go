@@ -62,5 +62,5 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
 }
 
-func (*loneLeader) HasRunning(all []watermark.Selection) []bool { return make([]bool, len(all)) }
-func (*loneLeader) TenantsOf(uint32) []string                   { return nil }
+func (*loneLeader) CountRunning(all []watermark.Selection) []int { return make([]int, len(all)) }
+func (*loneLeader) TenantsOf(uint32) []string                    { return nil }

@@ -99,8 +99,8 @@ type WrittenSeries = struct {
 	From, To int64
 }
 
-// HasRunning reports, for each selection, whether any of its series has not ended. It reads the shard's series once.
-func (sh *Shard) HasRunning(selections []WrittenSeries) []bool {
+// CountRunning counts the series of each selection that have not ended. It reads the shard's series once.
+func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	byTenant := make([][]int, len(sh.tenantsByNumber))
@@ -118,9 +118,11 @@ func (sh *Shard) HasRunning(selections []WrittenSeries) []bool {
 			}
 		}
 	}
-	running := make([]bool, len(selections))
+	running := make([]int, len(selections))
 	for i, tally := range tallies {
-		running[i] = tally.Sticky() > 0 || (selections[i].Via == 0 && tally.Through > 0)
+		if running[i] = tally.Through; selections[i].Via != 0 {
+			running[i] = tally.Sticky()
+		}
 	}
 	return running
 }
@@ -136,8 +138,8 @@ func (sh *Shard) TenantsOf(source uint32) (tenants []string) {
 		return WrittenSeries{Tenant: name, Via: source, To: math.MaxInt64}
 	})
 	sh.mu.RUnlock()
-	for i, running := range sh.HasRunning(all) {
-		if running {
+	for i, running := range sh.CountRunning(all) {
+		if running > 0 {
 			tenants = append(tenants, all[i].Tenant)
 		}
 	}

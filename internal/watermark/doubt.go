@@ -71,7 +71,7 @@ func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
 func (s *State) doubtSource(c *source, clock int64) *doubt {
 	d := c.team.openDoubt(c)
 	if d == nil {
-		d = &doubt{source: c, quietFrom: c.last - max(c.gap, Recent), quietTo: never}
+		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never}
 		s.beginDoubt(c.team, d, clock)
 	}
 	return d
@@ -206,14 +206,35 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 	if len(doubts) == 0 {
 		return
 	}
-	for i, running := range shard.HasRunning(selections) {
+	for i, running := range shard.CountRunning(selections) {
 		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
-		case running || (d.lost != nil && s.Clock() <= d.quietTo):
+		case !s.hasMoved(d.source, running) || (d.lost != nil && s.Clock() <= d.quietTo):
 		case d.began == s.now:
 			t.doubts = slices.DeleteFunc(t.doubts, func(other *doubt) bool { return other == d })
 		default:
 			s.closeDoubt(t, d, d.began-recountEvery)
 		}
+	}
+}
+
+// hasMoved reports whether the senders get through, given how many of their series are still silent. c may be nil.
+// A source that has a new name or address leaves behind the series that had just ended without a stale marker.
+func (s *State) hasMoved(c *source, silent int) bool {
+	return silent == 0 || (c != nil && !s.isBlocked(c) && 4*silent <= max(c.series[0], c.series[1]))
+}
+
+// sizeSources counts the series of each named source that is heard.
+func (s *State) sizeSources(shard Shard) {
+	var selections []Selection
+	var sources []*source
+	for _, c := range s.sources {
+		if c.name != "" && c.token == "" && c.verdict == unjudged {
+			selections = append(selections, Selection{Tenant: c.team.Tenant, Via: c.via(), From: c.runningSince(), To: never})
+			sources = append(sources, c)
+		}
+	}
+	for i, running := range shard.CountRunning(selections) {
+		sources[i].series = [2]int{running, sources[i].series[0]}
 	}
 }
 

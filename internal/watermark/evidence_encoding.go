@@ -163,6 +163,7 @@ func (c *source) toProto() *watermarkpb.Source {
 	return &watermarkpb.Source{
 		Serial: c.serial, Name: []byte(c.name), Token: []byte(c.token), First: c.first, Last: c.last, Age: c.age, Gap: c.gap,
 		Target: c.target, SeveralAt: c.severalAt, Home: c.home, MovedAt: c.movedAt, Verdict: uint32(c.verdict),
+		Series: int64(c.series[0]), SeriesBefore: int64(c.series[1]),
 		Pauses: codec.Convert(c.pauses, func(p pause) *watermarkpb.Pause {
 			return &watermarkpb.Pause{Ago: c.last - p.end, Length: p.length, AgeBefore: p.ageBefore}
 		}),
@@ -173,6 +174,7 @@ func sourceFromProto(m *watermarkpb.Source) *source {
 	return &source{
 		serial: m.Serial, name: string(m.Name), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
 		target: m.Target, severalAt: m.SeveralAt, home: m.Home, movedAt: m.MovedAt, verdict: verdict(m.Verdict),
+		series: [2]int{int(m.Series), int(m.SeriesBefore)},
 		pauses: codec.Convert(m.Pauses, func(p *watermarkpb.Pause) pause {
 			return pause{end: m.Last - p.Ago, length: p.Length, ageBefore: p.AgeBefore}
 		}),

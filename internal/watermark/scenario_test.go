@@ -311,5 +311,5 @@ func (s *scenario) mark() {
 }
 
 // The scenarios are of version 8 and before, which ask neither of these.
-func (*scenario) HasRunning(all []Selection) []bool { return make([]bool, len(all)) }
-func (*scenario) TenantsOf(uint32) []string         { return nil }
+func (*scenario) CountRunning(all []Selection) []int { return make([]int, len(all)) }
+func (*scenario) TenantsOf(uint32) []string          { return nil }

@@ -65,6 +65,9 @@ type source struct {
 	home    uint32
 	movedAt int64
 
+	// series is how many it had running at each of the last two full minutes.
+	series [2]int
+
 	verdict verdict
 }
 
@@ -118,7 +121,7 @@ func (c *source) learnGap(h Heard) {
 	}
 	lateness := c.team.Lateness
 	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool {
-		keptPoints := h.At-h.Age < p.end && h.Age > max(lateness, p.ageBefore+lateness/3)
+		keptPoints := h.At-h.Age < p.end && h.Age >= max(lateness*4/5, p.ageBefore+lateness/3)
 		wasOutage := keptPoints && p.end >= h.At-c.team.Horizon
 		return wasOutage || p.end < h.At-max(leastGapMemory, 3*p.length)
 	})
@@ -145,6 +148,9 @@ func (c *source) dueBy() int64 { return c.last + c.gap + c.team.Lateness/5 }
 func (c *source) isOverdue(clock int64) bool {
 	return clock > c.dueBy() && c.last-c.first >= followedAfter
 }
+
+// runningSince is the earliest that a series was last written, if it was running when the source was last heard.
+func (c *source) runningSince() int64 { return c.last - max(c.gap, Recent) }
 
 func (c *source) hasSeveralHosts() bool { return c.severalAt > c.last-max(2*c.gap, Recent) }
 

@@ -33,8 +33,8 @@ type Shard interface {
 	CountSeries(address uint32, since int64) map[string]SeriesCount
 	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
 	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
-	// HasRunning reports, for each selection, whether any of its series has not ended.
-	HasRunning([]Selection) []bool
+	// CountRunning counts the series of each selection that have not ended.
+	CountRunning([]Selection) []int
 	// TenantsOf returns, in order, the tenants with a running series that keeps to a source.
 	TenantsOf(source uint32) []string
 }

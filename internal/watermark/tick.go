@@ -48,6 +48,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	}
 	s.expireTroubles()
 	if s.now/minute != before/minute {
+		s.sizeSources(shard)
 		s.expireTeams()
 		s.expireLateStreams()
 	}

@@ -24,7 +24,7 @@ type randomSeries struct {
 	sticky bool
 }
 
-func (randomShard) HasRunning(all []Selection) []bool                { return make([]bool, len(all)) }
+func (randomShard) CountRunning(all []Selection) []int               { return make([]int, len(all)) }
 func (randomShard) TenantsOf(uint32) []string                        { return nil }
 func (randomShard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 

@@ -1439,6 +1439,8 @@ type Source struct {
 	MovedAt   int64                  `protobuf:"varint,12,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// 0 if its present silence has not been judged, 1 if it was as overdue, and 2 if it was for good.
 	Verdict       uint32 `protobuf:"varint,13,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Series        int64  `protobuf:"varint,14,opt,name=series,proto3" json:"series,omitempty"`
+	SeriesBefore  int64  `protobuf:"varint,15,opt,name=series_before,json=seriesBefore,proto3" json:"series_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1562,20 @@ func (x *Source) GetMovedAt() int64 {
 func (x *Source) GetVerdict() uint32 {
 	if x != nil {
 		return x.Verdict
+	}
+	return 0
+}
+
+func (x *Source) GetSeries() int64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Source) GetSeriesBefore() int64 {
+	if x != nil {
+		return x.SeriesBefore
 	}
 	return 0
 }
@@ -2844,7 +2860,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\asources\x18\x02 \x03(\v2\x1a.tidemark.watermark.SourceR\asources\x121\n" +
 	"\x06doubts\x18\x03 \x03(\v2\x19.tidemark.watermark.DoubtR\x06doubts\x123\n" +
 	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x122\n" +
-	"\x06failed\x18\x05 \x01(\v2\x1a.tidemark.watermark.MomentR\x06failed\"\xcb\x02\n" +
+	"\x06failed\x18\x05 \x01(\v2\x1a.tidemark.watermark.MomentR\x06failed\"\x88\x03\n" +
 	"\x06Source\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -2860,7 +2876,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	" \x01(\x03R\tseveralAt\x12\x12\n" +
 	"\x04home\x18\v \x01(\aR\x04home\x12\x19\n" +
 	"\bmoved_at\x18\f \x01(\x03R\amovedAt\x12\x18\n" +
-	"\averdict\x18\r \x01(\rR\averdict\"P\n" +
+	"\averdict\x18\r \x01(\rR\averdict\x12\x16\n" +
+	"\x06series\x18\x0e \x01(\x03R\x06series\x12#\n" +
+	"\rseries_before\x18\x0f \x01(\x03R\fseriesBefore\"P\n" +
 	"\x05Pause\x12\x10\n" +
 	"\x03ago\x18\x01 \x01(\x03R\x03ago\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1d\n" +

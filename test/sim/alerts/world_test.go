@@ -40,7 +40,7 @@ func TestSimulation(t *testing.T) {
 		"joined", "drained", "lost_for_good", "wiped", "goodbye", "resharded", "resharded_without_catalog",
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
 		"message_relayed", "heartbeat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
-		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
+		"held_by_source_silent", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved",
 	}
 	sim.Run(t, paths, playing((*world).script))
