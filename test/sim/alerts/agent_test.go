@@ -3,7 +3,6 @@ package alerts
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -25,11 +24,8 @@ type agent struct {
 	cores         []model.Labels
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
-	direct bool
-	// source is its X-Tidemark-Source, if it sends one.
-	source string
-	// Until cutUntil, its requests are lost on their way.
-	cutUntil time.Duration
+	direct           bool
+	movedToFirstZone bool
 	// besideBalancer says that it does so from the load balancer's own address.
 	besideBalancer bool
 
@@ -187,11 +183,8 @@ func (b *batch) try() {
 		r.fail("no connection")
 		return
 	}
-	r.addressing = heartbeat.Addressing{Name: b.source, Host: balancerAddress, Proxied: w.forwardedFor}
-	if w.pinned || b.direct {
-		r.addressing = heartbeat.Addressing{Name: b.source, Host: strings.TrimPrefix(l.name, "http://")}
-	}
-	if (!b.direct && w.Now < l.unreachedUntil) || w.Now < b.cutUntil {
+	r.addressing = b.addressingOf(l)
+	if (!b.direct && w.Now < l.unreachedUntil) || b.isCutOff() {
 		w.After(sendTimeout, func() { r.fail("timeout") })
 		return
 	}

@@ -70,9 +70,6 @@ func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) 
 // A flood keeps one node's accept queue full, which the node reports with each heartbeat. Meanwhile a host dies.
 func TestAFloodOfConnectionsHoldsNoDeadHostsPage(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "H20", "no page") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
 		w.Every(sec/2, func() { w.nodes[0].life.sender.Missed("its accept queue stays full") })
 		w.Pass(30 * sec)
@@ -205,9 +202,6 @@ func loseTheWayToANodeBesideHosts(t *testing.T, count int) {
 
 func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F22", "early watermark") {
-		return
-	}
 	loseTheWayToANode(t, 3, scrapeEvery, true)
 }
 
@@ -236,9 +230,6 @@ func TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood(t *testing.T) {
 // The same pods, which leave no request hanging, so that nothing is late.
 func TestPodsThatCheckANodeAndEndDelayNoAlerts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "H28", "the pods' tenant is .* late") {
-		return
-	}
 	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
 		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
 		team, end := w.teams[0], w.Now+3*time.Minute

@@ -105,7 +105,7 @@ func (l *life) newProbe() heartbeat.Probe {
 	return func(ctx context.Context, kept bool) rpc.NodeID {
 		id, _ := await(ctx, l, fmt.Sprint("probe ", kept), func(answer func(rpc.NodeID, error)) {
 			switch to := w.balance(); {
-			case to == nil || to.closed:
+			case to == nil || to.closed || l.blind:
 				answer(0, nil)
 			case w.Now >= to.unreachedUntil:
 				to.after(max(to.starvedUntil-w.Now, 0), func() { answer(to.admitsAs(), nil) })

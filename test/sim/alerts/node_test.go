@@ -35,6 +35,8 @@ type node struct {
 	refuses bool
 	endedAt time.Duration
 
+	// blind says that it has no route to the load balancer.
+	blind bool
 	// healthy is the load balancer's opinion.
 	healthy, retired bool
 	uninformedUntil  time.Duration

@@ -24,7 +24,19 @@ var (
 
 // playOutage tells a story of a healthy cluster with so many tenants of five hosts each.
 func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
+	sim.RunFewer(t, 3, nil, playing(outageStory(nodes, tenants, watchedBy, pinned, s, story)))
+}
+
+// playOutageAtV8 is playOutage for a cluster that has not been finalized.
+func playOutageAtV8(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
 	sim.RunFewer(t, 3, nil, playing(func(w *world) {
+		w.writesV8.Store(true)
+		outageStory(nodes, tenants, watchedBy, pinned, s, story)(w)
+	}))
+}
+
+func outageStory(nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) func(*world) {
+	return func(w *world) {
 		w.sign = watchedBy
 		w.found(nodes)
 		w.pinned = pinned
@@ -41,7 +53,7 @@ func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s
 		w.Pass(92 * sec) // The fault begins at 1m40s.
 		story(w)
 		w.Pass(3 * time.Minute)
-	}))
+	}
 }
 
 // cutOffSenders has the senders reach nothing for a while. They go on measuring, and deliver it all afterwards.
@@ -342,9 +354,6 @@ func TestAHostThatDiesWithANodeThatNobodySawEndPages(t *testing.T) {
 // No lifeline tells that the node has not ended, as when a proxy has closed it.
 func TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P14", "false page|early watermark") {
-		return
-	}
 	keepToANodeBehindAFirewall(t, rpc.ErrConnectionRefused)
 }
 
@@ -406,9 +415,6 @@ func TestAYoungPodThatKnowsOnlyOneNodeIsAwaited(t *testing.T) {
 // A node is cut off, and the senders get round it for 45 s before they keep to it.
 func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F17", "false page|early watermark") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
 		for _, other := range w.nodes[1:] {
 			w.cutLink(w.nodes[0], other, w.Now+5*time.Minute)
@@ -422,9 +428,6 @@ func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
 // The senders' way to the load balancer is cut for a minute, while its health checks go on. There is only one tenant.
 func TestALoneTenantWhoseSendersReachNothingPagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P16", "early watermark") {
-		return
-	}
 	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
 		cutOffSenders(w, time.Minute)
 		w.Pass(time.Minute)

@@ -17,6 +17,7 @@ type pager struct {
 	// stragglersUntil is the time until which a request may come after ones that were sent later.
 	stragglersUntil time.Duration
 
+	noticed         time.Duration // when it first heard of a silent source
 	truths          map[alertOn]*truth
 	paged, resolved map[page]time.Duration // when first
 	firing          map[alertOn]int64      // since when
@@ -69,6 +70,11 @@ const straggling = 30 * sec
 
 func (w *world) hear(n notice) {
 	p, pager := page{alertOn{n.Labels["alertname"], cmp.Or(n.Labels["host"], n.Labels["service"])}, n.StartsAt.UnixMilli()}, &w.pager
+	if p.alert == "TidemarkSourceSilent" {
+		w.count("noticed", pager.noticed == 0)
+		pager.noticed = cmp.Or(pager.noticed, w.Now)
+		return
+	}
 	if p.alert == "TidemarkAlertsDelayed" {
 		return
 	}
