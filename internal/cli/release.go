@@ -11,7 +11,7 @@ import (
 )
 
 func releaseCommand(c *invocation) *cobra.Command {
-	const short = "Stop waiting for a silent source, or for all late data; alerts may then fire on data that is only late"
+	const short = "Stop waiting for one source, or for all; alerts may then fire on data that is only late"
 	cmd := action("release [SOURCE]", short, 0, 1, func(args []string) error {
 		path := "/api/v1/watermark/release?" + url.Values{"source": args}.Encode()
 		s, err := call[watermarkapi.Status](c, http.MethodPost, path, nil)

@@ -28,7 +28,8 @@ const (
 	gapAlert    = "TidemarkOutageGap"
 	// noticeEvery is how often the notices are made anew.
 	noticeEvery = 2 * announce.Every
-	// latestUrgentNotice bounds the wait before a notice for an alert that would fire, which is otherwise the retry horizon.
+	// latestUrgentNotice bounds the wait before a notice for an alert that would fire, which is otherwise the retry
+	// horizon.
 	latestUrgentNotice = 2 * time.Minute
 	// outlooksAtOnce keeps the messages small, since they share a connection with heartbeats.
 	outlooksAtOnce = 500
@@ -97,8 +98,9 @@ func (h *herald) round(ctx context.Context) (notices []announce.Notice) {
 			}
 			var alerts []notify.Alert
 			alerts, h.final[t.ID] = h.compose(reports[t.ID], &outlooks[i], h.present())
+			role := announce.RoleOfReplica(reports[t.ID].speaker == h.cfg.Network.Self())
 			for _, a := range alerts {
-				h.firing[noticeKey{t.ID, string(a.Labels)}] = announce.RoleOfReplica(reports[t.ID].speaker == h.cfg.Network.Self())
+				h.firing[noticeKey{t.ID, string(a.Labels)}] = role
 				notices = append(notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
 			}
 		}
@@ -106,7 +108,8 @@ func (h *herald) round(ctx context.Context) (notices []announce.Notice) {
 	return notices
 }
 
-// silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is awaited.
+// silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is
+// awaited.
 func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
 	if len(o.Waits) == 0 {
 		return nil, true
@@ -173,7 +176,8 @@ func gapNotices(r unpagedReport, _ *watermark.Outlook, now int64) (alerts []noti
 
 // listNames joins the different ones among some names, in order.
 func listNames(names []string, separator string) string {
-	names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(s string) bool { return s == "" })
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	names = slices.DeleteFunc(names, func(s string) bool { return s == "" })
 	if len(names) > maxNamesListed {
 		names = append(names[:maxNamesListed], fmt.Sprintf("and %d more", len(names)-maxNamesListed))
 	}

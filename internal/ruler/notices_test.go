@@ -20,7 +20,9 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 		o.Horizon = 90_000
 		o.Unseen = max(o.Tenant, o.Limit-o.Horizon)
 		o.Troubles[0].Strangers = true
-		o.Waits = []watermark.Wait{{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]}}
+		o.Waits = []watermark.Wait{
+			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
+		}
 	}
 }
 
@@ -93,7 +95,8 @@ func TestASilentSourceThatNoAlertReadsIsNoticedAfterFiveMinutes(t *testing.T) {
 
 func TestOnlyThePagesThatWaitedForASourceSayThatItWasGivenUp(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := withASilentSource(t, `{alert: High, expr: load > 5}, {alert: Sum, expr: sum(load) > 9}, {alert: Next, expr: next}`)
+		w := withASilentSource(t, `{alert: High, expr: load > 5}, {alert: Sum, expr: sum(load) > 9},
+			{alert: Next, expr: next}`)
 		w.send("next 300-400=1")
 		require.Contains(t, w.runTo(250), `High{host="a"`)
 		wait := w.outlook().Waits[0]
@@ -118,7 +121,8 @@ func TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged(t *testing.T) {
 		w.send(`load{host="sdk",otel_scope_name="s"} 0-100=9 149-2000=9
 			load{host="dead",otel_scope_name="s"} 0-100=1 200-2000=1
 			load{host="agent"} 0-100=1 149-2000=1`)
-		w.load(`{name: g, interval: 10s, rules: [`+hostSilent+`{}}, {alert: High, expr: 'last_over_time(load[10s]) > 5'}]}`, 0)
+		w.load(`{name: g, interval: 10s, rules: [`+hostSilent+`{}},
+			{alert: High, expr: 'last_over_time(load[10s]) > 5'}]}`, 0)
 		w.load(`{name: h, interval: 10s, rules: [{alert: Gone, expr: 'absent_over_time(load{host="sdk"}[30s])'}]}`, 1)
 		require.Contains(t, w.runTo(100), "High")
 		w.fail("sender", true)

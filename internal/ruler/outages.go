@@ -10,12 +10,14 @@ import (
 const (
 	// maxOutages is how many a tenant's jobs remember.
 	maxOutages = 16
-	// outageSeam, in milliseconds, joins two spans. A node that has just started turns senders away for a few seconds more.
+	// outageSeam, in milliseconds, joins two spans. A node that has just started turns senders away for a few seconds
+	// more.
 	outageSeam = 5000
 )
 
 // outages are the latest spans in which Tidemark may have failed a tenant's requests, in order. Each holds the tenant
-// for a retry horizon, so whoever evaluates its windows has seen it in an outlook, unless it has only just begun to lead.
+// for a retry horizon, so whoever evaluates its windows has seen it in an outlook, unless it has only just begun to
+// lead.
 type outages []watermark.Span
 
 // with returns the outages with those that an outlook shows. It changes nothing in place.

@@ -56,7 +56,8 @@ type Config struct {
 	Notifier   *notify.Client
 	// SilentFor, if set, is rpc.Network.SilentFor. Only the lists of rules and alerts go by it.
 	SilentFor func(rpc.NodeID) time.Duration
-	// Members, if set, lists the nodes that have not left for good. Without it, this node takes itself to reach a majority.
+	// Members, if set, lists the nodes that have not left for good. Without it, this node takes itself to reach a
+	// majority.
 	Members func() []rpc.NodeID
 	// Partitions is how many the cluster has.
 	Partitions int

@@ -17,7 +17,8 @@ func TestATenantIsToldOfADelayEvenIfAllReplicasOfItsGroupAreDown(t *testing.T) {
 		assert.Empty(t, w.runTo(600))
 		w.fail("all replicas", true)
 		assert.Empty(t, w.runTo(600+int(tooLong/time.Second)))
-		assert.Equal(t, `a: TidemarkAlertsDelayed{severity="critical"} fires: log: no replica of partition 1 answers`+"\n",
+		assert.Equal(t,
+			`a: TidemarkAlertsDelayed{severity="critical"} fires: log: no replica of partition 1 answers`+"\n",
 			w.runTo(1000))
 
 		w.fail("all replicas", false)
@@ -45,7 +46,8 @@ func TestTheOperatorIsToldOfADelayByTheLastNodeThatRuns(t *testing.T) {
 	})
 }
 
-// The first node holds no replica, and reaches nothing but receivers that only take alerts. The others evaluate on time.
+// The first node holds no replica, and reaches nothing but receivers that only take alerts. The others evaluate on
+// time.
 func TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")

@@ -85,7 +85,8 @@ func (b *unpagedBook) byTenant(mono time.Duration) map[string]unpaged {
 	return all
 }
 
-// noteWithheld is called while senders are awaited. If no rule is withheld, an entry without a name has the wait noticed.
+// noteWithheld is called while senders are awaited. If no rule is withheld, an entry without a name has the wait
+// noticed.
 func (s *step) noteWithheld(withheld []rules.Unpaged) {
 	if len(withheld) == 0 {
 		withheld = []rules.Unpaged{{}}
@@ -143,9 +144,10 @@ func (s *Scheduler) gatherUnpaged(ctx context.Context, tenants []*tenant.Tenant)
 	answers := make([]map[string]unpaged, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
+		asked := questions[node]
 		asking.Go(func() {
 			// The groups of a node that does not answer get another leader, who will have them next time.
-			answers[i], _ = rpc.CallJSON[map[string]unpaged](ctx, s.cfg.Network, node, rpc.Read, methodUnpaged, questions[node])
+			answers[i], _ = rpc.CallJSON[map[string]unpaged](ctx, s.cfg.Network, node, rpc.Read, methodUnpaged, asked)
 		})
 	}
 	asking.Wait()

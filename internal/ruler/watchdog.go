@@ -72,7 +72,8 @@ func (w *watchdog) run(ctx context.Context) {
 		return announce.Speaker
 	})
 	announce.KeepInLogs(announcer, delayedAlert, w.cfg.Replicas)
-	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, func(announce.Notice) announce.Role { return announce.Speaker })
+	speaksForItself := func(announce.Notice) announce.Role { return announce.Speaker }
+	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, speaksForItself)
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
 			toOperator.Announce(ctx, w.present(), w.forOperator())

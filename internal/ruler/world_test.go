@@ -125,7 +125,10 @@ func (w *world) start(i int) {
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
-		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, URLs: []string{"http://operator"}}),
+		Notifier: notify.NewClient(notify.Config{
+			URLs: []string{"http://operator"}, TenantURLs: func(string) []string { return w.destinations },
+			Pagers: &w.pager, Transport: w,
+		}),
 		SilentFor: n.network.SilentFor,
 		Members:   func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {

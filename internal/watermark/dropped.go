@@ -13,7 +13,8 @@ type Outages struct {
 // MayLeaveGapAt reports whether a series whose points were dropped in the span can still lack one at a time.
 func (s Span) MayLeaveGapAt(t int64) bool { return s.From <= t && t-longestInterval <= s.To }
 
-// Dropped returns the time of the point before a series' first gap of which all the missing points were due in one outage.
+// Dropped returns the time of the point before a series' first gap of which all the missing points were due in one
+// outage.
 func (o Outages) Dropped(e Evidence) (after int64, found bool) {
 	if len(o.Spans) == 0 || !e.MayDrop {
 		return 0, false

@@ -34,7 +34,7 @@ func (w Wait) Remedy() string {
 	case ReasonTokenExpired:
 		return "Give the sender a new token, and its alerts catch up. If it is not wanted, delete the old token."
 	case ReasonLostWithNodes:
-		return "Check whether the silent hosts are up. If they are, their alerts catch up once they get through." + release
+		return "Check whether the silent hosts are up. Once they get through, the alerts catch up." + release
 	}
 	return "Check the source's senders and their network. Once they get through, the alerts catch up." + release
 }

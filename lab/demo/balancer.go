@@ -13,7 +13,8 @@ import (
 	"github.com/harborlight/tidemark/lab/agents"
 )
 
-// A balancer stands in for the load balancer that a cluster should have. It passes each request to a node that is ready.
+// A balancer stands in for the load balancer that a cluster should have. It passes each request to a node that is
+// ready.
 type balancer struct {
 	ready atomic.Pointer[[]string]
 }

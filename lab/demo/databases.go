@@ -36,7 +36,7 @@ func (d database) send(ctx context.Context, node string, began time.Time) {
 		phase := next.Sub(began) % cycle
 		queue = append(queue, d.scrape(next, phase))
 		breaks := d.badLink && phase >= disksFill && phase < linkMends
-		for len(queue) > 0 && upload(ctx, node, queue[0], breaks) {
+		for len(queue) > 0 && d.upload(ctx, node, queue[0], breaks) {
 			queue = queue[1:]
 		}
 	}
@@ -54,7 +54,7 @@ func (d database) scrape(at time.Time, phase time.Duration) []byte {
 }
 
 // upload reports whether the node took the body. An upload that breaks lacks its last byte.
-func upload(ctx context.Context, node string, body []byte, breaks bool) bool {
+func (d database) upload(ctx context.Context, node string, body []byte, breaks bool) bool {
 	var content io.Reader = bytes.NewReader(body)
 	if breaks {
 		content = io.MultiReader(bytes.NewReader(body[:len(body)-1]), iotest.ErrReader(io.ErrUnexpectedEOF))
@@ -65,6 +65,7 @@ func upload(ctx context.Context, node string, body []byte, breaks bool) bool {
 	}
 	req.ContentLength = int64(len(body))
 	req.Header.Set("X-Scope-OrgID", shownTenant)
+	req.Header.Set("X-Tidemark-Source", d.host)
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return false

@@ -65,8 +65,8 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 	rest.JSON(w, http.StatusOK, status)
 }
 
-// readSource refuses whatever it does not understand, since a source that is overlooked would release all the others too.
-// It goes by the body and not by its type, which is a form's if curl sent the JSON.
+// readSource refuses whatever it does not understand, since a source that is overlooked would release all the others
+// too. It goes by the body and not by its type, which is a form's if curl sent the JSON.
 func readSource(w http.ResponseWriter, r *http.Request) (string, error) {
 	const maxBytes = 4096
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))

@@ -113,8 +113,8 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
+		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 		MayDrop: strings.HasSuffix(r.URL.Path, "/v1/metrics"),
-		Seen:    conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 	})
 }
 

@@ -32,7 +32,8 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		evidence.MayDrop = s.Metric.Has("otel_scope_name")
 		if after, dropped := o.Outages.Dropped(evidence); dropped {
 			mark = min(mark, max(after, o.Tenant))
-			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Dropped: true})
+			ls := model.FromPrometheus(s.Metric)
+			lagging = append(lagging, query.LaggingSeries{Labels: ls, Watermark: mark, Dropped: true})
 		} else if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
 			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})
 		}
@@ -40,7 +41,8 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 	return lagging
 }
 
-// Omit returns the selected series that query.Options.CompleteBeyond leaves, and marks the others among the lagging ones.
+// Omit returns the selected series that query.Options.CompleteBeyond leaves, and marks the others among the lagging
+// ones.
 func Omit(selected promql.Matrix, lagging []query.LaggingSeries, completeBeyond int64) promql.Matrix {
 	omitted := map[string]bool{}
 	for i, d := range lagging {

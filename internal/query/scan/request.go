@@ -178,7 +178,8 @@ func DecodeRequest(body []byte) (*Request, error) {
 		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
 		q.Outlook.Outages.At = m.OutagesAt
 		for ends := range slices.Chunk(m.Outages, 2) {
-			q.Outlook.Outages.Spans = append(q.Outlook.Outages.Spans, watermark.Span{From: ends[0], To: ends[len(ends)-1]})
+			span := watermark.Span{From: ends[0], To: ends[len(ends)-1]}
+			q.Outlook.Outages.Spans = append(q.Outlook.Outages.Spans, span)
 		}
 		if err := r.Finish(); err != nil {
 			return nil, err

@@ -84,7 +84,8 @@ func (e *replay) refreshDue(b *base) bool {
 	if e.outlook.Limit < e.progress.hurryUntil {
 		pause = settleAfter / 6
 	}
-	lacksSeries := len(b.lagging)+len(b.refused)+len(b.lingering) > 0 || min(b.unseen, b.strangers.ofAny) < b.next+e.Wait
+	lacksSeries := len(b.lagging)+len(b.refused)+len(b.lingering) > 0 ||
+		min(b.unseen, b.strangers.ofAny) < b.next+e.Wait
 	return lacksSeries && e.outlook.Limit-b.replayedAt >= pause
 }
 

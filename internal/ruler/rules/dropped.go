@@ -20,7 +20,8 @@ func (w *Window) SetOutages(outages []watermark.Span) { w.outages = outages }
 // Excused returns the names of the alerts that would have started in the window, but for an outage.
 func (w *Window) Excused() []string { return w.excused }
 
-// excuseDropped makes the breaches agree with the alerts before the window, wherever dropped points could be the difference.
+// excuseDropped makes the breaches agree with the alerts before the window, wherever dropped points could be the
+// difference.
 func (w *Window) excuseDropped(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) error {
@@ -42,7 +43,8 @@ func (w *Window) excuseDropped(
 	if err != nil && !isFault(err) {
 		return err
 	}
-	marks := r.analysis.watermarks(&outlook, slices.DeleteFunc(lagging, func(d query.LaggingSeries) bool { return !d.Dropped }))
+	dropped := slices.DeleteFunc(lagging, func(d query.LaggingSeries) bool { return !d.Dropped })
+	marks := r.analysis.watermarks(&outlook, dropped)
 	for _, ls := range changed {
 		if marks.of(ls) > at {
 			continue

@@ -16,10 +16,12 @@ const (
 // An EarlyStatus tells people how far a rule has been evaluated ahead of its group, and which series it has had to leave out.
 type EarlyStatus struct {
 	Through int64 `json:"through"`
-	// Awaited counts the series whose own points were awaited in that window. Examples has those that are furthest behind.
+	// Awaited counts the series whose own points were awaited in that window. Examples has those that are furthest
+	// behind.
 	Awaited  int                   `json:"awaited,omitempty"`
 	Examples []query.LaggingSeries `json:"examples,omitempty"`
-	// Unproven counts the other series that were not known to be complete: they are new, have ended, or may have new siblings.
+	// Unproven counts the other series that were not known to be complete: they are new, have ended, or may have new
+	// siblings.
 	Unproven int `json:"unproven,omitempty"`
 }
 

@@ -41,7 +41,8 @@ func withGivenUpNote(annotations model.Labels, note string) model.Labels {
 // SetGivenUp tells the window of the waits that have ended without their data.
 func (w *Window) SetGivenUp(waits []watermark.Wait) { w.givenUp = waits }
 
-// noteGivenUp annotates the breaches that start to fire in this window. An alert that has paged keeps the note that it had.
+// noteGivenUp annotates the breaches that start to fire in this window. An alert that has paged keeps the note that it
+// had.
 func (w *Window) noteGivenUp(r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule) {
 	for key, a := range breaches {
 		old := before.Alerts[key]

@@ -41,7 +41,8 @@ func (e *replay) newInevitability(arrived *result, from *base) *inevitability {
 	return n
 }
 
-// advance takes a window's breaches and its decided transitions, and returns the other alerts that must be firing by then.
+// advance takes a window's breaches and its decided transitions, and returns the other alerts that must be firing by
+// then.
 func (n *inevitability) advance(
 	ctx context.Context, window int64, breaches map[string]rulestate.Alert, decided []rulestate.Transition,
 ) (found []rulestate.Transition, _ error) {

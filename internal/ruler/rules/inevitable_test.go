@@ -114,7 +114,8 @@ func (h *heldTenant) story() string {
 
 func windowAt(n int) int64 { return heldAt + int64(n)*scrapeEvery }
 
-// scraped returns a series of x up to a window. It has the values in turn from the first held window on, and the last for good.
+// scraped returns a series of x up to a window. It has the values in turn from the first held window on, and the last
+// for good.
 func scraped(zone string, through int, values ...float64) promql.Series {
 	s := promql.Series{Metric: labels.FromStrings("__name__", "x", "job", "node", "instance", zone+"1", "zone", zone)}
 	for at := int64(firstScrape); at <= windowAt(through); at += scrapeEvery {
@@ -211,7 +212,8 @@ func randomVector(r *rand.Rand, depth int) string {
 			`label_replace(%s, "zone", "0", "core", "1")`,
 		), operand())
 	case 5:
-		return fmt.Sprint(oneOf(r, "max", "min", "count", "sum", "avg", "present"), "_over_time(", operand(), "[30s:10s])")
+		operator := oneOf(r, "max", "min", "count", "sum", "avg", "present")
+		return fmt.Sprint(operator, "_over_time(", operand(), "[30s:10s])")
 	}
 	grouping := oneOf(r, "", "", " by (zone)", " by (host)", " without (host)")
 	return fmt.Sprint(oneOf(r, "max", "max", "min", "min", "count", "group", "sum", "avg"), grouping, operand())

@@ -82,7 +82,8 @@ type influence struct {
 	survives moves
 }
 
-// isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join them.
+// isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join
+// them.
 func (in influence) isHarmless() bool { return in.exposure != unexposed && in.survives.has(appears) }
 
 func (in influence) selects(ls model.Labels) bool {

@@ -23,7 +23,8 @@ type moves uint8
 const (
 	// appears adds an element, with any value.
 	appears moves = 1 << iota
-	// rises raises a value. NaN and -Inf may become any float, since max ignores the one, and + can turn the other into it.
+	// rises raises a value. NaN and -Inf may become any float, since max ignores the one, and + can turn the other into
+	// it.
 	rises
 	// falls is the mirror image of rises.
 	falls

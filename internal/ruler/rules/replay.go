@@ -220,7 +220,8 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 // An alert that was pending across a doubtful window waits as well, since that window might have reset it.
 // So does all that follows an undecided transition, for a series that vouches later must not let a replay skip it.
 func (e *replay) certain(t rulestate.Transition) bool {
-	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers.ofAny) || e.outlook.Recorded != 0)
+	unseen := min(e.marks.outlook.Unseen, e.marks.strangers.ofAny)
+	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= unseen || e.outlook.Recorded != 0)
 	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
 	waits := kept || edited
 	if t.Firing() {
