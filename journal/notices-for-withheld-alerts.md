@@ -18,7 +18,9 @@ These were weighed by argument, and only the chosen ones were built.
 | Would a rule fire that cannot be evaluated early, or whose recorded input waits? | It is taken to, so its notice comes early | Waiting five minutes, for the usual alert on a recorded error ratio |
 | Do series that were never seen hold an aggregate? | For a retry horizon, if the sender is only silent. Absences wait unless a series of another sender vouches for them | Holding every aggregate for two hours. Or holding those in which a series has ended, which is all of them where pods come and go |
 
-The last row is an assumption. A service that moves into a site while that site is cut off can page for being gone.
+The last row is an assumption, and as first built it went too far. In the simulation a pod moved to a site that was cut off, and `count by (service) (...) < 5` paged falsely, which 8159ec6b would not have done.
+So a count or sum that fires for being low now waits for a silent source, if a series of its group has a gap. `TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed` has both sides.
+It does not wait for a lost zone, to which nothing moves, nor if a recording rule does the counting.
 
 The first version named every alert that was not yet decided. That included a sum over a healthy site, which was only a horizon late, so its team got a notice and then the page.
 `TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts` found it. A rule is now named only if an awaited series, or a doubt that lasts as long, holds it.

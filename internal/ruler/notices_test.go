@@ -30,7 +30,9 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 func withASilentSource(t *testing.T, groups ...string) *world {
 	w := newWorld(t, "http://a")
 	w.send(`load{host="a",site="us",team="x"} 0-120=1 120-2000=9
-		load{host="b",late="yes",site="eu",team="y"} 0-150=1 150-170=9 170-2000=1`)
+		load{host="b",late="yes",site="eu",team="y"} 0-150=1 150-170=9 170-2000=1
+		pods{host="c"} 0-130=2
+		pods{host="d"} 0-2000=1`)
 	for i, list := range groups {
 		w.load(fmt.Sprintf("{name: g%d, interval: 10s, rules: [%s]}", i, list), i%partitions)
 	}
@@ -136,5 +138,16 @@ func TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged(t *testing.T) {
 		w.delete("g")
 		w.delete("h")
 		assert.Contains(t, w.runTo(1120), gapAlert+`{severity="warning"} resolved`)
+	})
+}
+
+// Host c ends at 130 s, and may have moved to the silent source.
+func TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Thin, expr: count(pods) < 2}, {alert: Short, expr: 2 - sum(pods) > 0},
+			{alert: Ratio, expr: 'sum(pods) / count(pods) < 1.2'}, {alert: Gone, expr: 'absent(pods{host="c"})'},
+			{alert: Whole, expr: 'sum(-load{site="us"}) < -5'}`)
+		pages := w.runTo(300)
+		assert.Regexp(t, `^a: Gone.*\na: Ratio.*\na: `+silentAlert+`.*may_fire="Short, Thin".*\na: Whole.*\n$`, pages)
 	})
 }

@@ -171,7 +171,12 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 		}
 		c.Reason = ReasonRefused
 		c.Refusal = o.reason
-		c.Detail = fmt.Sprintf("%s refused sender %s (%s); its retry is awaited for %s more", intake, o.sender, why, span(p.until-s.Clock()))
+		verb := "refused"
+		if p.kind == Failed && o.reason == "unavailable" {
+			verb = "could not finish a request of" // Its sender broke off.
+		}
+		c.Detail = fmt.Sprintf("%s %s sender %s (%s); its retry is awaited for %s more",
+			intake, verb, o.sender, why, span(p.until-s.Clock()))
 	case InFlight:
 		c.Reason = ReasonInFlight
 		c.Detail = fmt.Sprintf("%s has not yet acknowledged a request of sender %s", intake, o.sender)

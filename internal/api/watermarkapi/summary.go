@@ -14,7 +14,7 @@ func summarize(c heartbeat.Cause) string {
 		if strings.HasPrefix(c.Refusal, "max_") {
 			return "an agent is over your limit " + c.Refusal
 		}
-		return "an agent was turned away, and has yet to retry"
+		return "an agent's write was turned away or broke off, and it has yet to retry"
 	case watermark.ReasonInFlight:
 		return "an agent's write is taking long"
 	case watermark.ReasonBacklog:

@@ -146,10 +146,14 @@ func senderTag(r *http.Request) model.SenderTag {
 // sender names who to look at when a request holds a watermark. A sender that lies can mislead only its own tenant.
 func sender(r *http.Request) string {
 	const longest = 64
+	address := r.RemoteAddr
 	if first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ","); first != "" && len(first) <= longest {
-		return first
+		address = first
 	}
-	return r.RemoteAddr
+	if name := r.Header.Get("X-Tidemark-Source"); name != "" && len(name) <= longest {
+		return name + " at " + address
+	}
+	return address
 }
 
 // fail answers in plain text, which senders copy into their logs.

@@ -111,7 +111,8 @@ func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries)
 		return math.MaxInt64
 	}
 	b.unseen = ifLacking(e.marks.outlook.Unseen)
-	b.strangers = strangers{ifLacking(e.marks.strangers.ofFailing), ifLacking(e.marks.strangers.ofAny)}
+	s := e.marks.strangers
+	b.strangers = strangers{ifLacking(s.ofFailing), ifLacking(s.ofSources), ifLacking(s.ofAny)}
 	for _, t := range e.outlook.Troubles {
 		if t.From < needed {
 			b.troubles = append(b.troubles, t.From)

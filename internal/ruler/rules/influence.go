@@ -80,6 +80,10 @@ type influence struct {
 	partner bool
 	// survives are the moves of the selector's result that leave every alert standing.
 	survives moves
+	// below says that the result is compared in such a way that a lower value may breach.
+	below bool
+	// countsLack says that this result is a count or a sum, so that the alert can fire for the lack of a series.
+	countsLack bool
 }
 
 // isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join
@@ -226,6 +230,7 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 		a.walk(n.Param, everywhere())
 	}
 	in.exposure = max(in.exposure, aggregated)
+	in.countsLack = in.countsLack || (in.below && (n.Op == parser.COUNT || n.Op == parser.SUM))
 	in.survives = in.survives.ofAggregated(n.Op.String(), n.Expr)
 	a.walk(n.Expr, in)
 }
@@ -233,8 +238,25 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	left, right := in.ofOperands(n)
 	left.survives, right.survives = in.survives.ofOperands(n)
+	switch {
+	case n.Op.IsComparisonOperator():
+		left.below = n.Op != parser.GTR && n.Op != parser.GTE
+		right.below = n.Op != parser.LSS && n.Op != parser.LTE
+	case n.Op == parser.SUB:
+		right.below = !in.below
+	case n.Op == parser.DIV && isAggregate(n.RHS): // A series that is lacking is so on both sides of a ratio.
+		left.below, right.below = false, false
+	}
 	a.walk(n.LHS, left)
 	a.walk(n.RHS, right)
+}
+
+func isAggregate(expr parser.Expr) bool {
+	if inner, ok := expr.(*parser.ParenExpr); ok {
+		return isAggregate(inner.Expr)
+	}
+	_, ok := expr.(*parser.AggregateExpr)
+	return ok
 }
 
 func (in influence) ofOperands(n *parser.BinaryExpr) (left, right influence) {
@@ -355,18 +377,26 @@ type outputWatermarks struct {
 // strangers are the watermarks of the series that have never been seen, and may be waiting in one sender.
 //
 // A sender that is seen to fail will bring them, and may bring any. One that is only silent may be dead, and is awaited
-// for hours. It is taken to bring none into an aggregate that has had none of its series.
-type strangers struct{ ofFailing, ofAny int64 }
-
-func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64} }
-
-func strangersOf(o *watermark.Outlook) strangers {
-	failing := watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), o.IsSilence)}
-	return strangers{ofFailing: failing.Strangers(), ofAny: o.Strangers()}
+// for hours. It is taken to bring none into an aggregate that has had none of its series. But a pod may move to a
+// silent source, so that source may have the successor of any series that a group has lost.
+type strangers struct {
+	ofFailing int64
+	// ofSources includes those of silent sources, and ofAny also those of senders that were lost with nodes.
+	ofSources, ofAny int64
 }
 
-func (s strangers) and(other strangers) strangers {
-	return strangers{min(s.ofFailing, other.ofFailing), min(s.ofAny, other.ofAny)}
+func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64, math.MaxInt64} }
+
+func strangersOf(o *watermark.Outlook) strangers {
+	without := func(excluded func(watermark.Trouble) bool) int64 {
+		return (&watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), excluded)}).Strangers()
+	}
+	isLostWithNodes := func(t watermark.Trouble) bool { return t.Via == 0 && o.IsSilence(t) }
+	return strangers{ofFailing: without(o.IsSilence), ofSources: without(isLostWithNodes), ofAny: o.Strangers()}
+}
+
+func (s strangers) and(t strangers) strangers {
+	return strangers{min(s.ofFailing, t.ofFailing), min(s.ofSources, t.ofSources), min(s.ofAny, t.ofAny)}
 }
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
@@ -424,6 +454,9 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
 		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
 			mark = min(mark, w.strangers.ofFailing)
+		}
+		if in.countsLack && w.vouched[i][key] && !in.namesHost(output) {
+			mark = min(mark, w.strangers.ofSources)
 		}
 		// An absence that no series vouches for could be anyone's.
 		if !in.safe(has) && in.exposure != aggregated && !w.vouched[i][key] {

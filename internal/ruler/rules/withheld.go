@@ -56,7 +56,7 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 	for _, route := range slices.Sorted(maps.Keys(routes))[:min(len(routes), maxRoutes)] {
 		all = append(all, Unpaged{Alert: e.rule.Name, Labels: model.Labels(route), Due: true})
 	}
-	if len(all) == 0 && len(lasting.series) > 0 {
+	if len(all) == 0 && lasting.least() < e.outlook.Limit {
 		// Nothing shows what an awaited series would have been recorded as.
 		return []Unpaged{{Alert: e.rule.Name, Labels: e.rule.routeOf(nil), Due: e.outlook.Recorded != 0}}
 	}
@@ -66,13 +66,19 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 // lastingMarks returns the outputs' watermarks without the doubts that pass by themselves within a retry horizon.
 func (e *replay) lastingMarks() outputWatermarks {
 	o := *e.marks.outlook
-	series := slices.DeleteFunc(slices.Clone(e.marks.series), func(d query.LaggingSeries) bool {
+	passes := func(d query.LaggingSeries) bool {
 		if o.Recorded != 0 {
 			// A recorder may be a window behind its reader, but one that is held falls further back.
 			return d.Watermark >= o.Limit-o.Horizon/2
 		}
 		return !d.Awaited && d.Watermark > e.marks.strangers.ofAny
-	})
+	}
+	series := slices.Clone(e.marks.series)
+	for i, d := range series {
+		if passes(d) {
+			series[i].Watermark = o.Limit
+		}
+	}
 	o.Unseen = o.Limit
 	marks := e.rule.analysis.watermarks(&o, series)
 	marks.strangers = e.marks.strangers
