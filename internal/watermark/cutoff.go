@@ -147,6 +147,9 @@ func (s *State) noteBack(in *Intake) {
 	}
 	in.Away, in.Joined = false, in.At
 	s.intakesVersion++
+	for _, r := range s.rough {
+		r.hanging = r.hanging && r.intake != in.ID
+	}
 	address := in.address()
 	for i := range s.intakes {
 		if other := &s.intakes[i]; other.address() == address && other.LostAt != 0 {

@@ -53,11 +53,8 @@ func (t *team) openDoubt(c *source) *doubt {
 // clock is the partition's before this tick, so that nothing is placed below the watermark.
 func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
 	d.own = clockCeiling(clock)
-	for r := range s.roughHolding(t.Terms) {
-		d.own = d.own.lower(clockCeiling(r.clock))
-	}
 	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
-	d.began, d.horizon = s.now, t.retryTime()
+	d.began, d.horizon = s.now, t.Horizon
 	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
 	for _, earlier := range t.doubts {
 		if earlier.source == d.source { // Its senders may not have had a try since.
@@ -112,7 +109,7 @@ func (s *State) noteHeard(c *source, h Heard) {
 	}
 	for _, d := range t.doubts {
 		if d.source == c && h.Age > t.Lateness {
-			d.horizon = t.retryTime()
+			d.horizon = t.Horizon
 		}
 	}
 	c.hear(h)
@@ -139,7 +136,7 @@ func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool
 // isHindered reports whether requests are known to have failed since a time, and so lately that their retries are awaited.
 func (s *State) isHindered(t *team, since int64) bool {
 	last := latest(s.hindered, t.failed)
-	return last.at >= since && s.timer(t.retryTime()).awaits(last)
+	return last.at >= since && s.timer(t.Horizon).awaits(last)
 }
 
 // passTime brings a tenant's doubts up to date after a tick, of which so much time was not shut.
@@ -148,6 +145,9 @@ func (s *State) passTime(t *team, open int64) {
 		c := d.source
 		switch {
 		case d.closed:
+			if !s.isFirstRetry(d.lastFailure, d.horizon) && t.openDoubt(c) == nil {
+				d.from = d.own // Or failures in a row would add up their waits.
+			}
 			continue
 		case c == nil && !s.isCutOff(d.lost):
 			s.closeDoubt(t, d, d.began)
@@ -164,7 +164,7 @@ func (s *State) passTime(t *team, open int64) {
 		for _, earlier := range t.doubts[:i] {
 			if earlier.closed && earlier.source == c {
 				earlier.lastFailure.at = s.now
-				if s.now-d.began > t.retryTime() || (c != nil && s.isBlocked(c)) {
+				if s.now-d.began > t.Horizon || (c != nil && s.isBlocked(c)) {
 					earlier.lastFailure.open += open
 				}
 			}
@@ -302,12 +302,12 @@ func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(to
 	return serials
 }
 
-// trouble says which series an open doubt holds. Its senders may have gained series meanwhile, which have never been seen.
+// trouble says which series a doubt holds. Silent senders may have gained series meanwhile, which have never been seen.
 func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
 	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
 	partial := !d.closed && d.quietTo != never
-	return Trouble{Span: span, Via: d.via(), Strangers: true, NoHoles: partial, FreshHoles: partial}
+	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial}
 }
 
 // addDoubts lowers an outlook by the tenant's doubts.
@@ -327,7 +327,8 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 			own.Troubles = append(own.Troubles, Trouble{Span: Span{From: c.last, To: mark}, Via: awaited.Via, NoHoles: true})
 		}
 		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go by.
-		if t.openDoubt(d.source) == nil || d.source == t.whole() {
+		isBack := t.openDoubt(d.source) == nil && (s.isFirstRetry(d.lastFailure, d.horizon) || d.quietTo-d.began > 2*minOutage)
+		if isBack || d.source == t.whole() {
 			own.Unseen = min(own.Unseen, mark)
 		}
 		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))

@@ -116,7 +116,7 @@ func (d *decoder) evidence(m *watermarkpb.Evidence) evidence {
 
 func (r *roughSpan) toProto() *watermarkpb.RoughSpan {
 	return &watermarkpb.RoughSpan{
-		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut,
+		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut, Hanging: r.hanging,
 		Clock: r.clock, Began: r.began, End: r.end.toProto(),
 		Inherited: codec.ConvertMap(r.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
 			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
@@ -129,7 +129,7 @@ func (d *decoder) roughSpan(m *watermarkpb.RoughSpan) *roughSpan {
 		d.fail("a rough span of unknown cause %d", m.Cause)
 	}
 	r := &roughSpan{
-		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut,
+		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
 		clock: m.Clock, began: m.Began, end: momentFromProto(m.End), inherited: map[string]ceiling{},
 	}
 	for _, h := range m.Inherited {

@@ -200,7 +200,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 			noIntakeServed:  "no intake was in service",
 			probesFailed:    "probes of --external-url failed",
 			maybeSplit:      "lost intakes may be serving beyond a split",
-		}[r.cause] + "; senders that may have been turned away are awaited until nothing has failed for " + span(t.retryTime())
+		}[r.cause] + "; senders that may have been turned away are awaited " + s.timeLeft(r.lastFailure(t.Horizon), t.Horizon)
 		if i := slices.IndexFunc(causes, func(o Cause) bool { return o.Reason == c.Reason && o.Intake == c.Intake }); i < 0 {
 			causes = append(causes, c)
 		} else if c.Ceiling <= causes[i].Ceiling {
@@ -217,7 +217,7 @@ func (s *State) explainDoubts(t Terms) (causes []Cause) {
 		switch {
 		case d.closed:
 			c.Reason = ReasonSourceBack
-			c.Detail = "senders that could not get through are awaited until nothing has failed for " + span(d.horizon)
+			c.Detail = "senders that could not get through are awaited " + s.timeLeft(d.lastFailure, d.horizon)
 		case w.patientSince == 0:
 			c.Detail = w.String() + "; the wait has no timer while the way to Tidemark is known to be broken"
 		default:
@@ -226,6 +226,15 @@ func (s *State) explainDoubts(t Terms) (causes []Cause) {
 		causes = append(causes, c)
 	}
 	return causes
+}
+
+// timeLeft says for how long a failure's retries are still awaited, if nothing else fails.
+func (s *State) timeLeft(failure moment, horizon int64) string {
+	last := failure
+	if n := len(s.rough); n > 0 {
+		last = latest(last, s.rough[n-1].lastFailure(horizon))
+	}
+	return "for " + span(min(last.at+horizon-s.Clock(), failure.open+mostHorizons*horizon-s.open)) + " more"
 }
 
 func describe(id rpc.NodeID, name string) string {

@@ -30,6 +30,8 @@ type moment struct{ at, open int64 }
 
 func (s *State) thisMoment() moment { return moment{at: s.now, open: s.open} }
 
+func (m moment) after(d int64) moment { return moment{at: m.at + d, open: m.open + d} }
+
 func latest(a, b moment) moment { return moment{at: max(a.at, b.at), open: max(a.open, b.open)} }
 
 type roughCause uint8
@@ -49,6 +51,8 @@ type roughSpan struct {
 	intake rpc.NodeID
 	name   string
 	shut   bool
+	// hanging says that the intake may be cut off, and keep a request waiting before it refuses it.
+	hanging bool
 	// clock is the partition's when the span began, and began the time of that tick. end is its last sign.
 	clock, began int64
 	end          moment
@@ -62,6 +66,8 @@ func (r *roughSpan) ceiling(tenant string) ceiling {
 	}
 	return clockCeiling(r.clock)
 }
+
+func (r *roughSpan) isOutage() bool { return r.shut && r.end.at-r.clock > 2*minOutage }
 
 // noteRough makes the time from the partition's clock until now rough. in is the intake concerned, or nil.
 func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
@@ -80,7 +86,7 @@ func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 		r.cause, r.shut, r.clock, r.began = cause, shut, s.Clock(), s.now
 		r.inherited = s.passedOnByTroubles(shut)
 	}
-	r.end = s.thisMoment()
+	r.end, r.hanging = s.thisMoment(), cause == intakeSilent
 	s.rough = append(s.rough, r)
 }
 
@@ -121,43 +127,57 @@ type timer moment
 func (s *State) timer(horizon int64) timer {
 	t := timer{at: s.Clock() - horizon, open: s.open - mostHorizons*horizon}
 	for _, r := range slices.Backward(s.rough) {
-		if !t.awaits(r.end) {
+		if !t.awaits(r.end.after(lastRefusal)) {
 			break
 		}
-		t.at = min(t.at, r.clock-horizon)
+		if t.awaits(r.lastFailure(horizon)) {
+			t.at = min(t.at, r.clock-horizon)
+		}
 	}
 	return t
+}
+
+// lastFailure allows for a request that hangs first, unless the horizon does so already.
+func (r *roughSpan) lastFailure(horizon int64) moment {
+	if !r.hanging || horizon == 0 {
+		return r.end
+	}
+	return r.end.after(min(max(ampleHorizon-horizon, 0), lastRefusal))
+}
+
+// isFirstRetry reports whether a request that failed at a moment may not have been tried again even once.
+func (s *State) isFirstRetry(failure moment, horizon int64) bool {
+	return failure.open > s.open-horizon
 }
 
 // awaits reports whether a request that failed at a moment may still have to be tried again.
 func (t timer) awaits(failure moment) bool { return failure.at > t.at && failure.open > t.open }
 
-// retryTime is the horizon for failures that left no record. A short one also allows for a request that hung first.
-func (t Terms) retryTime() int64 {
-	if t.Horizon == 0 {
-		return 0
-	}
-	return max(t.Horizon, min(t.Horizon+lastRefusal, ampleHorizon))
-}
-
 // roughHolding yields the spans that keep a tenant back, the latest first.
 func (s *State) roughHolding(t Terms) iter.Seq[*roughSpan] {
 	return func(yield func(*roughSpan) bool) {
-		timer := s.timer(t.retryTime())
+		timer := s.timer(t.Horizon)
 		for _, r := range slices.Backward(s.rough) {
-			if !timer.awaits(r.end) || (r.began > s.releases[t.Tenant] && !yield(r)) {
+			if !timer.awaits(r.end.after(lastRefusal)) {
+				return
+			}
+			if timer.awaits(r.lastFailure(t.Horizon)) && r.began > s.releases[t.Tenant] && !yield(r) {
 				return
 			}
 		}
 	}
 }
 
-// addRough lowers an outlook by the rough spans. Any sender may have failed in one, with series that have never been seen.
+// addRough lowers an outlook by the rough spans. Any sender may have failed in one. If nothing is known of it, it gets one retry,
+// unless an outage has left all senders with long backoffs.
 func (s *State) addRough(o Outlook, t Terms) Outlook {
-	rough := Outlook{Tenant: o.Limit, Limit: o.Limit}
+	rough := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit}
 	for r := range s.roughHolding(t) {
 		span := Span{From: r.ceiling(t.Tenant).watermark(t) + 1, To: r.end.at + loadBalancerDelay}
 		rough.Tenant = min(rough.Tenant, span.From-1)
+		if r.isOutage() || s.isFirstRetry(r.lastFailure(t.Horizon), t.Horizon) {
+			rough.Unseen = min(rough.Unseen, span.From-1)
+		}
 		if n := len(rough.Troubles); n > 0 && rough.Troubles[n-1].From <= span.To {
 			rough.Troubles[n-1].From = min(rough.Troubles[n-1].From, span.From)
 		} else {
@@ -167,7 +187,6 @@ func (s *State) addRough(o Outlook, t Terms) Outlook {
 	if rough.Troubles == nil {
 		return o
 	}
-	rough.Unseen = rough.Tenant
 	return o.Merge(rough)
 }
 

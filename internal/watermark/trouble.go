@@ -118,7 +118,7 @@ func (s *State) beginning(h *Hold, current ceiling) (from, own ceiling) {
 func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 	c := s.passedOnByFailures(terms, kinds...)
 	for _, d := range s.doubtsOf(terms.Tenant) {
-		if d.closed { // An open one goes on waiting for its own series, and need not hold any others.
+		if d.closed && s.isFirstRetry(d.lastFailure, d.horizon) { // An open one goes on waiting for its own series, and need not hold any others.
 			c = c.lower(d.own).lower(d.from.notBefore(s.Clock() - reachBack))
 		}
 	}
@@ -134,7 +134,10 @@ func (s *State) passedOnByFailures(terms Terms, kinds ...Kind) ceiling {
 		}
 	}
 	for r := range s.roughHolding(terms) {
-		c = c.lower(clockCeiling(r.clock)).lower(r.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
+		c = c.lower(r.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
+		if r.isOutage() || s.isFirstRetry(r.lastFailure(terms.Horizon), terms.Horizon) {
+			c = c.lower(clockCeiling(r.clock))
+		}
 	}
 	for l, later := range s.lossesHolding(terms) {
 		if l.kind == stranded && (l.hasOpenRoll(terms.Tenant) || (l.patient && later.extends)) {

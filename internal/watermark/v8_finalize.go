@@ -25,7 +25,7 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 }
 
 func (s *State) takeOverLossesOf(terms Terms) {
-	d := doubt{from: unlimited(), quietFrom: never, began: s.now, horizon: terms.retryTime()}
+	d := doubt{from: unlimited(), quietFrom: never, began: s.now, horizon: terms.Horizon}
 	lost, unreachable := &cutoff{untilLast: true}, false
 	for l := range s.lossesHolding(terms) {
 		d.from = d.from.lower(l.ceiling(terms.Tenant))

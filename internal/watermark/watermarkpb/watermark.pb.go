@@ -1256,6 +1256,7 @@ type RoughSpan struct {
 	Began         int64        `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
 	End           *Moment      `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
 	Inherited     []*Inherited `protobuf:"bytes,8,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Hanging       bool         `protobuf:"varint,9,opt,name=hanging,proto3" json:"hanging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1345,13 @@ func (x *RoughSpan) GetInherited() []*Inherited {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *RoughSpan) GetHanging() bool {
+	if x != nil {
+		return x.Hanging
+	}
+	return false
 }
 
 type Team struct {
@@ -2845,7 +2853,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"lastSerial\",\n" +
 	"\x06Moment\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
-	"\x04open\x18\x02 \x01(\x03R\x04open\"\xf8\x01\n" +
+	"\x04open\x18\x02 \x01(\x03R\x04open\"\x92\x02\n" +
 	"\tRoughSpan\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\rR\x05cause\x12\x16\n" +
 	"\x06intake\x18\x02 \x01(\x06R\x06intake\x12\x12\n" +
@@ -2854,7 +2862,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12,\n" +
 	"\x03end\x18\a \x01(\v2\x1a.tidemark.watermark.MomentR\x03end\x12;\n" +
-	"\tinherited\x18\b \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\"\x89\x02\n" +
+	"\tinherited\x18\b \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\x12\x18\n" +
+	"\ahanging\x18\t \x01(\bR\ahanging\"\x89\x02\n" +
 	"\x04Team\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x124\n" +
 	"\asources\x18\x02 \x03(\v2\x1a.tidemark.watermark.SourceR\asources\x121\n" +
