@@ -1,6 +1,7 @@
 package heartbeat_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -68,6 +69,7 @@ type agent struct {
 }
 
 type request struct {
+	addressing    heartbeat.Addressing
 	points        []int64
 	via           *node // nil while backing off
 	heartbeats    *heartbeat.Sender
@@ -155,7 +157,10 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 		r.sent = now
 		r.watch = nil
 		if r.via != nil {
-			r.heartbeats = r.via.sender
+			r.heartbeats, r.addressing = r.via.sender, heartbeat.Addressing{Host: "balancer", Proxied: true}
+			if f.pinned {
+				r.addressing = heartbeat.Addressing{Host: "localhost"}
+			}
 		}
 	}
 	first := a.tenant == f.tenants[0]
@@ -195,6 +200,7 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 func (r *request) begin(a *agent) *heartbeat.Request {
 	if r.watch == nil {
 		r.watch = new(r.heartbeats.Begin(a.tenant, "the balancer"))
+		r.watch.From(r.addressing)
 		r.watch.Covers(batchOf(a.name, r.points...), r.points[0], r.points[len(r.points)-1])
 	}
 	return r.watch
@@ -216,7 +222,7 @@ func (f *fleet) write(a *agent, r *request) bool {
 	all := true
 	for id, s := range a.series {
 		if p := f.partitions[id]; p.available() && r.via.reaches(p.leader) {
-			s.Note(p.state.Address(uint32(r.via.id)), 0)
+			s.Note(cmp.Or(r.watch.Source(), p.state.Address(uint32(r.via.id))), 0)
 			s.at = p.state.Clock()
 		} else {
 			all = false

@@ -19,7 +19,8 @@ const (
 	leastGap = 2 * second
 	// leastGapMemory is how long a pause is remembered at least. A long one is remembered until it could have come thrice.
 	leastGapMemory = 5 * minute
-	maxPauses      = 32
+	// Of the pauses that a source remembers, the two latest may yet prove to have been outages. The others are the longest.
+	maxPauses = 5
 )
 
 // A team is what a partition knows of one tenant's senders.
@@ -117,6 +118,7 @@ func (c *source) hear(h Heard) {
 // learnGap takes the second longest recent pause for the usual gap, so that one outage teaches nothing.
 func (c *source) learnGap(h Heard) {
 	if length := h.At - c.last; length > leastGap {
+		c.pauses = slices.Grow(c.pauses, max(maxPauses+1-len(c.pauses), 1))
 		c.pauses = append(c.pauses, pause{end: h.At, length: length, ageBefore: c.age})
 	}
 	lateness := c.team.Lateness
@@ -129,11 +131,11 @@ func (c *source) learnGap(h Heard) {
 	shortest := 0
 	for i, p := range c.pauses {
 		longest, second = max(longest, p.length), max(second, min(longest, p.length))
-		if i < maxPauses/2 && p.length < c.pauses[shortest].length {
+		if i < len(c.pauses)-2 && p.length < c.pauses[shortest].length {
 			shortest = i
 		}
 	}
-	if len(c.pauses) > maxPauses { // The newer half stays, to take over when the longest are forgotten.
+	if len(c.pauses) > maxPauses {
 		c.pauses = slices.Delete(c.pauses, shortest, shortest+1)
 	}
 	if h.At-c.first < 3*longest { // It is too young to have repeated itself.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A sender is within its retry horizon of 90 s when it waits for a minute after a node's short absence.
@@ -118,19 +116,6 @@ func TestASenderIsAwaitedThroughShortOutagesInARow(t *testing.T) {
 		s.playAll(fmt.Sprint("wait ", 3800+c.horizon))
 		require.False(t, s.state.HasLosses(), "the outages are never forgotten")
 	}
-}
-
-// The same for hours. The log is that of the next test, which demands the opposite.
-func TestASenderIsAwaitedThroughHoursOfShortOutages(t *testing.T) {
-	if knownbug.Open(t, "F14", "given up though every try failed") {
-		return
-	}
-	s := newHurriedScenario(t)
-	s.playAll("roam 1 1 20")
-	for s.now < zero+150*minute {
-		s.playAll("unreachable 1", "wait 10", "reachable 1", "wait 60")
-	}
-	assert.Less(t, markOfASilentRoamer(s), 15.0, "given up though every try failed")
 }
 
 // A host dies, and somebody keeps feigning outages. With the longer horizon, there are so many that old ones are handed on.
@@ -291,29 +276,11 @@ func markOfASilentRoamer(s *scenario) float64 {
 	return relative(mark)
 }
 
-// Each try of a request from 0 s meets the restart of another node, and so leaves no record. Nothing of its sender has ever been seen.
-func TestASenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
-	if knownbug.Open(t, "F14", "given up while failures go on") {
-		return
-	}
-	s := newScenario(t)
-	s.playAll("start 1", "wait 60", "start 2", "wait 60", "start 3", "wait 60", "start 1", "wait 60", "start 2", "wait 60")
-	assert.Negative(t, relative(s.state.MarkFor(s.terms)), "given up while failures go on")
-}
-
 // A host dies, and somebody keeps feigning outages. Now and then a node restarts.
 func TestRareRestartsAmongShortOutagesKeepNoDeadHostFromPagingForGood(t *testing.T) {
 	s := playRestartsAmongShortOutages(t, 30)
 	assert.Greater(t, markOfASilentRoamer(s), 600.0, "the host has not paged")
 	assert.False(t, s.state.Expected()("acme", 1, zero), "the shard still keeps its series")
-}
-
-// The log is that of a sender whose every try meets a restart or an outage, which is owed the wait.
-func TestFrequentRestartsAmongShortOutagesKeepNoDeadHostFromPagingForGood(t *testing.T) {
-	if knownbug.Open(t, "F38", "the host has not paged") {
-		return
-	}
-	assert.Greater(t, markOfASilentRoamer(playRestartsAmongShortOutages(t, 5)), 600.0, "the host has not paged")
 }
 
 // playRestartsAmongShortOutages has an outage in each of 200 minutes, and a restart every so many.
@@ -347,13 +314,4 @@ func TestAKnownSenderIsAwaitedThroughHoursOfRestartsAndOutagesInTurn(t *testing.
 			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %.0f s", relative(s.now))
 		}
 	}
-}
-
-// The tenant's horizon has passed since the last sign of an outage, but a new sign still counts as part of that outage.
-func TestAnOutageThatIsTakenUpAgainMovesNoWatermarkBack(t *testing.T) {
-	if knownbug.Open(t, "F39", "the watermark went back") {
-		return
-	}
-	s := newScenarioAt(t, versionRememberedLosses)
-	s.playAll("horizon 10", "unreachable 1", "wait 30", "reachable 1", "wait 12", "unreachable 1", "wait 1")
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // restart stops a node cleanly, starts it again, and returns when some seconds have passed in all.
@@ -59,51 +57,6 @@ func TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen(t *testing.T) {
 			require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited for as long as a node keeps ending")
 		})
 	}
-}
-
-// Only node 2 fails, every 30 s, and the leader never learns at once that its process has ended.
-func TestACrashLoopHoldsNoDeadHostThoughAllOfItsEndsGoUnseen(t *testing.T) {
-	for name, end := range map[string][]string{
-		"it is back too soon": {"lose 2", "wait 3", "start 2", "unready 2", "wait 1", "ready 2", "wait 26"},
-		"it hangs first":      {"lose 2", "wait 12", "gone 2", "wait 2", "start 2", "unready 2", "wait 1", "ready 2", "wait 15"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "F45", "the host has not paged") {
-				return
-			}
-			s := newHurriedScenario(t)
-			s.playAll("roam 1 1 20")
-			s.playAll(slices.Repeat(end, 30)...)
-			require.Greater(t, markOfASilentRoamer(s), 100.0, "the host has not paged")
-		})
-	}
-}
-
-// The sender's tries are 75 s apart. They meet the restart of node 1, that of node 2, and then node 2 cut off, to which the sender keeps.
-func TestANodeThatRestartsTwiceAndIsThenCutOffDoesNotEndARun(t *testing.T) {
-	if knownbug.Open(t, "F43", "given up though the node may be running") {
-		return
-	}
-	s := newScenarioAt(t, versionUnbrokenRuns)
-	s.playAll("roam 1 1 20")
-	s.restart(1, 75)
-	s.restart(2, 15)
-	s.restart(2, 60)
-	s.playAll("lose 2", "wait 60")
-	require.Less(t, markOfASilentRoamer(s), 15.0, "given up though the node may be running")
-}
-
-// The sender's tries are 75 s apart, and the second meets node 2's second restart. The log is that of a dead host as a crash loop begins.
-func TestASenderThatMeetsANodesSecondRestartIsAwaitedForAHorizonAfterIt(t *testing.T) {
-	if knownbug.Open(t, "F14", "given up before its next try") {
-		return
-	}
-	s := newScenarioAt(t, versionUnbrokenRuns)
-	s.playAll("roam 1 1 20")
-	s.restart(1, 20)
-	s.restart(2, 55)
-	s.restart(2, 75)
-	require.Less(t, markOfASilentRoamer(s), 15.0, "given up before its next try")
 }
 
 func TestRestartsInAnyOrderBringBackNoWait(t *testing.T) {

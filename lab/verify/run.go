@@ -395,12 +395,13 @@ func (r *run) surgeHolds(ctx context.Context) (name string, holds []hold) {
 }
 
 // releaseSurges does what an operator would after rolling a bad deploy back. Its series
-// will never turn up, so if their intake has gone for good, a roll call waits for them in vain.
+// will never turn up, so if their intake has gone for good, they are awaited in vain.
 func (r *run) releaseSurges(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	tenant, holds := r.surgeHolds(ctx)
-	if len(holds) == 0 || slices.ContainsFunc(holds, func(h hold) bool { return h.Reason != "roll_call" }) {
+	forLostNodes := []string{"roll_call", "source_silent", "lost_with_nodes"}
+	if len(holds) == 0 || slices.ContainsFunc(holds, func(h hold) bool { return !slices.Contains(forLostNodes, h.Reason) }) {
 		return
 	}
 	_, err := r.nodes.Insist(ctx, http.MethodPost, "/admin/tenants/"+tenant+"/release", "", nil)

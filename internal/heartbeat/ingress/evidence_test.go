@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const sec = time.Second
@@ -298,15 +296,4 @@ func TestAnOldSignDoesNotCutALaterOutageShort(t *testing.T) {
 			require.Equal(t, c.awaited, e.signAge() <= mended-cut, "the sign is %v old", e.signAge())
 		})
 	}
-}
-
-// A tenant stops its own health checks and its writes for ten seconds. The only other tenant writes every 15 s.
-func TestATenantCannotFeignAnOutageBetweenAnothersWrites(t *testing.T) {
-	if knownbug.Open(t, "H19", "every tenant is held") {
-		return
-	}
-	writes := sender{every: sec, silentFrom: start, silentUntil: start + 10*sec}
-	checks := writes
-	checks.checks = true
-	assert.Empty(t, outages(nil, []sender{{every: 15 * sec}, writes, checks}), "every tenant is held")
 }

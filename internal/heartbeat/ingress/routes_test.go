@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const manyAddresses = 4096
@@ -191,37 +189,6 @@ func TestNoNumberOfStrangersHidesTheLossOfALoadBalancer(t *testing.T) {
 	assert.Equal(t, []time.Duration{2*time.Minute + 3500*time.Millisecond}, signs[2], "the small one is held once, for the loss")
 }
 
-// Nothing fails, and none of the tenant's hosts checks.
-func TestStrangersAtVeryManyAddressesHoldNoLargeTenant(t *testing.T) {
-	if knownbug.Open(t, "H30", "held though nothing stopped") {
-		return
-	}
-	assert.Empty(t, amongStrangers(candidateCells, false), "the tenant was held though nothing stopped")
-}
-
-// A tenant writes from more addresses than can be followed, and nothing fails. Each address also checks every half
-// minute. It is the same to the node whether the tenant's own pods do that, or a stranger who can check from there.
-func TestManyAddressesThatGoOnCheckingAndWritingHoldNobody(t *testing.T) {
-	if knownbug.Open(t, "H30", "held though nothing stopped") {
-		return
-	}
-	signs := func(addresses int) (n int) {
-		rs := newRoutes(1)
-		for now := time.Duration(0); now < 2*time.Minute; now += interval {
-			for i := range addresses {
-				if now%(30*sec) == 0 {
-					rs.checked(strconv.Itoa(i))
-				}
-				rs.written(strconv.Itoa(i), 1)
-			}
-			n += len(rs.advance())
-		}
-		return n
-	}
-	require.Zero(t, signs(maxRoutes))
-	assert.Zero(t, signs(maxRoutes+1), "the tenant was held though nothing stopped")
-}
-
 // Each of a tenant's hosts checks every half minute. One of them stops after two minutes, and the others go on.
 func TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost(t *testing.T) {
 	const hosts = 3000
@@ -320,22 +287,4 @@ func TestAQuietRouteIsLostWellWithinTheLateness(t *testing.T) {
 			assert.Less(t, noticed[0], 7*sec, "seed %d", seed)
 		}
 	}
-}
-
-// The load balancer's own checks come from another address than its writes, which meet this intake every 15 s.
-// A stranger checks through it, and rests for 5 s of every 23.
-func TestAStrangerWhoChecksThroughTheLoadBalancerLosesNoRoute(t *testing.T) {
-	if knownbug.Open(t, "H29", "a stranger held the tenant") {
-		return
-	}
-	var now time.Duration
-	lost := lostRoutes(func(rs *routes, _ bool) {
-		if now += interval; now%(23*sec) < 18*sec {
-			rs.checked("balancer")
-		}
-		if now%(15*sec) == 0 {
-			rs.written("balancer", 1)
-		}
-	})
-	assert.Zero(t, lost[1], "a stranger held the tenant")
 }

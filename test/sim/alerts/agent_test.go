@@ -24,7 +24,9 @@ type agent struct {
 	cores         []model.Labels
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
-	direct           bool
+	direct bool
+	// steered says that it is the load balancer which sends it there each time.
+	steered          bool
 	movedToFirstZone bool
 	// besideBalancer says that it does so from the load balancer's own address.
 	besideBalancer bool

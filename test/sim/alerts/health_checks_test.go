@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // checkHealth has a program that is not the load balancer ask every node whether it is ready, whenever it is running.
@@ -247,7 +245,7 @@ func TestPodsThatCheckANodeAndEndDelayNoAlerts(t *testing.T) {
 // The node sees the same pods, but each is a proxy through which a host sends. That host meets the end of one at each of its next tries.
 func TestAHostBehindProxiesThatKeepEndingIsAwaited(t *testing.T) {
 	t.Parallel()
-	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
+	playOutageAtV8(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
 		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
 		team, end := w.teams[0], w.Now+4*time.Minute
 		w.Every(sec, func() {
@@ -309,9 +307,6 @@ func TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody(t *testing.T)
 // The first tenant seldom writes. The second writes to one node all the time, and checks it, but stops both for 6 s of every 48.
 func TestATenantCannotFeignThatAQuietNodeIsDeserted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "H27", "alerts stalled") {
-		return
-	}
 	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
 		honest, feigning := w.teams[0], w.teams[1]
 		for _, a := range honest.agents {
@@ -321,6 +316,7 @@ func TestATenantCannotFeignThatAQuietNodeIsDeserted(t *testing.T) {
 			a.direct, a.every = true, sec
 		}
 		checkHealth(w, func() bool { return w.Now >= feigning.agents[0].restUntil })
+		w.Pass(4 * time.Minute) // A source that slows down is in doubt until its new pace has shown twice.
 		for range 4 {
 			w.Pass(42 * sec)
 			for _, a := range feigning.agents {

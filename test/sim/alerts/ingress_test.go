@@ -37,7 +37,7 @@ func balancerScenarios() []scenario {
 	die := func(teams []*team, end time.Duration) {
 		for _, t := range teams {
 			for _, a := range t.agents {
-				a.deadUntil = end
+				a.deadUntil, a.strandedUntil = end, end+t.widest.Settings.RetryHorizon()+2*scrapeEvery
 			}
 		}
 	}

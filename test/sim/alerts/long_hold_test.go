@@ -347,8 +347,9 @@ func TestAReleaseDoesNotCoverTheNextOutage(t *testing.T) {
 }
 
 // playAfterMostTenantsLeft tells a story that begins 14 minutes after five tenants of six have left, which is a sign for good.
-func playAfterMostTenantsLeft(t *testing.T, story func(w *world, last *team)) {
+func playAfterMostTenantsLeft(t *testing.T, writesV8 bool, story func(w *world, last *team)) {
 	sim.RunFewer(t, 6, nil, playing(func(w *world) {
+		w.writesV8.Store(writesV8)
 		w.sign = byProbe
 		w.found(3)
 		w.pinned, w.slowQuery = false, 30*ms
@@ -372,7 +373,7 @@ func playAfterMostTenantsLeft(t *testing.T, story func(w *world, last *team)) {
 
 func TestAnOutageLongAfterMostTenantsLeftPagesNobody(t *testing.T) {
 	t.Parallel()
-	playAfterMostTenantsLeft(t, func(w *world, last *team) {
+	playAfterMostTenantsLeft(t, *allAtV8, func(w *world, last *team) {
 		w.balancerDownUntil = w.Now + 14*time.Minute
 		w.Pass(19 * time.Minute)
 		late := last.late(last.fleet)
@@ -383,7 +384,7 @@ func TestAnOutageLongAfterMostTenantsLeftPagesNobody(t *testing.T) {
 // The hosts of one tenant die, which is no sign of an outage.
 func TestATenantThatDiesLongAfterMostTenantsLeftPages(t *testing.T) {
 	t.Parallel()
-	playAfterMostTenantsLeft(t, func(w *world, last *team) {
+	playAfterMostTenantsLeft(t, true, func(w *world, last *team) {
 		for _, a := range last.agents {
 			a.deadUntil = w.Now + time.Hour
 		}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
@@ -377,10 +376,10 @@ func TestAHostThatDiesWithANodesProcessPages(t *testing.T) {
 }
 
 // sendFirstScrapesThroughOneNode starts a pod, and lets six of its scrapes go through the first node.
-func sendFirstScrapesThroughOneNode(w *world) *agent {
+func sendFirstScrapesThroughOneNode(w *world, byChance bool) *agent {
 	pod := w.teams[0].addPod("a-0")
 	pod.style, pod.every, pod.jitter = likePrometheus, scrapeEvery, 0
-	pod.direct, pod.home = true, w.nodes[0]
+	pod.direct, pod.steered, pod.home = true, byChance, w.nodes[0]
 	for len(pod.scraped) < 6 || len(pod.unsent()) > 0 {
 		w.Pass(100 * ms)
 	}
@@ -390,22 +389,20 @@ func sendFirstScrapesThroughOneNode(w *world) *agent {
 // The load balancer has chosen one node for all of a pod's few requests. The pod ends without stale markers, and the node stops for good.
 func TestAShortLivedPodThatMetOnlyOneNodeDelaysNoAlert(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F35", "alerts stalled") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-		sendFirstScrapesThroughOneNode(w).ended = true
+		pod := sendFirstScrapesThroughOneNode(w, true)
+		pod.ended = true
 		w.nodes[0].life.leave(func() {})
 		w.Pass(150 * sec)
 		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 	})
 }
 
-// The nodes see the same, but this pod is alive and knows no other node.
+// This pod is alive, and was given the address of that node.
 func TestAYoungPodThatKnowsOnlyOneNodeIsAwaited(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-		sendFirstScrapesThroughOneNode(w)
+		sendFirstScrapesThroughOneNode(w, false)
 		w.nodes[0].life.leave(func() {})
 		w.Pass(5 * time.Minute)
 		w.nodes[0].start()

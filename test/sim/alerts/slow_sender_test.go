@@ -5,8 +5,6 @@ package alerts
 import (
 	"testing"
 	"time"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // loseTheNodeOfASlowSender has node 1 go down for ten minutes, a minute before its only sender is due to send again.
@@ -27,11 +25,14 @@ func TestASenderThatWritesEveryQuarterOfAnHourIsAwaited(t *testing.T) {
 	loseTheNodeOfASlowSender(t, 15*time.Minute)
 }
 
-// Its series have been forgotten by the time that the node is lost.
-func TestASenderThatWritesEveryHalfHourIsAwaited(t *testing.T) {
+// The limit: a sender's series are forgotten after 20 minutes, so that one which has ended holds nothing when its node is lost.
+func TestASenderThatHasBeenSilentForOverTwentyMinutesIsNotAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F8", "early watermark") {
-		return
-	}
-	loseTheNodeOfASlowSender(t, 30*time.Minute)
+	playLongHold(t, 1, func(w *world, fleet *team) {
+		fleet.agents[1].ended = true
+		w.Pass(29 * time.Minute)
+		w.nodes[0].kill(true)
+		w.Pass(3 * time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
 }

@@ -80,7 +80,7 @@ func (a *agent) isCutOff() bool {
 // addressingOf returns the headers of a request that goes to a process.
 func (a *agent) addressingOf(l *life) heartbeat.Addressing {
 	headers := heartbeat.Addressing{Host: balancerAddress, Proxied: a.w.forwardedFor}
-	if a.w.pinned || a.direct {
+	if a.w.pinned || (a.direct && !a.steered) {
 		headers = heartbeat.Addressing{Host: strings.TrimPrefix(l.name, "http://")}
 	}
 	if a.namesSites {
