@@ -15,18 +15,18 @@ const (
 	outageSeam = 5000
 )
 
-// outages are the latest spans in which Tidemark may have failed a tenant's requests, in order. Each holds the tenant
+// knownOutages are the latest spans in which Tidemark may have failed a tenant's requests, in order. Each holds the tenant
 // for a retry horizon, so whoever evaluates its windows has seen it in an outlook, unless it has only just begun to
 // lead.
-type outages []watermark.Span
+type knownOutages []watermark.Span
 
 // with returns the outages with those that an outlook shows. It changes nothing in place.
-func (known outages) with(o *watermark.Outlook) outages {
+func (known knownOutages) with(o *watermark.Outlook) knownOutages {
 	more := o.OwnFailures()
 	if len(more) == 0 {
 		return known
 	}
-	var joined outages
+	var joined knownOutages
 	byStart := func(a, b watermark.Span) int { return cmp.Compare(a.From, b.From) }
 	for _, s := range slices.SortedFunc(slices.Values(append(more, known...)), byStart) {
 		if last := len(joined) - 1; last >= 0 && s.From-outageSeam <= joined[last].To {
