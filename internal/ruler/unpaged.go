@@ -91,18 +91,18 @@ func (s *step) noteWithheld(withheld []rules.Unpaged) {
 	if len(withheld) == 0 {
 		withheld = []rules.Unpaged{{}}
 	}
-	s.unpaged.change(s.tenantID, s.id, func(u *unpaged) { u.Withheld, u.owner = withheld, s.owner.ID() })
+	s.unpaged.change(s.tenantID, s.lane, func(u *unpaged) { u.Withheld, u.owner = withheld, s.owner.ID() })
 }
 
 func (s *Scheduler) withholdNothing(j *job) {
-	s.unpaged.change(j.queue.tenant, j.id, func(u *unpaged) { u.Withheld = nil })
+	s.unpaged.change(j.queue.tenant, j.lane, func(u *unpaged) { u.Withheld = nil })
 }
 
 func (s *step) noteExcused(alerts []string) {
 	if len(alerts) == 0 {
 		return
 	}
-	s.unpaged.change(s.tenantID, s.id, func(u *unpaged) {
+	s.unpaged.change(s.tenantID, s.lane, func(u *unpaged) {
 		u.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(u.Excused, alerts))))
 		u.owner, u.excusedAt = s.owner.ID(), s.cfg.Clock.Mono()
 	})

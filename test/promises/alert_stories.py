@@ -4,7 +4,7 @@ from cluster import now, until
 from judge import millis
 from load import RULES, Load, Tenant, key, stamp
 from steps import ask, ms, recorded, sure
-from stories import QUICK, story
+from stories import QUICK, Run, story
 
 
 @story
@@ -192,6 +192,15 @@ def edits_in_a_hold(run):
     load.stop()
 
 
+def is_a_whole_half(shop: Tenant, node: object, end: int) -> bool:
+    """Whether a pair's window of five scrapes has the points of a half that made all five, if there is one."""
+    def windows(matcher: str) -> list[list[object]]:
+        answer = ask(shop, node, "query", query=f'req_total{{host="h1"{matcher}}}[10s]', time=end)
+        return [series["values"] for series in answer["data"]["result"]]
+    whole = [values for values in windows(', __replica__=~".+"') if len(values) == 5]
+    return not whole or windows("")[0] in whole
+
+
 @story
 def pairs(run):
     """The halves of a pair scrape at different moments. Each is stuck or dead in turn, then both are stuck, while nodes fail."""
@@ -235,6 +244,8 @@ def pairs(run):
             gaps, extra = [b - a for a, b in zip(times, times[1:])], len(times) - 1 - (times[-1] - times[0]) / 2000
             run.claim("S7", max(gaps) <= 3000, "where one half missed scrapes, the other's stand in" + f": a gap of {max(gaps)} ms" * (max(gaps) > 3000))
             run.claim("S7", extra <= 3, "there is one point for each scrape, and at most one more for each outage and for the start" + f": {extra}" * (extra > 3))
+        foreign = [end for end in range(began + 20, int(gone[0] / 1000)) if not is_a_whole_half(shop, n, end)]
+        run.claim("S7", not foreign, f"a window is one half's, if one has missed no scrape in it {foreign[:5] or ''}")
 
 
 @story
@@ -263,6 +274,41 @@ def failing_rule(run):
     run.claim("R12", told("Failing") == {("h0", True)}, "a failing rule's alerts neither fire nor resolve")
     shown = group()["rules"]
     run.claim("R12", [r["health"] for r in shown] == ["err", "ok"] and shown[0]["lastError"], "a failing rule shows its error")
+    load.stop()
+
+
+@story
+def owing_recorder(run: Run) -> None:
+    """Recording rules lack room while nodes fail. A breach of their total begins and ends before they get it."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, shop, breach = Load(c, run.seed), Tenant(c, "shop", max_series=10, **QUICK), now() + 20
+    hosts, copies = 5, 300
+
+    def measure(s: int) -> list[list[object]]:
+        value = 9.0 if breach < s < breach + 10 else 1.0
+        return [[key("sig_x", host=f"h{h}"), s * 1000, value] for h in range(hosts)]
+
+    def told(name: str) -> bool:
+        return any(p["labels"]["alertname"] == name for p in recorded(run, "page"))
+
+    load.sender(shop, "relay", "remote", measure, mistakes=0)
+    time.sleep(5)
+    rules = [{"record": "copy", "expr": "sig_x", "labels": {"n": str(n)}} for n in range(copies)]
+    rules += [
+        {"alert": "Short", "expr": f"count(copy) < {copies} * count(sig_x)"},
+        {"alert": "Total", "expr": "avg(copy) > 5"},
+        {"alert": "Sound", "expr": "max(sig_x) > 5"},
+    ]
+    sure(lambda: shop.call(node, "POST", RULES + "n", {"name": "g", "interval": "2s", "rules": rules}))
+    for kind in ("kill", "kill-all", "pause"):
+        run.strike(c, kind)
+    run.claim("R12", until(lambda: told("Sound") or time.sleep(1), 240), "the rest of an owing rule's group goes on")
+    shown = ask(shop, node, "rules")["data"]["groups"][0]["rules"]
+    run.claim("R12", any("wait for room" in r.get("lastError", "") for r in shown), "an owing rule shows its error")
+    c.must("PUT", "/admin/tenants/shop", {"max_series": 0})
+    run.claim("R12 G11", until(lambda: told("Total") or time.sleep(1), 240), "a breach in an owed window pages")
+    run.claim("R12", not told("Short"), "no reader judges an owed window")
     load.stop()
 
 

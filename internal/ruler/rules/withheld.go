@@ -25,7 +25,7 @@ type Unpaged struct {
 // Withheld returns the group's alerting rules that awaited series could change, as of the pass's last run.
 func (e *EarlyPass) Withheld(progress *EarlyProgress) (all []Unpaged) {
 	for _, r := range e.Group.Rules {
-		if r.Recording {
+		if r.Recording || !r.In(e.State.Members) {
 			continue
 		}
 		if p := progress.rules[r.Key]; p != nil && p.status.Through != 0 {
