@@ -113,6 +113,7 @@
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
+- [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)
 - [Watermarks outside the model](watermarks.md)

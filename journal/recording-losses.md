@@ -1,5 +1,7 @@
 # Recording a loss must not cost tenants times history
 
+Area: Late data
+
 ## The problem
 
 With 30,000 tenants and 400,000 rules on eight cores, one benchmark run of two went down and stayed down, with no client

@@ -246,6 +246,8 @@ type fault struct {
 	beyond bool
 	// within bounds the delay of every tenant, if set.
 	within time.Duration
+	// repeated says that failures come less than a retry horizon apart. Then within is for version 8, which awaited one horizon and not three.
+	repeated bool
 	// firstWithin does so for the first fleet alone, where the script judges all fleets by the delay's causes.
 	firstWithin time.Duration
 	// settle is how long backlogs and roll calls may take, on top of the usual.
@@ -331,7 +333,7 @@ func intakeFaults() []fault {
 		}},
 		{name: "intake paused 120 s", script: pauseOne},
 		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},
-		{name: "a 5 s pause every 80 s", within: 125 * sec, script: func(w *trial) {
+		{name: "a 5 s pause every 80 s", repeated: true, within: 125 * sec, script: func(w *trial) {
 			for i := range 6 {
 				w.pass(75 * sec)
 				w.nodes[i%4].pause()
@@ -339,7 +341,7 @@ func intakeFaults() []fault {
 				w.nodes[i%4].resume()
 			}
 		}},
-		{name: "a 40 s pause every 80 s", within: 240 * sec, script: func(w *trial) {
+		{name: "a 40 s pause every 80 s", repeated: true, within: 240 * sec, script: func(w *trial) {
 			for i := range 8 {
 				n := w.nodes[i%4]
 				n.pause()
@@ -351,7 +353,7 @@ func intakeFaults() []fault {
 				w.pass(40*sec - step)
 			}
 		}},
-		{name: "rolling restart", within: oneLoss, script: func(w *trial) {
+		{name: "rolling restart", repeated: true, within: oneLoss, script: func(w *trial) {
 			w.each(func(n *node) {
 				w.stop(n, 4*sec)
 				w.pass(10 * sec)
@@ -526,7 +528,7 @@ func (f fault) try(t *testing.T, seed uint64) verdict {
 // policies are its controls: they show that the fault would have paged.
 // With -v it prints false pages (and windows with points missing) for each policy.
 func TestFaults(t *testing.T) {
-	for _, f := range slices.Concat(partitionFaults(), intakeFaults(), pinnedFaults(), clockFaults()) {
+	for _, f := range atBothVersions(slices.Concat(partitionFaults(), intakeFaults(), pinnedFaults(), clockFaults())) {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			var sum verdict
@@ -564,4 +566,18 @@ func TestFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+// atBothVersions plays the repeated faults by the rules of version 8 too.
+func atBothVersions(faults []fault) (all []fault) {
+	for _, f := range faults {
+		if f.repeated {
+			old := f
+			old.name, old.prepare = f.name+" at version 8", func(c *cluster) { c.writesV8 = true }
+			all = append(all, old)
+			f.within += 2 * tenant.Defaults().RetryHorizon()
+		}
+		all = append(all, f)
+	}
+	return all
 }

@@ -7,13 +7,14 @@
 //
 // That is not enough once a write has failed, because its sender will send the same points again, perhaps a minute
 // later. So the State remembers the spans of time whose points may have been turned away, until their senders have had
-// time to retry. There are two sources of them:
+// time to retry. There are three kinds:
 //
 //   - An intake reports a request that was refused or abandoned, has no answer yet, or was accepted late. The report
 //     is a Hold, and what the State keeps of it is a trouble (trouble.go, retry.go).
-//   - An intake falls silent or restarts, and so may have turned senders away without a record. That is a loss
-//     (loss.go). It freezes every tenant for a retry horizon, and for longer while senders that know no other
-//     intake stay silent (rollcall.go, stranded.go). An outage of the load balancer is one too (unreachable.go).
+//   - An intake is lost, or probes of the load balancer fail, so requests may have failed without a record. That is
+//     a rough span, which holds every tenant for one retry horizon, or three at most (rough.go).
+//   - A whole source falls silent (source.go), or series do so as a zone is lost (cutoff.go). Their senders may be late
+//     or dead. That is a doubt (doubt.go), which lasts long, holds only those senders' series, and is shown as a Wait.
 //
 // The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that
 // series lacks a point within one. No gaps are stored: a reader takes the tenant's Outlook (outlook.go), and compares
@@ -26,9 +27,10 @@
 //   - Nothing new is ever placed below the watermark, so under unchanged settings
 //     the watermark never goes back. The one exception is a clock found to have
 //     run far ahead of every intake: see State.rewind.
-//   - Whatever keeps the watermark back lasts for as long as there is a sign of it, and then expires
-//     by the partition's clock. It is named by Explain, and ends when an operator releases the tenant.
+//   - Whatever keeps the watermark back is named by Explain, and ends when the tenant is released. Only a request that
+//     is seen to fail, a way that is shut, or a Wait can hold without end.
+//   - A tick and an outlook cost nothing for failures that hold no more.
 //
-// docs/watermark.md has every case in a table, and docs/formats/watermark.md describes the bytes. Outlooks may be worked
+// docs/watermark.md states the promise, and docs/formats/watermark.md describes the bytes. Outlooks may be worked
 // out differently in a new release, but all that Apply does is a format: replicas of two releases must agree on it.
 package watermark

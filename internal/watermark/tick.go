@@ -36,6 +36,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.judgeSources(next, t.MostStopped)
 	s.noteRemoved(t.Removed)
 	s.countSeries(s.doubting, shard, s.now/recountEvery != before/recountEvery)
+	s.awaitBacklogs(shard)
 
 	open := next - s.Clock()
 	if s.shut || open < 0 || open > minOutage {

@@ -147,35 +147,35 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F5: `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran](f5-delay-alert-used-an-old-clock.md)
 - [F6: an outage of the load balancer did not keep an earlier wait from running out](f6-outage-did-not-extend-waits.md)
 - [F7: a load balancer that kept crashing was taken to be up](f7-balancer-that-keeps-crashing.md)
-- [F8: the roll call left out small and slow senders **(open)**](f8-roll-call-left-out-senders.md)
+- [F8: the roll call left out small and slow senders](f8-roll-call-left-out-senders.md)
 - [F9: a split by a firewall that rejects was not seen as one](f9-split-by-rejection.md)
 - [F10: a split that began after its nodes were lost held nothing](f10-split-after-the-loss.md)
 - [F11: the other hosts of a stuck relay paged](f11-hosts-of-a-stuck-relay.md)
 - [F12: an outage of over an hour forgot the loss that came just before it](f12-long-outage-forgot-a-loss.md)
 - [F13: after a short absence of a node, senders got less than their retry horizon](f13-short-absence-short-wait.md)
-- [F14: a sender that meets a new failure at every try was given up **(open)**](f14-failure-at-every-try.md)
-- [F15: series were not tied to the failing sender that held them **(open)**](f15-series-not-tied-to-their-sender.md)
+- [F14: a sender that meets a new failure at every try was given up](f14-failure-at-every-try.md)
+- [F15: series were not tied to the failing sender that held them](f15-series-not-tied-to-their-sender.md)
 - [F16: one direct writer hid an outage of the load balancer after a restart of the cluster](f16-direct-writer-after-a-start.md)
-- [F17: a sender that keeps to a lost node only later looks like a dead host **(open)**](f17-sender-keeps-to-a-lost-node-later.md)
+- [F17: a sender that keeps to a lost node only later looks like a dead host](f17-sender-keeps-to-a-lost-node-later.md)
 - [F18: a host that died as a node was killed or stopped never paged](f18-a-host-that-died-with-a-node-never-paged.md)
 - [F19: a node that had only called the leader was taken for ended behind a firewall](f19-no-lifeline-to-an-intake.md)
 - [F20: a lifeline that could not be renewed forgot the firewall](f20-a-refused-lifeline-forgot-the-firewall.md)
 - [F21: a firewall that rejects by ICMP looked like a process that had ended](f21-a-firewall-that-rejects-by-icmp.md)
-- [F22: a direct writer hid that the load balancer had lost a node **(open)**](f22-a-direct-writer-hides-a-lost-intake.md)
+- [F22: a direct writer hid that the load balancer had lost a node](f22-a-direct-writer-hides-a-lost-intake.md)
 - [F23: seventeen direct writers outvoted any number of tenants that had lost a node](f23-many-direct-writers-outvoted-the-sample.md)
 - [F24: tenants that seldom met a node were missed there too late](f24-slow-tenants-were-missed-too-late.md)
 - [F25: strangers kept a load balancer from being followed](f25-strangers-kept-a-load-balancer-from-being-followed.md)
 - [F26: a lost route with few writes was missed too late](f26-a-quiet-route-was-missed-too-late.md)
 - [F33: a node that stayed gone kept an earlier loss waiting for a dead host](f33-a-gone-node-kept-an-earlier-loss-waiting.md)
 - [F34: an outage just after a node was gone used up the last horizon of senders that roam](f34-an-outage-in-the-last-horizon.md)
-- [F35: a short-lived pod that met only one node is awaited as if it knew no other **(open)**](f35-a-short-lived-pod-seems-to-know-one-node.md)
+- [F35: a short-lived pod that met only one node is awaited as if it knew no other](f35-a-short-lived-pod-seems-to-know-one-node.md)
 - [F36: short outages in a row held every tenant for good](f36-short-outages-held-every-tenant-for-good.md)
 - [F37: handing on old losses gave up a sender that a long failure kept waiting](f37-handing-on-losses-gave-up-a-sender.md)
-- [F38: restarts among feigned outages kept a dead host from paging **(open)**](f38-restarts-among-feigned-outages.md)
-- [F39: a new sign of an outage moves the watermark back if the retry horizon is under 14 s **(open)**](f39-a-short-horizon-lets-a-watermark-go-back.md)
-- [F43: a node that restarted twice in a row ended the wait, though others went on restarting **(open)**](f43-a-second-restart-ended-a-run.md)
+- [F38: restarts among feigned outages kept a dead host from paging](f38-restarts-among-feigned-outages.md)
+- [F39: a new sign of an outage moves the watermark back if the retry horizon is under 14 s](f39-a-short-horizon-lets-a-watermark-go-back.md)
+- [F43: a node that restarted twice in a row ended the wait, though others went on restarting](f43-a-second-restart-ended-a-run.md)
 - [F44: one node in a crash loop held a dead host's page again](f44-a-crash-loop-held-a-dead-host-again.md)
-- [F45: a crash loop whose ends all go unseen holds a dead host's page **(open)**](f45-a-crash-loop-whose-ends-go-unseen.md)
+- [F45: a crash loop whose ends all go unseen holds a dead host's page](f45-a-crash-loop-whose-ends-go-unseen.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -193,19 +193,19 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [H16: health checks that stopped were no sign beside a direct writer, or across a restart](h16-health-checks-that-stopped.md)
 - [H17: a sender that was always a little too late paged for good](h17-a-sender-that-is-always-late.md)
 - [H18: senders that a flood of connections kept out were not awaited](h18-a-full-accept-queue.md)
-- [H19: a tenant with health checks of its own could hold every other for good **(open)**](h19-a-tenant-that-feigns-an-outage.md)
-- [H20: a flood of connections holds every tenant's missing-data alerts while it lasts **(open)**](h20-a-flood-of-connections-holds-all.md)
+- [H19: a tenant with health checks of its own could hold every other for good](h19-a-tenant-that-feigns-an-outage.md)
+- [H20: a flood of connections holds every tenant's missing-data alerts while it lasts](h20-a-flood-of-connections-holds-all.md)
 - [H21: a sender that was always late still paged, if its age wandered or it collected its points](h21-late-senders-without-a-steady-age.md)
 - [H22: a stuck agent held the series of another agent on its host](h22-another-agent-on-the-same-host.md)
 - [H23: an irregular series waited longer than a horizon, and a scenario failed now and then](h23-an-irregular-series-waited-too-long.md)
 - [H24: restarts ended the wait for a tenant that had stopped with the health checks](h24-restarts-forgot-a-wait.md)
 - [H25: a wait came back an hour after its release](h25-a-released-wait-came-back.md)
 - [H26: a slow, irregular series was given up just after its sender had returned](h26-a-slow-irregular-series-was-given-up.md)
-- [H27: a stranger's health checks now and then make a quiet node seem deserted **(open)**](h27-a-strangers-checks-at-a-quiet-node.md)
-- [H28: pods that checked a node and ended held their tenant for good **(open)**](h28-pods-that-end-held-their-tenant-for-good.md)
-- [H29: a stranger who checks through the load balancer can make its route seem lost **(open)**](h29-a-stranger-checks-through-the-balancer.md)
-- [H30: a tenant with thousands of routes is minutes late, though nothing has failed **(open)**](h30-a-tenant-with-many-routes-is-late.md)
-- [P14: a sender that kept to a node which was cut off paged after one horizon **(open)**](p14-sender-keeps-to-a-cut-off-node.md)
+- [H27: a stranger's health checks now and then make a quiet node seem deserted](h27-a-strangers-checks-at-a-quiet-node.md)
+- [H28: pods that checked a node and ended held their tenant for good](h28-pods-that-end-held-their-tenant-for-good.md)
+- [H29: a stranger who checks through the load balancer can make its route seem lost](h29-a-stranger-checks-through-the-balancer.md)
+- [H30: a tenant with thousands of routes is minutes late, though nothing has failed](h30-a-tenant-with-many-routes-is-late.md)
+- [P14: a sender that kept to a node which was cut off paged after one horizon](p14-sender-keeps-to-a-cut-off-node.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -565,7 +565,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C47: a test took a ready node for one that is already listed as up](c47-ready-a-round-trip-before-up.md)
 - [C48: the fault runs were starved on a busy host](c48-fault-runs-starved-on-a-busy-host.md)
 - [D57: a delta in a deleted one's place still got 400 if a snapshot had brought the deletion](d57-a-snapshot-hid-a-deletion-from-origins.md)
-- [P16: the senders of a lone tenant page if they reach no node **(open)**](p16-a-lone-tenant-that-reaches-nothing.md)
+- [P16: the senders of a lone tenant page if they reach no node](p16-a-lone-tenant-that-reaches-nothing.md)
 - [P22: an election in the catalog refused writes for longer than it lasted](p22-an-election-refused-writes.md)
 - [P23: expired points were returned while the catalog did not answer](p23-expired-points-in-an-election.md)
 - [P24: three nodes were `up` while the catalog was on one disk](p24-growth-left-the-catalog-for-last.md)

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. No fix is possible for those.
+**This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A sender whose every try meets an unseen failure is awaited for three retry horizons, whichever nodes fail, and for one if none of its series has been seen. Beyond that its record is that of a host which died as a crash loop began ([F45](f45-a-crash-loop-whose-ends-go-unseen.md)), whose page must come. `TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons` asserts both sides. The rest of this page is about version 8 and before.
 
-## Known issue
-
-A new sender, none of whose series has been seen yet, can page if its every try happens to meet the restart of another node. So can a known sender that uses several nodes, if for a retry horizon after one node's process has ended, every try meets that or a further end of it, or if for over an hour every try meets another short outage of the load balancer. Senders with a short longest backoff get through in between. Until cluster version 8, a wait can also end after an hour, after some 500 restarts in a row, after one node has restarted twice in a row, or during restarts that follow an outage of the load balancer.
+**It stayed open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. No fix is possible for those.
 
 ## How it showed
 
@@ -101,3 +99,5 @@ By reading, a tenant with a horizon of a day is held for as long as different no
 
 A reader of version 8 found F36. They also played random histories of losses, outages, refusals and releases, for four tenants with horizons from 30 s to 4,000 s. In 90 at versions 3, 4 and 7, the code of 755861b2 and this one had the same snapshots and outlooks, and expected the same series. In 300 at version 8, no tenant's watermark went back, and a replica that was restored from a snapshot agreed.
 `tidemark-lab verify --scenario upgrade` from the program of 755861b2 kept every promise, in one run. They found no fault in the two arguments under "What is left". The run of over 896 losses, and horizons of over an hour, have still not been played on real processes.
+
+Second reading: pending.

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open in part:** see "What is left".
+**This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). A request that broke off before it named anybody could have had a point of any series. To await that, one broken sender would have to stop every page of its tenant. `TestASeriesThatLooksWholeAwaitsNoRequestThatNamesNobody` asserts the limit. The rest of this page is about version 8 and before.
 
-## Known issue
-
-If Tidemark cannot tell whose request failed, a series that has all its regular points counts as complete. It can page if that request had an extra point of it, or only a new series of a host that reports for itself. A `for` in the alert avoids it in short faults.
+**It stayed open in part:** see "What is left".
 
 ## How it showed
 
@@ -72,3 +70,5 @@ We tried three rules that use such signs, against a sender that has been stuck f
 
 A second reader tried two agents on one host, and found [H22](h22-another-agent-on-the-same-host.md). The rest was read, and not played: many hosts behind one address wait as stated above, and the proof holds.
 The three weak signs stay unused. Each fits every scraped series or every dead host of the tenant, so alerts whose series have arrived would wait for as long as any sender is stuck.
+
+Second reading: pending.

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open.** It is part of what is left of [P14](p14-sender-keeps-to-a-cut-off-node.md).
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
 
-## Known issue
-
-A sender that gets round a lost node at first, and later keeps trying only that node, pages as a dead host does. Put it behind a load balancer that checks `/-/ready` and chooses a node for each request.
+**It stayed open.** It is part of what is left of [P14](p14-sender-keeps-to-a-cut-off-node.md).
 
 ## How it shows
 
@@ -31,3 +29,5 @@ A load balancer that checks `/-/ready` never sends there, since a node that is c
 
 The proof first had the node die in the second history. A second reader showed that a process which has ended [can be told](f18-a-host-that-died-with-a-node-never-paged.md) from a node that is cut off.
 The proof holds without that, as it now stands: only the node that is cut off knows of the sender, and it can reach nobody.
+
+Second reading: pending.

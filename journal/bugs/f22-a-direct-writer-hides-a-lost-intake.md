@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open in part:** see "What is left".
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Probes of `--external-url` hang as the requests do, whoever else writes to the node. The rest of this page is about version 8 and before.
 
-## Known issue
-
-If the load balancer's packets to one node are lost, the requests that hang can page while a sender writes to that node directly, if that sender has the load balancer's address, or the health checks come from another address than the writes, or a supervisor's go on from the same one. So can those of a tenant that has not written through it to that node in the last hour. At a node that gets a write only every few seconds, they can even without a direct writer, unless the checks come from the writes' address at least every 3 s. Send all writes through the load balancer, and have it check every second or two.
+**It stayed open in part:** see "What is left".
 
 ## How it showed
 

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open.** Pages come late. None is false.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A pod's source is the load balancer's address, whichever node it met. One that was given a node's own address is awaited while that is away, with a notice, since it may be alive. The rest of this page is about version 8 and before.
 
-## Known issue
-
-If a load balancer happens to send all of a pod's first five or more requests to one node, the pod ends without stale markers, and that node then goes away, the pod is awaited as if it knew no other. Its tenant's aggregates and absences wait until the node is back, or about 12 minutes after its removal, and other alerts that are in doubt can wait for 12 minutes. Release the tenant if you know that no sender is waiting.
+**It stayed open.** Pages come late. None is false.
 
 ## How it shows
 

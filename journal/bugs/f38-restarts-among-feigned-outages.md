@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open** if nodes keep restarting less than about 13 minutes apart, with the default horizon. No fix is possible for that.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Rough time holds for three retry horizons at most, beside the time in which most requests fail. The rest of this page is about version 8 and before.
 
-## Known issue
-
-From cluster version 8, a host that dies does not page for as long as short outages of the load balancer, real or feigned, follow each other within a retry horizon, and some node also restarts every 13 minutes or less. Stop either, or release the tenant.
+**It stayed open** if nodes keep restarting less than about 13 minutes apart, with the default horizon. No fix is possible for that.
 
 ## How it showed
 

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open.** Nothing has been built for it.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A rough span is prolonged only while it reaches beyond the clock, so none is taken up again. `TestRandomHistoriesOfSources` has horizons of 0, 1 and 10 s. The rest of this page is about version 8 and before.
 
-## Known issue
-
-If a tenant's `retry_horizon_seconds` is under 14, and an outage of the load balancer begins within 14 s of another's end, its watermark can go back to before the first until the second has passed. Keep the horizon at 14 or more.
+**It stayed open.** Nothing has been built for it.
 
 ## How it showed
 

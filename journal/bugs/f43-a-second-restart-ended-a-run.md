@@ -2,11 +2,9 @@
 
 Area: Late data
 
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Every failure prolongs the wait alike, whichever node it is, up to the limit of [F14](f14-failure-at-every-try.md). The rest of this page is about version 8 and before.
+
 This is [F14](f14-failure-at-every-try.md) by another road. It can page for data that is only late. From cluster version 8 it is fixed if another node fails next. **It is still open** if the node that restarted twice is then cut off.
-
-## Known issue
-
-If nodes restart in turn, and one of them restarts twice in a row and is then cut off, a sender whose every try has met those failures, and which keeps to that node, can page. Leave a retry horizon between two restarts of one node.
 
 ## How it showed
 

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open.** It is what is left of [F18](f18-a-host-that-died-with-a-node-never-paged.md) for a node that keeps crashing. Cluster version 7 has it too.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Rough time holds for three retry horizons at most, beside the time in which most requests fail. The rest of this page is about version 8 and before.
 
-## Known issue
-
-A host that dies as a node begins a crash loop does not page for as long as the loop lasts, if the node fails less than a retry horizon apart, and each time hangs for over 8 s first, or is counted as lost and is back before its end is seen. Mend the node, or release the tenant.
+**It stayed open.** It is what is left of [F18](f18-a-host-that-died-with-a-node-never-paged.md) for a node that keeps crashing. Cluster version 7 has it too.
 
 ## How it showed
 

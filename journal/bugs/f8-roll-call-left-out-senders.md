@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open for senders that write less often than every 20 minutes.**
+**This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). Only a sender can say when its next point is due. One that has been silent for 20 minutes has the record of one that has ended. Awaiting all that ever wrote to a lost node would withhold true pages for senders that are long gone. `TestASenderThatHasBeenSilentForOverTwentyMinutesIsNotAwaited` asserts the limit. The rest of this page is about version 8 and before.
 
-## Known issue
-
-A sender that knows only one node, and writes less often than every 20 minutes, can page while that node is away. Put it behind a load balancer, or have it write more often.
+**It stayed open for senders that write less often than every 20 minutes.**
 
 ## How it showed
 
@@ -58,3 +56,5 @@ A stale marker takes the place of the intake in what a series remembers. That co
 A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.
 
 The look back of 20 minutes came later. A second reader read it, and ran its tests again after [F18](f18-a-host-that-died-with-a-node-never-paged.md), which leaves such series awaited whether or not the node is gone. Nothing was found.
+
+Second reading: pending.

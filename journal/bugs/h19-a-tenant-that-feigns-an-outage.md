@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open in part:** see "What is left".
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Health checks are no evidence any more. The rest of this page is about version 8 and before.
 
-## Known issue
-
-Without `--external-url`, in a cluster so quiet that no other tenant writes for 3 s, a tenant that stops its own health checks together with its writes holds everyone's alerts about missing data. A stranger's checks can hold a tenant whose hosts all die. Set `--external-url`.
+**It stayed open in part:** see "What is left".
 
 ## How it showed
 

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open.**
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Rough time holds for three retry horizons at most, beside the time in which most requests fail. The rest of this page is about version 8 and before.
 
-## Known issue
-
-Anyone who opens connections fast enough to keep a node's accept queue full holds every tenant's alerts about missing data for as long as that lasts. Limit each client's rate of connections in front of the nodes.
+**It stayed open.**
 
 ## How it shows
 

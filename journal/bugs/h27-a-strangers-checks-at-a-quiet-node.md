@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open.**
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Health checks are no evidence any more. The rest of this page is about version 8 and before.
 
-## Known issue
-
-A stranger who keeps starting and stopping health checks of a node that gets a write only every few seconds now and then holds every tenant's alerts about missing data for one retry horizon. A tenant that stops its own writes with its checks can do so again and again, even with `--external-url`. Keep `/-/ready` from strangers and tenants.
+**It stayed open.**
 
 ## How it shows
 

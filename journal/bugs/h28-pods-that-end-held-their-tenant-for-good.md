@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**Part of this bug is open.** The hold now ends, but the tenant is still late.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Health checks are no evidence any more. The rest of this page is about version 8 and before.
 
-## Known issue
-
-A pod that checks a node's `/-/ready`, writes to it and then ends looks like a load balancer that has lost the node. While such pods keep ending, their tenant's alerts about missing data are a few minutes late. Let only load balancers and supervisors check `/-/ready`.
+**Part of it stayed open.** The hold now ends, but the tenant is still late.
 
 ## How it showed
 

@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is open, and no fix is possible.** The fix of [F26](f26-a-quiet-route-was-missed-too-late.md) made it easy, where it had been rare.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Health checks are no evidence any more. The rest of this page is about version 8 and before.
 
-## Known issue
-
-If the load balancer passes on requests for `/-/ready`, and its own checks come from another address than its writes, a stranger who keeps starting and stopping checks through it can keep its tenants' alerts about missing data a few minutes late. That needs a node that gets a write only every few seconds. Don't pass those requests on from strangers.
+**It stayed open, and no fix is possible.** The fix of [F26](f26-a-quiet-route-was-missed-too-late.md) made it easy, where it had been rare.
 
 ## How it shows
 

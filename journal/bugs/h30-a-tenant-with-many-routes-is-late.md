@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open** for a tenant with over 4,096 routes to one node, and no fix is possible in bounded memory. The second step of [F25](f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). Health checks are no evidence any more. The rest of this page is about version 8 and before.
 
-## Known issue
-
-While a tenant writes to a node from over 4,096 addresses that also keep checking its `/-/ready`, the tenant's alerts about missing data are about four and a half minutes late, though nothing has failed. The checks may be those of a stranger who shares the addresses, or who checks from about a hundred thousand others. Let only load balancers and supervisors check `/-/ready`.
+**It stayed open** for a tenant with over 4,096 routes to one node, and no fix is possible in bounded memory. The second step of [F25](f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
 
 ## How it shows
 

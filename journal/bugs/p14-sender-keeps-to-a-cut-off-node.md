@@ -2,11 +2,9 @@
 
 Area: Late data
 
-**This bug is still open if the node has ended, or seems to have.**
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
 
-## Known issue
-
-A sender that has been using several nodes, and then keeps trying only one whose process has ended, pages after one retry horizon. So it does if that node only seems to have ended, as behind a proxy that shuts it off, or a firewall that rejects and comes up while the other nodes are down, or do not answer within that horizon. Put it behind a load balancer that checks `/-/ready` and chooses a node for each request.
+**It stayed open if the node has ended, or seems to have.**
 
 ## How it showed
 
@@ -101,3 +99,5 @@ A further reader saw that test fail without the change, and otherwise only read 
 A reader of the late witnesses played 300 random histories with four tenants of different horizons, in which ends were presumed and taken back, and no tenant's watermark went back. They read the changes of leader, and the argument for a witness that stays silent, and found no fault.
 By reading, an end is taken back for the whole loss. So if one tenant's horizon still runs, another's series that roam are awaited again after theirs has ended, provided that series which know no other node have kept its roll open. They then wait as they would have with a witness in time, which breaks no promise.
 The story of the late witness had kept only one tenant's rules, because with four its first seed did not replay, in 6 of about 13 runs. The leader that asks for all tenants' progress named the groups in a map's order, and the simulation sorts requests by their bytes. They are now named in order. With all four tenants, 36 runs of 36 replayed.
+
+Second reading: pending.

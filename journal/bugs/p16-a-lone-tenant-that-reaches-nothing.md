@@ -2,11 +2,9 @@
 
 Area: Checking the fixes
 
-**This bug is open, and no fix is possible for what is left.** The waits that ended after ten minutes are [fixed](f2-waits-ended-on-a-timer.md), and so are [two cases that leave a sign](h16-health-checks-that-stopped.md).
+**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A whole source's silence is awaited without any other sign. The rest of this page is about version 8 and before.
 
-## Known issue
-
-In a cluster with one or two tenants, senders that reach no node page as dead hosts do, unless probes of `--external-url` or health checks stop with them. The nodes then have no sign, so no fix is possible. Set `--external-url` to the address that the senders use.
+**It stayed open, and no fix is possible for what is left.** The waits that ended after ten minutes are [fixed](f2-waits-ended-on-a-timer.md), and so are [two cases that leave a sign](h16-health-checks-that-stopped.md).
 
 ## How it shows
 

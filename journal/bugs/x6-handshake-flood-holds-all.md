@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data for as long as that lasts and one retry horizon after. Doing so once in every horizon holds them for good. At a node that is starved of processor time, 30 clients can be enough. Have a load balancer end TLS and limit each client's rate of connections.
+With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data by three retry horizons, and for as long as over a tenth of the probes fail or no other node serves. At a node that is starved of processor time, 30 clients can be enough. Have a load balancer end TLS and limit each client's rate of connections.
 
 ## How it shows
 

@@ -10,4 +10,5 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
+- [Waiting by sources](waiting-by-sources.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)

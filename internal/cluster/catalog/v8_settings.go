@@ -2,7 +2,7 @@ package catalog
 
 // settingsOfV9 are the tenant settings that the last release lacks. Its replicas would refuse a change that names one,
 // while those of this release made it.
-var settingsOfV9 = []string{"skip_owed_windows"}
+var settingsOfV9 = []string{"skip_owed_windows", "patience_seconds"}
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.
 func (c *Catalog) checkSettingsOfV8(change Change) error {

@@ -46,6 +46,15 @@ func TestSimulation(t *testing.T) {
 	sim.Run(t, paths, playing((*world).script))
 }
 
+// TestFinalizing is TestSimulation for a cluster that begins at version 8, and is finalized at any moment.
+func TestFinalizing(t *testing.T) {
+	sim.RunFewer(t, 10, nil, playing(func(w *world) {
+		w.writesV8.Store(true)
+		w.After(w.UpTo(5*time.Minute), func() { w.writesV8.Store(false) })
+		w.script()
+	}))
+}
+
 // TestLostAnswers has senders come back from an outage to nodes whose answers are slow, and cross with their timeouts.
 func TestLostAnswers(t *testing.T) {
 	sim.RunFewer(t, 20, []string{"answer_lost"}, playing(func(w *world) {

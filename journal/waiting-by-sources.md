@@ -1,0 +1,55 @@
+# Waiting by sources
+
+Area: Late data
+
+## The problem
+
+8159ec6b trusted silence unless it found a sign of trouble, and took one silent series for a waiting sender. On real processes with default settings, both failed:
+
+- One tenant's uplink was cut for three minutes. It got 101 false pages, and lost a true one.
+- One node went dark while one host of 30 ended. The tenant's aggregates had not paged 14 minutes later. A rolling restart held them for all of its 17.
+
+The second kind came from our own rule that no wait may end on a timer. Each fix to it had added a case: roll calls, stranded series, runs, lifelines, witnesses and three signs from health checks.
+
+## The design
+
+Turn the evidence round. A series' silence is believed when its source gets through, and a whole source's silence is awaited and reported. [The promise](../docs/watermark.md) fits on a page. From cluster version 9 a partition keeps two things in place of losses:
+
+- **Rough spans** (`watermark/rough.go`), which name no tenant, with the one timer by which every wait ends.
+- **Doubts** (`doubt.go`), for a silent source, an expired token, or series that were lost with nodes.
+
+## Choices
+
+| Question | Chosen | Why |
+|---|---|---|
+| Who follows a source? | Each of the tenant's partitions | The first plan had only its first partition do so. But then a leader must count series by a query across partitions, a shard cannot know which series to keep, and a read that skips that partition has a wrong watermark. That was not built. The price is eight times the reports, of about 8 bytes each in the log |
+| Senders that take the nodes in turn? | The tenant as a whole is a source too | Their series keep to no source, so a cut uplink would page. It also tells when nothing at all gets through |
+| A load balancer that answers no probe? | Its sources are awaited. The time is not rough | Otherwise direct writers wait too, and a node without a route to its own URL holds everyone |
+| A possible split? | Rough only if there are no probes | Two dark nodes of five look like a split for ever. A probe that is answered from the far side counts as failed |
+| Who applies patience? | The leader, by a tick | A team that lowers it during a silence sends no request that could carry the new value |
+| Finalizing? | Each tenant's losses become doubts | Letting old losses run out would have kept the health checks' signs alive at version 9 |
+
+## Series that have never been seen
+
+A silent source may gain series, which could change any aggregate. Holding every aggregate for two hours brings back the second problem. Holding only those with an awaited series paged falsely in `TestAPodThatMovesToACutSiteIsAwaited`: a pod moved to the cut site, and its service seemed thin. So there are layers:
+
+1. While none of the tenant's sources is heard, everything waits. That costs nothing, as no alert has anything to go by.
+2. Every alert that is in any doubt waits for a horizon, and again while the source delivers its backlog.
+3. For the whole silence, so do aggregates with an awaited series, unvouched absences, and counts that fire because a series has ended.
+
+What is left is assumption 6 of the promise.
+
+## Wrong guesses
+
+- **A returning source gets a whole horizon.** When one of three hosts dies, the pause that it leaves looks like a silence, and its page would be two minutes late. A silence no longer than the lateness, after which no point is late, now waits only in proportion.
+- **A source has moved when none of its series is left.** One pod that had ended without a marker held a renamed source for the whole patience (`TestEachRemedyEndsTheWaitForALostNode`). Three quarters are now enough, unless its way is known to be broken.
+- **A pause was an outage if points later than the lateness follow.** Cuts of 12 s in each minute were learned as a habit, and the fourth had an early watermark. The bound is now four fifths of the lateness, which is what a doubt leaves room for.
+- **A doubt inherits from rough spans in full.** With a pause every 80 s the two waits added up to 510 s. Only a span whose first retry is still awaited is now passed on in full.
+- **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
+
+## What gets worse
+
+- A tenant whose hosts all die gets the notice, and its own pages only after its patience.
+- Failures less than a horizon apart keep the tenant's watermark three horizons behind, where it was one if no series had stopped. Without `--external-url` that includes a rolling restart.
+- One host that is cut off together with one node pages after a horizon, unless that node was the last of its zone.
+- Each replica keeps a record for every source of its tenants, by calculation about 700 bytes for a tenant with one. With 30,000 tenants that is 500 MB in the cluster. It has not been measured under load.
