@@ -26,8 +26,8 @@ import (
 const (
 	silentAlert = "TidemarkSourceSilent"
 	gapAlert    = "TidemarkOutageGap"
-	// noticeEvery is how often the notices are made anew.
-	noticeEvery = 2 * announce.Every
+	// noticeEvery is how often the notices are made anew. It meets no other timer, so that a simulation replays.
+	noticeEvery = 2*announce.Every - time.Microsecond
 	// latestUrgentNotice bounds the wait before a notice for an alert that would fire, which is otherwise the retry
 	// horizon.
 	latestUrgentNotice = 2 * time.Minute
@@ -38,33 +38,19 @@ const (
 
 // A herald sends one kind of notice.
 type herald struct {
-	*Scheduler
 	// compose returns a tenant's notices. Unless they are final, those that were sent before go on firing too.
-	compose func(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool)
-	// raised has the tenants of the notices that have yet to be resolved.
-	raised map[string]bool
-	// firing and final are what the latest round has found.
-	firing map[noticeKey]announce.Role
-	final  map[string]bool
+	compose   func(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool)
+	announcer *announce.Announcer
+	// These are what the present round has found.
+	notices []announce.Notice
+	roles   map[noticeKey]announce.Role
+	final   map[string]bool
 }
 
 type noticeKey struct{ tenant, labels string }
 
-func (h *herald) run(ctx context.Context, name string) {
-	announcer := announce.New(h.cfg.Notifier, h.cfg.Clock, h.role)
-	announce.KeepInLogs(announcer, name, h.cfg.Replicas)
-	h.raised = map[string]bool{}
-	for clock.Sleep(ctx, noticeEvery) {
-		if notices := h.round(ctx); ctx.Err() == nil {
-			clear(h.raised)
-			announcer.Announce(ctx, h.present(), notices)
-		}
-	}
-}
-
 func (h *herald) role(n announce.Notice) announce.Role {
-	h.raised[n.Tenant] = true
-	if role, fires := h.firing[noticeKey{n.Tenant, string(n.Alert.Labels)}]; fires {
+	if role, fires := h.roles[noticeKey{n.Tenant, string(n.Alert.Labels)}]; fires {
 		return role
 	}
 	if h.final[n.Tenant] {
@@ -73,39 +59,67 @@ func (h *herald) role(n announce.Notice) announce.Role {
 	return announce.Blind
 }
 
-// round returns the notices of the tenants for which this node has kept a page back, or has a notice open.
-func (h *herald) round(ctx context.Context) (notices []announce.Notice) {
-	h.firing, h.final = map[noticeKey]announce.Role{}, map[string]bool{}
-	own := h.unpaged.byTenant(h.cfg.Clock.Mono())
-	for id := range own {
-		h.raised[id] = true
+// sendNotices runs until ctx ends.
+func (s *Scheduler) sendNotices(ctx context.Context) {
+	// open has the tenants of the notices that have yet to be resolved.
+	open := map[string]bool{}
+	heralds := []*herald{{compose: silenceNotices}, {compose: gapNotices}}
+	for i, name := range []string{silentAlert, gapAlert} {
+		heralds[i].announcer = announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
+			open[n.Tenant] = true
+			return heralds[i].role(n)
+		})
+		announce.KeepInLogs(heralds[i].announcer, name, s.cfg.Replicas)
 	}
-	var tenants []*tenant.Tenant
-	for _, id := range slices.Sorted(maps.Keys(h.raised)) {
-		t, exists := h.cfg.Catalog.Tenant(id)
-		if h.final[id] = !exists; exists {
-			tenants = append(tenants, t)
+	for clock.Sleep(ctx, noticeEvery) {
+		s.composeNotices(ctx, heralds, open)
+		clear(open)
+		for _, h := range heralds {
+			if ctx.Err() == nil {
+				h.announcer.Announce(ctx, s.present(), h.notices)
+			}
 		}
 	}
+}
+
+// composeNotices does so for the tenants that have a notice open, or from which this node has kept a page.
+func (s *Scheduler) composeNotices(ctx context.Context, heralds []*herald, open map[string]bool) {
+	own := s.unpaged.byTenant(s.cfg.Clock.Mono())
+	for id := range own {
+		open[id] = true
+	}
+	var tenants []*tenant.Tenant
+	deleted := map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(open)) {
+		if t, exists := s.cfg.Catalog.Tenant(id); exists {
+			tenants = append(tenants, t)
+		} else {
+			deleted[id] = true
+		}
+	}
+	for _, h := range heralds {
+		h.notices, h.roles, h.final = nil, map[noticeKey]announce.Role{}, maps.Clone(deleted)
+	}
+	reports := s.gatherUnpaged(ctx, tenants)
 	for some := range slices.Chunk(tenants, outlooksAtOnce) {
-		reports := h.gatherUnpaged(ctx, some)
 		asking, cancel := context.WithTimeout(ctx, markTimeout)
-		outlooks := h.cfg.Marks.Outlooks(asking, some)
+		outlooks := s.cfg.Marks.Outlooks(asking, some)
 		cancel()
 		for i, t := range some {
 			if outlooks[i].Tenant == 0 {
 				continue // This node may be cut off.
 			}
-			var alerts []notify.Alert
-			alerts, h.final[t.ID] = h.compose(reports[t.ID], &outlooks[i], h.present())
-			role := announce.RoleOfReplica(reports[t.ID].speaker == h.cfg.Network.Self())
-			for _, a := range alerts {
-				h.firing[noticeKey{t.ID, string(a.Labels)}] = role
-				notices = append(notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
+			role := announce.RoleOfReplica(reports[t.ID].speaker == s.cfg.Network.Self())
+			for _, h := range heralds {
+				var alerts []notify.Alert
+				alerts, h.final[t.ID] = h.compose(reports[t.ID], &outlooks[i], s.present())
+				for _, a := range alerts {
+					h.roles[noticeKey{t.ID, string(a.Labels)}] = role
+					h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
+				}
 			}
 		}
 	}
-	return notices
 }
 
 // silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is

@@ -1,9 +1,11 @@
 package ruler
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -19,7 +25,7 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 	if w.fails("source") {
 		o.Horizon = 90_000
 		o.Unseen = max(o.Tenant, o.Limit-o.Horizon)
-		o.Troubles[0].Strangers = true
+		o.Troubles[0].Strangers, o.Troubles[0].Via = true, model.SourceID("eu")
 		o.Waits = []watermark.Wait{
 			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
 		}
@@ -148,6 +154,36 @@ func TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed(t *testing.T) {
 			{alert: Ratio, expr: 'sum(pods) / count(pods) < 1.2'}, {alert: Gone, expr: 'absent(pods{host="c"})'},
 			{alert: Whole, expr: 'sum(-load{site="us"}) < -5'}`)
 		pages := w.runTo(300)
-		assert.Regexp(t, `^a: Gone.*\na: Ratio.*\na: `+silentAlert+`.*may_fire="Short, Thin".*\na: Whole.*\n$`, pages)
+		assert.Regexp(t, `^a: Ratio.*\na: `+silentAlert+`.*may_fire="Gone, Short, Thin".*\na: Whole.*\n$`, pages)
+	})
+}
+
+// everyTenant is a catalog in which any name is a tenant's, with the world's groups.
+type everyTenant struct{ *world }
+
+func (everyTenant) Tenant(id string) (*tenant.Tenant, bool) { return &tenant.Tenant{ID: id}, true }
+
+func TestARoundOfNoticesForAllTenantsAsksEachNodeOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const tenants = 30_000
+		w := withASilentSource(t, `{alert: High, expr: load > 5}`)
+		w.runTo(200)
+		for _, n := range w.nodes {
+			n.stop()
+		}
+		s := w.nodes[2].scheduler
+		s.cfg.Catalog = everyTenant{w}
+		for i := range tenants {
+			s.unpaged.change(fmt.Sprint(i), 1, func(u *unpaged) { u.Withheld = []rules.Unpaged{{Alert: "A", Due: true}} })
+		}
+		var calls atomic.Int64
+		rpc.HandleJSON(w.nodes[0].network, methodUnpaged, func(context.Context, rpc.NodeID, []string) (any, error) {
+			calls.Add(1)
+			return nil, nil
+		})
+		h := &herald{compose: silenceNotices}
+		s.composeNotices(t.Context(), []*herald{h}, map[string]bool{})
+		assert.Len(t, h.notices, tenants)
+		assert.EqualValues(t, 1, calls.Load())
 	})
 }

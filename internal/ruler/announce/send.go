@@ -1,8 +1,10 @@
 package announce
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +41,9 @@ func (p post) triedAt() time.Duration { return p.spells[0].deliveries[p.destinat
 func (a *Announcer) send(ctx context.Context, now int64, mono time.Duration, byTenant map[string][]*spell) {
 	queues := map[string][]post{}
 	destinations := map[string][]string{}
-	for tenant, spells := range byTenant {
+	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) { // In a map's order, a simulation would not replay.
+		spells := byTenant[tenant]
+		slices.SortFunc(spells, func(a, b *spell) int { return bytes.Compare(a.Alert.Labels, b.Alert.Labels) })
 		destinations[tenant] = a.notifier.Destinations(tenant)
 		if spells[0].Alert.AboutOutage {
 			destinations[tenant] = a.notifier.OutageDestinations(tenant)

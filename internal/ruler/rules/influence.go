@@ -346,6 +346,13 @@ func (a analysis) reach(o *watermark.Outlook) int64 {
 	return a.withoutHarmless().unseenBound(o, func(string) bool { return true })
 }
 
+// maySucceed reports whether another series could take the place of the given one in a count or sum across hosts.
+func (a analysis) maySucceed(ls model.Labels) bool {
+	return slices.ContainsFunc(a.influences, func(in influence) bool {
+		return in.countsLack && in.selects(ls) && !in.namesHost(ls)
+	})
+}
+
 // isExposed reports whether series that have never been seen could change some output.
 func (a analysis) isExposed() bool {
 	return slices.ContainsFunc(a.influences, func(in influence) bool { return in.exposure != unexposed })
@@ -454,9 +461,6 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
 		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
 			mark = min(mark, w.strangers.ofFailing)
-		}
-		if in.countsLack && w.vouched[i][key] && !in.namesHost(output) {
-			mark = min(mark, w.strangers.ofSources)
 		}
 		// An absence that no series vouches for could be anyone's.
 		if !in.safe(has) && in.exposure != aggregated && !w.vouched[i][key] {

@@ -174,6 +174,13 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return d.Awaited && settled < d.Watermark && d.Watermark <= s.last+e.Wait
 	})
 
+	// A series with a gap may have moved to a silent source, under labels that have never been seen.
+	successors := strangersOf(e.outlook).ofSources
+	for i, d := range lagging {
+		if successors < d.Watermark && e.rule.analysis.maySucceed(d.Labels) {
+			lagging[i].Watermark = successors
+		}
+	}
 	outlook := e.outlook.WithRefused(b.refused)
 	for labels, d := range b.lagging {
 		d.Labels = model.Labels(labels)
