@@ -101,7 +101,7 @@ func (s *State) isBlocked(c *source) bool {
 func (s *State) noteHeard(c *source, h Heard) {
 	t := c.team
 	if d := t.openDoubt(c); d != nil && h.At > c.last {
-		explained := s.closeDoubt(t, d, c.last)
+		explained := s.closeDoubt(t, d, c.troubledSince())
 		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as short.
 		if length := h.At - c.last; !explained && length <= t.Lateness+second {
 			d.horizon = min(d.horizon, (length-c.gap)*3/2)
@@ -133,6 +133,17 @@ func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool
 	return explained
 }
 
+// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with silences between.
+func (c *source) troubledSince() int64 {
+	since := c.last
+	for _, d := range c.team.doubts {
+		if d.source == c {
+			since = min(since, d.own.clock-c.gap-c.team.Lateness/5)
+		}
+	}
+	return since
+}
+
 // isHindered reports whether requests are known to have failed since a time, and so lately that their retries are awaited.
 func (s *State) isHindered(t *team, since int64) bool {
 	last := latest(s.hindered, t.failed)
@@ -158,7 +169,10 @@ func (s *State) passTime(t *team, open int64) {
 			s.closeDoubt(t, d, s.now)
 		default:
 			d.waited += open
-			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.last))
+			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince()))
+		}
+		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince()) {
+			continue // Its senders are only backing off.
 		}
 		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is shut time to them.
 		for _, earlier := range t.doubts[:i] {

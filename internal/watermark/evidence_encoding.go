@@ -165,7 +165,7 @@ func (c *source) toProto() *watermarkpb.Source {
 		Target: c.target, SeveralAt: c.severalAt, Home: c.home, MovedAt: c.movedAt, Verdict: uint32(c.verdict),
 		Series: int64(c.series[0]), SeriesBefore: int64(c.series[1]),
 		Pauses: codec.Convert(c.pauses, func(p pause) *watermarkpb.Pause {
-			return &watermarkpb.Pause{Ago: c.last - p.end, Length: p.length, AgeBefore: p.ageBefore}
+			return &watermarkpb.Pause{Ago: c.last - p.end, Length: p.length, OutageAge: p.outageAge, Memory: p.memory}
 		}),
 	}
 }
@@ -176,7 +176,7 @@ func sourceFromProto(m *watermarkpb.Source) *source {
 		target: m.Target, severalAt: m.SeveralAt, home: m.Home, movedAt: m.MovedAt, verdict: verdict(m.Verdict),
 		series: [2]int{int(m.Series), int(m.SeriesBefore)},
 		pauses: codec.Convert(m.Pauses, func(p *watermarkpb.Pause) pause {
-			return pause{end: m.Last - p.Ago, length: p.Length, ageBefore: p.AgeBefore}
+			return pause{end: m.Last - p.Ago, length: p.Length, outageAge: p.OutageAge, memory: p.Memory}
 		}),
 	}
 }

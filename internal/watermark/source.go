@@ -82,8 +82,14 @@ const (
 	judgedForGood
 )
 
-// A pause is a time between two requests. ageBefore is that of the oldest point of the first.
-type pause struct{ end, length, ageBefore int64 }
+// A pause is a time between two requests.
+type pause struct {
+	end, length int64
+	// It was an outage, and no habit, if a point from before its end arrives with at least this age. A usual pause has none.
+	outageAge int64
+	// memory is for how much longer it counts.
+	memory int64
+}
 
 func (c *source) via() uint32 {
 	if c.name == "" {
@@ -98,6 +104,9 @@ func (c *source) hear(h Heard) {
 	}
 	if c.first == 0 {
 		c.first, c.last, c.target, c.home = h.At, h.At, h.Target, h.Home
+	}
+	if c.hasSeveralHosts() { // The others may still be backing off from an outage.
+		c.severalAt += max(h.At-c.last-c.gap, 0)
 	}
 	if h.Target == SeveralHosts || (h.Target != NoHost && c.target != NoHost && h.Target != c.target) {
 		c.severalAt = h.At
@@ -117,15 +126,20 @@ func (c *source) hear(h Heard) {
 
 // learnGap takes the second longest recent pause for the usual gap, so that one outage teaches nothing.
 func (c *source) learnGap(h Heard) {
-	if length := h.At - c.last; length > leastGap {
-		c.pauses = slices.Grow(c.pauses, max(maxPauses+1-len(c.pauses), 1))
-		c.pauses = append(c.pauses, pause{end: h.At, length: length, ageBefore: c.age})
+	length, lateness := h.At-c.last, c.team.Lateness
+	for i := range c.pauses {
+		c.pauses[i].memory -= min(length, c.gap) // An outage makes it forget no habit.
 	}
-	lateness := c.team.Lateness
+	if length > leastGap {
+		p := pause{end: h.At, length: length, memory: max(leastGapMemory, 3*length)}
+		if length > c.gap+leastGap/2 {
+			p.outageAge = max(lateness*4/5, c.age+lateness/3)
+		}
+		c.pauses = append(slices.Grow(c.pauses, max(maxPauses+1-len(c.pauses), 1)), p)
+	}
 	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool {
-		keptPoints := h.At-h.Age < p.end && h.Age >= max(lateness*4/5, p.ageBefore+lateness/3)
-		wasOutage := keptPoints && p.end >= h.At-c.team.Horizon
-		return wasOutage || p.end < h.At-max(leastGapMemory, 3*p.length)
+		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
+		return wasOutage || p.memory < 0
 	})
 	var longest, second int64
 	shortest := 0

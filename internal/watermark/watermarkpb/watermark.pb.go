@@ -1591,9 +1591,11 @@ func (x *Source) GetSeriesBefore() int64 {
 type Pause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time from its end to the source's last.
-	Ago           int64 `protobuf:"varint,1,opt,name=ago,proto3" json:"ago,omitempty"`
-	Length        int64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	AgeBefore     int64 `protobuf:"varint,3,opt,name=age_before,json=ageBefore,proto3" json:"age_before,omitempty"`
+	Ago    int64 `protobuf:"varint,1,opt,name=ago,proto3" json:"ago,omitempty"`
+	Length int64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// 0 if no age makes it an outage.
+	OutageAge     int64 `protobuf:"varint,3,opt,name=outage_age,json=outageAge,proto3" json:"outage_age,omitempty"`
+	Memory        int64 `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,9 +1644,16 @@ func (x *Pause) GetLength() int64 {
 	return 0
 }
 
-func (x *Pause) GetAgeBefore() int64 {
+func (x *Pause) GetOutageAge() int64 {
 	if x != nil {
-		return x.AgeBefore
+		return x.OutageAge
+	}
+	return 0
+}
+
+func (x *Pause) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
 	}
 	return 0
 }
@@ -2887,12 +2896,13 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\bmoved_at\x18\f \x01(\x03R\amovedAt\x12\x18\n" +
 	"\averdict\x18\r \x01(\rR\averdict\x12\x16\n" +
 	"\x06series\x18\x0e \x01(\x03R\x06series\x12#\n" +
-	"\rseries_before\x18\x0f \x01(\x03R\fseriesBefore\"P\n" +
+	"\rseries_before\x18\x0f \x01(\x03R\fseriesBefore\"h\n" +
 	"\x05Pause\x12\x10\n" +
 	"\x03ago\x18\x01 \x01(\x03R\x03ago\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
-	"age_before\x18\x03 \x01(\x03R\tageBefore\"\xcb\x03\n" +
+	"outage_age\x18\x03 \x01(\x03R\toutageAge\x12\x16\n" +
+	"\x06memory\x18\x04 \x01(\x03R\x06memory\"\xcb\x03\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x06R\x05nodes\x12\x1d\n" +
