@@ -45,6 +45,8 @@ What is left is assumption 6 of the promise.
 - **A source has moved when none of its series is left.** One pod that had ended without a marker held a renamed source for the whole patience (`TestEachRemedyEndsTheWaitForALostNode`). Three quarters are now enough, unless its way is known to be broken.
 - **A pause was an outage if points later than the lateness follow.** Cuts of 12 s in each minute were learned as a habit, and the fourth had an early watermark. The bound is now four fifths of the lateness, which is what a doubt leaves room for.
 - **A doubt inherits from rough spans in full.** With a pause every 80 s the two waits added up to 510 s. Only a span whose first retry is still awaited is now passed on in full.
+- **Pauses are forgotten by the clock.** After five minutes away, a small source had forgotten its gap, and each ordinary pause prolonged the wait. It caught up after 200 s, where 120 are allowed. An outage now ages no pause.
+- **A source is heard only after its node is back.** Its report can come first, and its silence was then put down to an older failure: nine false pages in `TestALossBesideASlowClockStillHolds`.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
 
 ## What gets worse

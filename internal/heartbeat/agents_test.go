@@ -158,7 +158,7 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 		r.watch = nil
 		if r.via != nil {
 			r.heartbeats, r.addressing = r.via.sender, heartbeat.Addressing{Host: "balancer", Proxied: true}
-			if f.pinned {
+			if f.pinned || a.pinned {
 				r.addressing = heartbeat.Addressing{Host: "localhost"}
 			}
 		}

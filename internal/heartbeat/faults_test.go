@@ -302,7 +302,12 @@ func partitionFaults() []fault {
 				w.stallFor(120 * sec)
 			},
 		},
-		{name: "agents reach nothing, 120 s", beyond: true, firstWithin: 26 * sec, script: func(w *trial) {
+		{name: "agents reach nothing, 120 s", script: func(w *trial) {
+			w.offline = true
+			w.pass(120 * sec)
+			w.offline = false
+		}},
+		{name: "the same at version 8", prepare: atV8, beyond: true, firstWithin: 26 * sec, script: func(w *trial) {
 			w.allowOnlyBacklogs()
 			w.offline = true
 			w.pass(120 * sec)
@@ -573,7 +578,7 @@ func atBothVersions(faults []fault) (all []fault) {
 	for _, f := range faults {
 		if f.repeated {
 			old := f
-			old.name, old.prepare = f.name+" at version 8", func(c *cluster) { c.writesV8 = true }
+			old.name, old.prepare = f.name+" at version 8", atV8
 			all = append(all, old)
 			f.within += 2 * tenant.Defaults().RetryHorizon()
 		}
@@ -581,3 +586,5 @@ func atBothVersions(faults []fault) (all []fault) {
 	}
 	return all
 }
+
+func atV8(c *cluster) { c.writesV8 = true }

@@ -101,9 +101,12 @@ func (s *State) isBlocked(c *source) bool {
 func (s *State) noteHeard(c *source, h Heard) {
 	t := c.team
 	if d := t.openDoubt(c); d != nil && h.At > c.last {
+		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
+			t.failed = s.thisMoment()
+		}
 		explained := s.closeDoubt(t, d, c.troubledSince())
 		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as short.
-		if length := h.At - c.last; !explained && length <= t.Lateness+second {
+		if length := s.now - c.last; !explained && length <= t.Lateness+leastGap {
 			d.horizon = min(d.horizon, (length-c.gap)*3/2)
 		}
 	}

@@ -152,7 +152,7 @@ func (c *source) learnGap(h Heard) {
 	if len(c.pauses) > maxPauses {
 		c.pauses = slices.Delete(c.pauses, shortest, shortest+1)
 	}
-	if h.At-c.first < 3*longest { // It is too young to have repeated itself.
+	if h.At-c.first < max(3*longest, longestInterval) { // It is too young to have repeated itself.
 		second = longest
 	}
 	c.gap = max(second, leastGap)

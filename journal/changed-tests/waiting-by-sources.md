@@ -27,5 +27,6 @@
 | The seven marked tests of F14, F38, F39, F43 and F45 in `watermark` | Marked, on logs of version 8 | Deleted, since those rules are frozen. `TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons`, `TestFailuresWithoutEndDelayAPageByThreeHorizons` and `TestRandomHistoriesOfSources` take their place |
 | The marked tests of F8 and F15 | Marked | They assert the limit |
 | `TestFaults` in `heartbeat`: the rolling restart, and the two rows of pauses | The tenant's watermark is at most 140, 125 and 240 s behind | They keep those limits at version 8. At version 9, which has no probes here, the limit is two horizons more |
+| `TestFaults`: agents reach nothing | It must page falsely | That stays at version 8. At version 9 it must not |
 
 Second reading: pending.
