@@ -8,7 +8,7 @@
 |---|---|
 | One host behind its tenant's own failing proxies | Health checks are no evidence any more. Its record is that of H28. `TestAHostBehindProxiesThatKeepEndingIsAwaited` stays, at version 8 |
 | One sender of a source that is heard keeps to one cut-off node, or meets another node's failure at every try for over three horizons | Its record is that of a host that died with the node, whose page must come |
-| A load balancer that `--external-url` does not name loses one node | Founding and finalizing ask for the address |
+| A load balancer that `--external-url` does not name loses one node, or sends every try of a request to the far side of a split for three horizons | Founding and finalizing ask for the address |
 | A pod moves to a silent source, and changes an aggregate that has none of its series, other than a count that falls short | Or every aggregate waits for two hours |
 | A sender gives up unseen in a pause of under 6.5 s in which no probe failed | Or every short pause delays pages by a horizon |
 
@@ -28,5 +28,6 @@
 | The marked tests of F8 and F15 | Marked | They assert the limit |
 | `TestFaults` in `heartbeat`: the rolling restart, and the two rows of pauses | The tenant's watermark is at most 140, 125 and 240 s behind | They keep those limits at version 8. At version 9, which has no probes here, the limit is two horizons more |
 | `TestFaults`: agents reach nothing | It must page falsely | That stays at version 8. At version 9 it must not |
+| `tidemark-lab verify` | Only `TidemarkAlertsDelayed` announces a long wait. It releases the tenant with surges from a `roll_call` | So does `TidemarkSourceSilent`, which is a false page if nothing has failed. It releases that tenant from the two reasons that replace `roll_call` |
 
 Second reading: pending.

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -114,8 +115,20 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
-		MayDrop: strings.HasSuffix(r.URL.Path, "/v1/metrics"),
+		MayDrop: mayDrop(r),
 	})
+}
+
+// keepers are parts of the User-Agents of the programs that send OTLP and keep what they could not send.
+var keepers = []string{"collector", "otelcol", "alloy", "prometheus", "telegraf", "vmagent"}
+
+// mayDrop reports whether the sender may be an OpenTelemetry SDK. A gap in any other's series is real, and must page.
+func mayDrop(r *http.Request) bool {
+	if !strings.HasSuffix(r.URL.Path, "/v1/metrics") {
+		return false
+	}
+	agent := strings.ToLower(r.UserAgent())
+	return !slices.ContainsFunc(keepers, func(name string) bool { return strings.Contains(agent, name) })
 }
 
 // AddressingOf returns what a request's headers say of its source. A sender that lies can mislead only its own tenant.

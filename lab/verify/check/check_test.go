@@ -386,6 +386,9 @@ func wrongAlerts() []forgery {
 		{"a tenant without a series limit is told that it is over it", func(s *story) {
 			s.add(time.Minute, record.Event{Notice: &record.Notice{Alert: world.Alert{Rule: record.SeriesLimit}}})
 		}, breaks(check.FalsePage)},
+		{"a source is called silent in good health", func(s *story) {
+			s.add(time.Minute, record.Event{Notice: &record.Notice{Alert: world.Alert{Rule: record.SourceSilent}}})
+		}, breaks(check.FalsePage)},
 		{"a long wait is not announced", func(s *story) { s.hold() }, breaks(check.SilentDelay)},
 		{"a long wait is announced", func(s *story) {
 			s.hold()

@@ -105,7 +105,7 @@ func (a *audience) notice(alert postedAlert) (n record.Notice, ok bool) {
 	if alert.EndsAt.IsZero() {
 		n.EndsAt = a.w.Clock(a.rec.Now() + resolveTimeout)
 	}
-	if rule := world.Rule(alert.Labels["alertname"]); rule == record.Delayed || rule == record.SeriesLimit {
+	if rule := world.Rule(alert.Labels["alertname"]); rule == record.Delayed || rule == record.SourceSilent || rule == record.SeriesLimit {
 		n.Rule = rule
 		return n, true
 	}

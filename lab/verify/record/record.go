@@ -146,6 +146,9 @@ type Notice struct {
 // Delayed is the alert by which Tidemark says that a tenant's alerts are waiting.
 const Delayed world.Rule = "TidemarkAlertsDelayed"
 
+// SourceSilent is the one that takes its place while senders may be late or dead.
+const SourceSilent world.Rule = "TidemarkSourceSilent"
+
 // SeriesLimit is the alert by which Tidemark says that a sender is stuck on its tenant's max_series.
 const SeriesLimit world.Rule = "TidemarkSeriesLimit"
 
