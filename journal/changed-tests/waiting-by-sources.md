@@ -29,5 +29,6 @@
 | `TestFaults` in `heartbeat`: the rolling restart, and the two rows of pauses | The tenant's watermark is at most 140, 125 and 240 s behind | They keep those limits at version 8. At version 9, which has no probes here, the limit is two horizons more |
 | `TestFaults`: agents reach nothing | It must page falsely | That stays at version 8. At version 9 it must not |
 | `tidemark-lab verify` | Only `TidemarkAlertsDelayed` announces a long wait. It releases the tenant with surges from a `roll_call` | So does `TidemarkSourceSilent`, which is a false page if nothing has failed. It releases that tenant from the two reasons that replace `roll_call` |
+| `late_long_outage` and `late_always` in `test/promises` | `TidemarkAlertsDelayed`; all hosts die, and page | `TidemarkSourceSilent`; their patience is first set to 120 s. Neither has been run since |
 
 Second reading: pending.

@@ -93,7 +93,7 @@ def late_long_outage(run):
     c = run.cluster()
     n = c.form(3)[2]
     late(run, c, lambda _: outage(run, c, n, 780), {f"h{i}": lambda i=i: [n if i % 2 else c.nodes[0]] for i in range(4)})
-    run.claim("G13", "TidemarkAlertsDelayed" in open(run.record.file.name).read(), "a long wait raises TidemarkAlertsDelayed")
+    run.claim("G13", "TidemarkSourceSilent" in open(run.record.file.name).read(), "a long wait for a source raises TidemarkSourceSilent")
 
 
 @story
@@ -154,6 +154,7 @@ def late_always(run):
         time.sleep(25)
         run.strike(c, kind)
     time.sleep(30)
+    c.must("PUT", "/admin/tenants/shop", {"patience_seconds": 120})
     death[0] = now()
     dead = lambda: {p["labels"]["host"]: millis(p["starts"]) / 1000 - death[0] for p in reversed(recorded(run, "page")) if p["labels"]["alertname"] == "Dead"}
     run.claim("R16", until(lambda: len(dead()) == 3 or time.sleep(2), 400), "hosts that have died page, however late their points were")
