@@ -32,5 +32,7 @@ whose agent would have kept its points. So a series remembers, in a spare bit of
 
 Only windows inside the gap are excused. Excusing all whose range covers it would mute an hour's error ratio for an hour. The check costs one more query, and only in such a window in which an alert would start or end.
 
-Three cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
-A gap that is read through a recording rule pages. So does one that an early pass reaches while something else still holds the tenant.
+At first only the group's own windows excused a gap, so an early pass paged for it if anything else still held the tenant. The nodes now list the gaps, and both judge by them.
+
+Two cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
+A gap that is read through a recording rule pages.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -92,10 +91,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
-	// The gaps that an outage has left are for the group's own windows to judge, if those can get there.
-	pass.Outlook.Outages.Spans = slices.DeleteFunc(slices.Clone(s.outages), func(o watermark.Span) bool {
-		return o.To < state.Next || o.To >= s.outlook.Tenant
-	})
+	pass.Outlook.Outages = s.outages
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}

@@ -26,6 +26,7 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 		o.Horizon = 90_000
 		o.Unseen = max(o.Tenant, o.Limit-o.Horizon)
 		o.Troubles[0].Strangers, o.Troubles[0].Via = true, model.SourceID("eu")
+		o.Troubles[0].NoHoles = w.fails("only silent series")
 		o.Waits = []watermark.Wait{
 			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
 		}
@@ -185,5 +186,22 @@ func TestARoundOfNoticesForAllTenantsAsksEachNodeOnce(t *testing.T) {
 		s.composeNotices(t.Context(), []*herald{h}, map[string]bool{})
 		assert.Len(t, h.notices, tenants)
 		assert.EqualValues(t, 1, calls.Load())
+	})
+}
+
+// Requests fail from 100 s to 150 s, and a silent source goes on holding the tenant.
+func TestAnEarlyPassExcusesAnSDKsGapTooAndGoesOnBeyondIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="sdk",otel_scope_name="s"} 0-100=1 149-300=1 300-2000=9
+			load{host="agent"} 0-100=1 149-2000=1`)
+		w.load(`{name: g, interval: 10s, rules: [
+			{alert: Stale, expr: time() - timestamp(load) > 20}, {alert: High, expr: load > 5}]}`, 0)
+		w.runTo(100)
+		w.fail("sender", true)
+		assert.Empty(t, w.runTo(170))
+		w.fail("source", true)
+		w.fail("only silent series", true)
+		assert.Regexp(t, `^a: High{host="sdk".*\n(a: Stale{host="agent"}.*\n){2}$`, w.runTo(340))
 	})
 }

@@ -2,22 +2,14 @@ package watermark
 
 import "slices"
 
-// Outages ask for the gaps that are Tidemark's fault: it failed a request, and the sender did not keep the points.
-type Outages struct {
-	// Spans are when Tidemark may have failed requests.
-	Spans []Span
-	// At, unless it is 0, is a time that the gap must cover.
-	At int64
-}
-
 // MayLeaveGapAt reports whether a series whose points were dropped in the span can still lack one at a time.
 func (s Span) MayLeaveGapAt(t int64) bool { return s.From <= t && t-longestInterval <= s.To }
 
-// Dropped returns the time of the point before a series' first gap of which all the missing points were due in one
-// outage.
-func (o Outages) Dropped(e Evidence) (after int64, found bool) {
-	if len(o.Spans) == 0 || !e.MayDrop {
-		return 0, false
+// Dropped returns a series' gaps that are Tidemark's fault: all the missing points were due in one of the outlook's
+// Outages, and the sender may not have kept them.
+func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
+	if len(o.Outages) == 0 || !e.MayDrop {
+		return nil
 	}
 	interval := shortestInterval(e.Times)
 	// A point may come a quarter of an interval off its time.
@@ -25,13 +17,12 @@ func (o Outages) Dropped(e Evidence) (after int64, found bool) {
 	for i := 1; i < len(e.Times) && interval > 0; i++ {
 		last, next := e.Times[i-1], e.Times[i]
 		isGap := next-last > interval*3/2 && !e.IsStale(i-1)
-		covers := o.At == 0 || (last < o.At && o.At < next)
 		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
-		if isGap && covers && slices.ContainsFunc(o.Spans, explains) {
-			return last, true
+		if isGap && slices.ContainsFunc(o.Outages, explains) {
+			gaps = append(gaps, Span{From: last + 1, To: next - 1})
 		}
 	}
-	return 0, false
+	return gaps
 }
 
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.

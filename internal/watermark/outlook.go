@@ -60,8 +60,8 @@ type Outlook struct {
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
 	Irreplaceable bool
-	// Outages, if a rule sets them, stop a series' watermark at a gap that one has left. Append leaves them out.
-	Outages Outages `json:",omitzero"`
+	// Outages, if a rule sets them, are when Tidemark may have failed requests: see Dropped. Append leaves them out.
+	Outages []Span `json:",omitempty"`
 }
 
 // A Refusal is the watermark of the refused series that have all the labels of a pattern.

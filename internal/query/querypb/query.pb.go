@@ -99,9 +99,8 @@ type ScanRequest struct {
 	// Unless it is 0, the tasks pass over the series whose watermarks by the outlook are not beyond this time. Release
 	// 0.2.0 ignores it, which its reply shows.
 	CompleteBeyond int64 `protobuf:"varint,90,opt,name=complete_beyond,json=completeBeyond,proto3" json:"complete_beyond,omitempty"`
-	// The start and the end of each outage whose gaps are asked for, and unless it is 0 a time that a gap must cover.
-	Outages   []int64 `protobuf:"varint,91,rep,packed,name=outages,proto3" json:"outages,omitempty"`
-	OutagesAt int64   `protobuf:"varint,92,opt,name=outages_at,json=outagesAt,proto3" json:"outages_at,omitempty"`
+	// The start and the end of each outage whose gaps are asked for.
+	Outages []int64 `protobuf:"varint,91,rep,packed,name=outages,proto3" json:"outages,omitempty"`
 	// Unless it is 0, a time on the partitions' clocks. The reply then says what has changed since.
 	ChangesSince int64 `protobuf:"varint,12,opt,name=changes_since,json=changesSince,proto3" json:"changes_since,omitempty"`
 	// Forbids reading downsampled points.
@@ -251,13 +250,6 @@ func (x *ScanRequest) GetOutages() []int64 {
 		return x.Outages
 	}
 	return nil
-}
-
-func (x *ScanRequest) GetOutagesAt() int64 {
-	if x != nil {
-		return x.OutagesAt
-	}
-	return 0
 }
 
 func (x *ScanRequest) GetChangesSince() int64 {
@@ -633,7 +625,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xef\x06\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xd0\x06\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -655,9 +647,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	" \x01(\fR\aoutlook\x12\x14\n" +
 	"\x05tasks\x18\v \x01(\fR\x05tasks\x12'\n" +
 	"\x0fcomplete_beyond\x18Z \x01(\x03R\x0ecompleteBeyond\x12\x18\n" +
-	"\aoutages\x18[ \x03(\x03R\aoutages\x12\x1d\n" +
-	"\n" +
-	"outages_at\x18\\ \x01(\x03R\toutagesAt\x12#\n" +
+	"\aoutages\x18[ \x03(\x03R\aoutages\x12#\n" +
 	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +

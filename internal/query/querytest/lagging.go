@@ -30,12 +30,12 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
 		mark, awaited := o.Series(evidence)
 		evidence.MayDrop = s.Metric.Has("otel_scope_name")
-		if after, dropped := o.Outages.Dropped(evidence); dropped {
-			mark = min(mark, max(after, o.Tenant))
-			ls := model.FromPrometheus(s.Metric)
-			lagging = append(lagging, query.LaggingSeries{Labels: ls, Watermark: mark, Dropped: true})
-		} else if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
-			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})
+		d := query.LaggingSeries{
+			Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited,
+			Vouches: !awaited && o.Vouches(evidence), Dropped: o.Dropped(evidence),
+		}
+		if mark < o.Limit || d.Vouches || d.Dropped != nil {
+			lagging = append(lagging, d)
 		}
 	}
 	return lagging

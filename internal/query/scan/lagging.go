@@ -16,7 +16,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// A LaggingSeries is a selected series whose watermark is before the limit of the request's outlook, or one that vouches.
+// A LaggingSeries is a selected series whose watermark is before the limit of the request's outlook, or one that vouches
+// or has dropped points.
 type LaggingSeries struct {
 	Labels    model.Labels
 	Watermark int64
@@ -26,8 +27,8 @@ type LaggingSeries struct {
 	Vouches bool `json:",omitempty"`
 	// Omitted says that the results lack the series, as Request.CompleteBeyond has asked.
 	Omitted bool `json:"-"`
-	// Dropped says that it has a gap which one of the outlook's Outages has left.
-	Dropped bool `json:"-"`
+	// Dropped is as in watermark.Outlook.Dropped.
+	Dropped []watermark.Span `json:"-"`
 }
 
 // The flags of a lagging series.
@@ -133,7 +134,7 @@ func (x *execution) checkAgain(ctx context.Context, c *check) error {
 func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
 	d, err := CheckSeries(ctx, x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
-	if err != nil || (d.Watermark >= x.Outlook.Limit && !d.Vouches) {
+	if err != nil || (d.Watermark >= x.Outlook.Limit && !d.Vouches && d.Dropped == nil) {
 		return dst, err
 	}
 	var flags byte
@@ -143,14 +144,24 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if d.Vouches {
 		flags |= flagVouches
 	}
-	if d.Dropped {
+	if d.Dropped != nil {
 		flags |= flagDropped
 	}
 	if x.CompleteBeyond != 0 && d.Watermark <= x.CompleteBeyond && x.omitted.add(c) {
 		flags |= flagOmitted
 	}
 	dst = append(binary.AppendVarint(dst, d.Watermark), flags)
-	return codec.AppendBytes(dst, c.labels()), nil
+	dst = codec.AppendBytes(dst, c.labels())
+	if d.Dropped != nil {
+		dst = codec.AppendList(dst, d.Dropped, appendSpan)
+	}
+	return dst, nil
+}
+
+func appendSpan(b []byte, s watermark.Span) []byte { return codec.AppendVarints(b, s.From, s.To) }
+
+func readSpan(r *codec.Reader) watermark.Span {
+	return watermark.Span{From: r.Varint(), To: r.Varint()}
 }
 
 // CheckSeries compares an outlook with one series of a set, which must reach back as far as watermark.History asks.
@@ -162,6 +173,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 	halves, from, to := set.Halves(i)
 	mark := int64(math.MaxInt64)
 	awaited, vouches := false, false
+	var dropped []watermark.Span
 	unbroken := int64(math.MinInt64)
 	isUp := to-from > 1 && string(set.Labels(i, nil).Get(model.MetricName)) == pair.UpMetric
 	for half := from; half < to; half++ {
@@ -170,9 +182,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			return LaggingSeries{}, err
 		}
 		own, isAwaited := o.Series(e)
-		if after, dropped := o.Outages.Dropped(e); dropped && to-from == 1 {
-			return LaggingSeries{Watermark: min(own, max(after, o.Tenant)), Awaited: isAwaited, Dropped: true}, nil
-		}
+		dropped = append(dropped, o.Dropped(e)...)
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
 		vouches = vouches || (!isAwaited && o.Vouches(e))
@@ -182,7 +192,9 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			unbroken = max(unbroken, unbrokenUntil(*o, e, failed))
 		}
 	}
-	return LaggingSeries{Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Vouches: vouches}, nil
+	return LaggingSeries{
+		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Vouches: vouches, Dropped: dropped,
+	}, nil
 }
 
 // unbrokenUntil returns the time up to which a half has measured without a gap, since the tenant's watermark.
@@ -231,7 +243,10 @@ func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, err
 	for r.Err() == nil && r.Len() > 0 {
 		mark, flags := r.Varint(), r.Byte()
 		d := LaggingSeries{Watermark: mark, Awaited: flags&flagAwaited != 0, Vouches: flags&flagVouches != 0, Labels: r.Bytes()}
-		d.Omitted, d.Dropped = flags&flagOmitted != 0, flags&flagDropped != 0
+		d.Omitted = flags&flagOmitted != 0
+		if flags&flagDropped != 0 {
+			d.Dropped = codec.ReadList(r, readSpan)
+		}
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")
 		}

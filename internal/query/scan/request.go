@@ -147,8 +147,7 @@ func (q *Request) Encode() ([]byte, error) {
 	}
 	if q.Outlook != nil {
 		m.Outlook = q.Outlook.Append(nil)
-		m.OutagesAt = q.Outlook.Outages.At
-		for _, s := range q.Outlook.Outages.Spans {
+		for _, s := range q.Outlook.Outages {
 			m.Outages = append(m.Outages, s.From, s.To)
 		}
 	}
@@ -178,10 +177,9 @@ func DecodeRequest(body []byte) (*Request, error) {
 		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
 		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
-		q.Outlook.Outages.At = m.OutagesAt
 		for ends := range slices.Chunk(m.Outages, 2) {
 			span := watermark.Span{From: ends[0], To: ends[len(ends)-1]}
-			q.Outlook.Outages.Spans = append(q.Outlook.Outages.Spans, span)
+			q.Outlook.Outages = append(q.Outlook.Outages, span)
 		}
 		if err := r.Finish(); err != nil {
 			return nil, err

@@ -20,8 +20,7 @@ func (w *Window) SetOutages(outages []watermark.Span) { w.outages = outages }
 // Excused returns the names of the alerts that would have started in the window, but for an outage.
 func (w *Window) Excused() []string { return w.excused }
 
-// excuseDropped makes the breaches agree with the alerts before the window, wherever dropped points could be the
-// difference.
+// excuseDropped asks for the gaps only if an alert would start or end near an outage.
 func (w *Window) excuseDropped(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) error {
@@ -31,32 +30,60 @@ func (w *Window) excuseDropped(
 		return nil
 	}
 	// An alert that has paged early has been judged already.
-	changed := slices.DeleteFunc(
-		slices.Concat(missing(breaches, before.Alerts), missing(stillFiring(before.Alerts), breaches)),
-		func(ls model.Labels) bool { return before.Early[string(ls)].Window != 0 })
-	if len(changed) == 0 {
+	pagedEarly := func(ls model.Labels) bool { return before.Early[string(ls)].Window == at }
+	changing := slices.DeleteFunc(startingOrEnding(breaches, before.Alerts), pagedEarly)
+	if len(changing) == 0 {
 		return nil
 	}
-	outlook := watermark.Outlook{Tenant: near[0].From - 1, Unseen: at + 1, Limit: at + 1}
-	outlook.Outages = watermark.Outages{Spans: near, At: at}
+	outlook := watermark.Outlook{Tenant: near[0].From - 1, Unseen: at, Limit: at, Outages: near}
 	_, lagging, err := store.QueryRange(ctx, RangeQuery{Expr: r.Expr, First: at, Last: at, Step: 1, Outlook: &outlook})
 	if err != nil && !isFault(err) {
 		return err
 	}
-	dropped := slices.DeleteFunc(lagging, func(d query.LaggingSeries) bool { return !d.Dropped })
-	marks := r.analysis.watermarks(&outlook, dropped)
-	for _, ls := range changed {
-		if marks.of(ls) > at {
-			continue
-		}
-		if a, firing := before.Alerts[string(ls)]; firing {
-			breaches[string(ls)] = a
-			continue
-		}
-		delete(breaches, string(ls))
-		if at-near[0].From >= r.For.Milliseconds() && !slices.Contains(w.excused, r.Name) {
-			w.excused = append(w.excused, r.Name)
-		}
+	wouldStart := r.excuse(changing, droppedAt(lagging, at), breaches, before.Alerts)
+	if wouldStart && at-near[0].From >= r.For.Milliseconds() && !slices.Contains(w.excused, r.Name) {
+		w.excused = append(w.excused, r.Name)
 	}
 	return nil
+}
+
+// excuseDropped leaves it to the group's own windows to list what it excuses.
+func (e *replay) excuseDropped(window int64, breaches, before map[string]rulestate.Alert) {
+	if slices.ContainsFunc(e.outlook.Outages, func(o watermark.Span) bool { return o.MayLeaveGapAt(window) }) {
+		e.rule.excuse(startingOrEnding(breaches, before), droppedAt(e.marks.series, window), breaches, before)
+	}
+}
+
+func startingOrEnding(breaches, before map[string]rulestate.Alert) []model.Labels {
+	return slices.Concat(missing(breaches, before), missing(stillFiring(before), breaches))
+}
+
+// droppedAt returns, with a watermark of 0, the series that are in a gap of dropped points at a time.
+func droppedAt(lagging []query.LaggingSeries, at int64) (dropped []query.LaggingSeries) {
+	for _, d := range lagging {
+		if slices.ContainsFunc(d.Dropped, func(gap watermark.Span) bool { return gap.From <= at && at <= gap.To }) {
+			dropped = append(dropped, query.LaggingSeries{Labels: d.Labels})
+		}
+	}
+	return dropped
+}
+
+// excuse makes the breaches agree with the alerts before them, for those of the changing ones that a dropped series
+// could change. It reports whether one of those would have started.
+func (r *Rule) excuse(
+	changing []model.Labels, dropped []query.LaggingSeries, breaches, before map[string]rulestate.Alert,
+) (wouldStart bool) {
+	marks := r.analysis.watermarks(&watermark.Outlook{Unseen: 1, Limit: 1}, dropped)
+	for _, ls := range changing {
+		if marks.of(ls) > 0 {
+			continue
+		}
+		if a, firing := before[string(ls)]; firing {
+			breaches[string(ls)] = a
+		} else {
+			delete(breaches, string(ls))
+			wouldStart = true
+		}
+	}
+	return wouldStart
 }

@@ -277,6 +277,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 		if err != nil {
 			return err
 		}
+		e.excuseDropped(e.window(i), breaches, alerts)
 		found := e.advance(alerts, breaches, e.window(i))
 		found = slices.DeleteFunc(found, func(t rulestate.Transition) bool { return !committed.IsNews(t) || !e.certain(t) })
 		if err := e.annotate(ctx, found, vector, e.window(i)); err != nil {

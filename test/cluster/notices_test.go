@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// A watchedTeam is a tenant that writes twice a second, and keeps all that its Alertmanager is sent.
+type watchedTeam struct {
+	*localcluster.Cluster
+	mu    sync.Mutex
+	posts strings.Builder
+}
+
+// startWatchedTeam returns once the alert Gone has been evaluated on enough points of the metric. Each node has a zone.
+func startWatchedTeam(t *testing.T, nodes int, metric string, write func(url string, at time.Time)) *watchedTeam {
+	team := &watchedTeam{}
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		team.mu.Lock()
+		defer team.mu.Unlock()
+		_, _ = io.Copy(&team.posts, r.Body) // What is lost is posted again.
+	}))
+	t.Cleanup(receiver.Close)
+	team.Cluster = clustertest.Start(t, localcluster.Config{
+		Nodes: nodes, Partitions: 8, Alertmanagers: []string{receiver.URL},
+		Args: func(i int) []string { return []string{"--zone", "abc"[i : i+1]} },
+	})
+	url := team.Nodes[0].URL
+	set := call("PUT", url+"/admin/tenants/default", `{"lateness_seconds": 5, "retry_horizon_seconds": 8}`)
+	require.Equal(t, http.StatusOK, set.status, set.body)
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		for at := time.Now(); clock.Sleep(t.Context(), time.Until(at)); at = at.Add(time.Second / 2) {
+			write(url, at)
+		}
+	})
+	awaitResult := func(expr string) {
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, call("GET", url+"/api/v1/query?query="+expr, "").body, `"value"`)
+		})
+	}
+	awaitResult("count_over_time(" + metric + "[1m])>12")
+	group := fmt.Sprintf(`{name: g, interval: 1s, rules: [
+		{alert: Gone, expr: 'absent_over_time(%s[4s])'}, {record: evaluated, expr: vector(1)}]}`, metric)
+	require.Equal(t, http.StatusAccepted, call("POST", url+"/prometheus/config/v1/rules/n", group).status)
+	awaitResult("evaluated")
+	return team
+}
+
+// await returns all that has been posted, once that holds a text.
+func (w *watchedTeam) await(t *testing.T, text string) (posts string) {
+	eventually(t, func(t *assert.CollectT) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		posts = w.posts.String()
+		require.Contains(t, posts, text)
+	})
+	return posts
+}
+
+func TestAGapThatAnOutageLeavesInAnSDKsSeriesIsListedAndNotPaged(t *testing.T) {
+	t.Parallel()
+	team := startWatchedTeam(t, 1, "beat", func(url string, at time.Time) {
+		call("POST", url+"/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
+			{"name": "beat", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, at.UnixNano()),
+			"Content-Type", "application/json")
+	})
+	team.Nodes[0].Kill()
+	time.Sleep(8 * time.Second)
+	require.NoError(t, team.Nodes[0].Start())
+	require.NotContains(t, team.await(t, `"not_paged":"Gone"`), `"alertname":"Gone"`)
+}
+
+func TestHostsThatWereLostWithAZonePageOnceItIsDeclaredDead(t *testing.T) {
+	t.Parallel()
+	var lost atomic.Bool
+	team := startWatchedTeam(t, 3, "c_up", func(url string, at time.Time) {
+		for _, zone := range []string{"a", "b", "c"} {
+			if zone != "c" || !lost.Load() {
+				call("POST", url+"/api/v2/write", fmt.Sprintf("%s,host=%[1]s up=1 %d", zone, at.UnixNano()))
+			}
+		}
+	})
+	team.Nodes[2].Kill()
+	lost.Store(true)
+	posts := team.await(t, `"may_fire":"Gone"`)
+	require.Contains(t, posts, "zone c was lost")
+	require.NotContains(t, posts, `"alertname":"Gone"`)
+
+	sh := shell{node: team.Nodes[0]}
+	sh.run(t, "node dead --zone d", 1, `no node is in zone "d"`)
+	sh.run(t, "node dead --zone c", 0, "lost with 1 node")
+	require.Contains(t, team.await(t, `"alertname":"Gone"`), "tidemark_given_up")
+}
