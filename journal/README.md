@@ -108,6 +108,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 |---|---|---|
 | [Where is what all nodes must know?](catalog.md) | In one log, with a whole copy on each node | Keeping leaders in it |
 | [Who is a node, and where do replicas go?](membership.md) | The disk has the identity; replicas are spread | Refilling under the old identity; copysets |
+| [Who founds a cluster?](founding.md) | Only an operator, with `tidemark init` | Empty nodes that deduce their past (until 8159ec6b) |
 | [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; fixed margins of time (aee6398) |
 | [How do the nodes get even, and stay so?](even-nodes.md) | A large tenant is sized by its limit, and partitions and leaders are weighed from the first poll | Always 8 partitions; resharding by series alone |
 | [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |
@@ -120,6 +121,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to read OTLP and line protocol?](other-formats.md) | Walk the bytes in place | Generated types |
 | [How does a pair of Prometheus servers count once?](pairs.md) | Store both halves, and merge them as they are read | Electing one; interleaving them |
 | [Which of a pair's points does a query see?](one-whole-half.md) | One whole half for each window | One spliced timeline; always one half; an election |
+| [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
+| [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [How does history come in and leave?](import-and-export.md) | Prometheus's files and remote read, in parts of two hours | Its read-only database; text |
 | [Where does metric metadata live?](metadata.md) | In the tenant's first partition | The catalog; memory; series |
 | [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |

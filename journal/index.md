@@ -41,6 +41,7 @@
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
+- [Who founds a cluster?](founding.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
 - [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
@@ -64,6 +65,7 @@
 - [Who is a node, and where replicas go](membership.md)
 - [Where metric metadata lives](metadata.md)
 - [Calling things what the field calls them](names.md)
+- [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
@@ -104,6 +106,7 @@
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
+- [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
 - [Taking stock](taking-stock.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [Where the last hour lives](the-last-hour.md)
@@ -113,6 +116,7 @@
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
+- [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)
 - [Watermarks outside the model](watermarks.md)
