@@ -30,9 +30,23 @@ The first version named every alert that was not yet decided. That included a su
 An OpenTelemetry SDK drops an export after ten seconds, so Tidemark's own outage looks like the sender's. Excusing every gap within an outage would also excuse a host that really was down then,
 whose agent would have kept its points. So a series remembers, in a spare bit of its source, that it came by OTLP, and only such a gap is excused. A Collector's series have that bit too.
 
-Only windows inside the gap are excused. Excusing all whose range covers it would mute an hour's error ratio for an hour. The check costs one more query, and only in such a window in which an alert would start or end.
+Only windows inside the gap are excused. Excusing all whose range covers it would mute an hour's error ratio for an hour. The gaps come with the batch that a group reads after a hold, and no point is read for a series without that bit. A query for each alert that starts or ends was tried first, and took the scenario `batches` from one query to four.
 
 At first only the group's own windows excused a gap, so an early pass paged for it if anything else still held the tenant. The nodes now list the gaps, and both judge by them.
 
 Two cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
 A gap that is read through a recording rule pages.
+
+## On real processes
+
+Six nodes in three zones stood behind HAProxy, with 30 hosts that send no stale markers, and default settings. These are the seconds from the fault to each page, in one run each. A star marks the notice that names the alert.
+
+| Fault | `disk_used > 0.9` | `max(disk_used) > 0.9` | A healthy zone's sum | Error ratio | Silent host |
+|---|---|---|---|---|---|
+| Only ten hosts die | 22 | 28 | 23 | 28 | 57 |
+| Nodes restart in turn | 22 | 28 | 23 | 28 | 56 |
+| A node goes dark | 28 | 22 | 97 | 97 | 97 |
+| A zone goes dark | 25 | 21 | 109 | 100* | 100* |
+| A zone is killed | 21 | 25 | 111 | 94* | 94* |
+
+When the tenant's uplink was cut for three minutes, the notice came after 104 s, no host paged as silent, and a breach during the cut paged afterwards.

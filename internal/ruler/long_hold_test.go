@@ -59,7 +59,7 @@ func (h *longHold) Outlooks(_ context.Context, tenants []*tenant.Tenant) []water
 }
 
 func (h *longHold) count(start, end time.Time, step time.Duration, o query.Options) {
-	if o.Outlook != nil && step > 0 {
+	if o.Outlook.AsksForLagging() && step > 0 {
 		h.windows.Add(int64(end.Sub(start)/step) + 1)
 	}
 }

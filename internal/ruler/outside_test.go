@@ -133,7 +133,7 @@ func (w *world) prepare(ctx context.Context, r query.Request, source storage.Que
 }
 
 func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*query.Answer, error) {
-	if w.fails("speed") && o.Outlook == nil {
+	if w.fails("speed") && !o.Outlook.AsksForLagging() {
 		time.Sleep(2 * time.Second)
 	}
 	switch {

@@ -359,7 +359,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	answers := make([]*query.Answer, len(requests))
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
-		if a != nil && o != nil {
+		if a != nil && o.AsksForLagging() {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}

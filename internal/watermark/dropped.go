@@ -34,3 +34,15 @@ func (o *Outlook) OwnFailures() (spans []Span) {
 	}
 	return spans
 }
+
+// AskForDropped returns an outlook by which no series lags, for a reader who wants only the gaps that some outages have
+// left. It is nil if there are none. They must be in order.
+func AskForDropped(outages []Span) *Outlook {
+	if len(outages) == 0 {
+		return nil
+	}
+	return &Outlook{Tenant: outages[0].From - 1, Outages: outages}
+}
+
+// AsksForLagging reports whether there is an outlook, and it is not from AskForDropped.
+func (o *Outlook) AsksForLagging() bool { return o != nil && o.Limit != 0 }

@@ -132,6 +132,9 @@ func (x *execution) checkAgain(ctx context.Context, c *check) error {
 }
 
 func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+	if !x.Outlook.AsksForLagging() && !mayDrop(c.set, c.index) {
+		return dst, nil
+	}
 	d, err := CheckSeries(ctx, x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	if err != nil || (d.Watermark >= x.Outlook.Limit && !d.Vouches && d.Dropped == nil) {
@@ -156,6 +159,17 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 		dst = codec.AppendList(dst, d.Dropped, appendSpan)
 	}
 	return dst, nil
+}
+
+// mayDrop reports whether a series, or a half of a pair, came by OTLP. It reads no point.
+func mayDrop(set *shard.Set, i int) bool {
+	halves, from, to := set.Halves(i)
+	for half := from; half < to; half++ {
+		if halves.LastWrite(half).Via&model.SourceMayDrop != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func appendSpan(b []byte, s watermark.Span) []byte { return codec.AppendVarints(b, s.From, s.To) }

@@ -20,13 +20,20 @@ func (w *Window) SetOutages(outages []watermark.Span) { w.outages = outages }
 // Excused returns the names of the alerts that would have started in the window, but for an outage.
 func (w *Window) Excused() []string { return w.excused }
 
-// excuseDropped asks for the gaps only if an alert would start or end near an outage.
+// askForDropped returns the outlook for a query of the windows from this one to the last. It is nil in good health.
+func (w *Window) askForDropped(last int64) *watermark.Outlook {
+	return watermark.AskForDropped(slices.DeleteFunc(slices.Clone(w.outages), func(o watermark.Span) bool {
+		return o.From > last || !o.MayLeaveGapAt(max(w.state.Next, o.From))
+	}))
+}
+
+// excuseDropped takes the gaps from the batch. For another rule it asks for them, if an alert would start or end.
 func (w *Window) excuseDropped(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) error {
 	at := w.state.Next
-	near := slices.DeleteFunc(slices.Clone(w.outages), func(o watermark.Span) bool { return !o.MayLeaveGapAt(at) })
-	if len(near) == 0 {
+	outlook := w.askForDropped(at)
+	if outlook == nil {
 		return nil
 	}
 	// An alert that has paged early has been judged already.
@@ -35,13 +42,16 @@ func (w *Window) excuseDropped(
 	if len(changing) == 0 {
 		return nil
 	}
-	outlook := watermark.Outlook{Tenant: near[0].From - 1, Unseen: at, Limit: at, Outages: near}
-	_, lagging, err := store.QueryRange(ctx, RangeQuery{Expr: r.Expr, First: at, Last: at, Step: 1, Outlook: &outlook})
-	if err != nil && !isFault(err) {
-		return err
+	lagging := w.batchedLagging
+	if w.batched != r {
+		var err error
+		_, lagging, err = store.QueryRange(ctx, RangeQuery{Expr: r.Expr, First: at, Last: at, Step: 1, Outlook: outlook})
+		if err != nil && !isFault(err) {
+			return err
+		}
 	}
 	wouldStart := r.excuse(changing, droppedAt(lagging, at), breaches, before.Alerts)
-	if wouldStart && at-near[0].From >= r.For.Milliseconds() && !slices.Contains(w.excused, r.Name) {
+	if wouldStart && at-outlook.Outages[0].From >= r.For.Milliseconds() && !slices.Contains(w.excused, r.Name) {
 		w.excused = append(w.excused, r.Name)
 	}
 	return nil

@@ -84,6 +84,9 @@ type Window struct {
 	givenUp  []watermark.Wait
 	outages  []watermark.Span
 	excused  []string
+	// batched is the last rule that took its result from the batch, and batchedLagging has its dropped series.
+	batched        *Rule
+	batchedLagging []query.LaggingSeries
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -396,11 +399,12 @@ func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector pr
 func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	if !w.filled && w.batch.results[r] == nil {
 		w.filled = true
-		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), nil); err != nil {
+		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), w.askForDropped(w.batch.last)); err != nil {
 			return nil, err
 		}
 	}
-	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
+	if vector, from := w.batch.takeWindow(r, w.group, w.state.Next); from != nil {
+		w.batched, w.batchedLagging = r, from.lagging
 		return vector, nil
 	}
 	if w.policy == LeaveGaps {

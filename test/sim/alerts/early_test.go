@@ -26,7 +26,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 	key := fmt.Sprint("early ", id, expr, start.UnixMilli(), end.UnixMilli())
 	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
 		w, t := l.w, l.w.team(id)
-		if o.Outlook == nil {
+		if !o.Outlook.AsksForLagging() {
 			w.Reached["windows_read_together"]++
 			t.judgeQuery(key, end.UnixMilli())
 		} else {
@@ -38,7 +38,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 			return
 		}
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-			if o.Outlook != nil {
+			if o.Outlook.AsksForLagging() {
 				coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook, start.Add(-2*time.Minute).UnixMilli())...)
 			}
 			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
@@ -48,7 +48,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 		result := q.Exec(context.Background())
 		w.Require(result.Err == nil, "query: %v", result.Err)
 		longest := 5 * ms
-		if o.Outlook == nil {
+		if !o.Outlook.AsksForLagging() {
 			longest = sim.Pick(w, 5*ms, 5*ms, w.slowQuery)
 		}
 		l.after(w.UpTo(longest), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
