@@ -47,6 +47,8 @@ What is left is assumption 6 of the promise.
 - **A doubt inherits from rough spans in full.** With a pause every 80 s the two waits added up to 510 s. Only a span whose first retry is still awaited is now passed on in full.
 - **Pauses are forgotten by the clock.** After five minutes away, a small source had forgotten its gap, and each ordinary pause prolonged the wait. It caught up after 200 s, where 120 are allowed. An outage now ages no pause.
 - **A source is heard only after its node is back.** Its report can come first, and its silence was then put down to an older failure: nine false pages in `TestALossBesideASlowClockStillHolds`.
+- **Any silence within a horizon of a failure is its senders' backoff.** `TestCutSources` cut a site 15 s after an outage, and found an early watermark. Once a source has been heard again, only a short silence is.
+- **Every OTLP sender may drop its points.** The fault runs lost true pages of hosts that died during an outage. Collectors and agents are now told from SDKs by their `User-Agent`.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
 
 ## What gets worse

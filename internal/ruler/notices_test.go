@@ -26,7 +26,7 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 		o.Horizon = 90_000
 		o.Unseen = max(o.Tenant, o.Limit-o.Horizon)
 		o.Troubles[0].Strangers, o.Troubles[0].Via = true, model.SourceID("eu")
-		o.Troubles[0].NoHoles = w.fails("only silent series")
+		o.Troubles[0].NoHoles, o.Troubles[0].Own = w.fails("only silent series"), false
 		o.Waits = []watermark.Wait{
 			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
 		}

@@ -104,7 +104,7 @@ func (s *State) noteHeard(c *source, h Heard) {
 		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
 			t.failed = s.thisMoment()
 		}
-		explained := s.closeDoubt(t, d, c.troubledSince())
+		explained := s.closeDoubt(t, d, c.troubledSince(s.now))
 		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as short.
 		if length := s.now - c.last; !explained && length <= t.Lateness+leastGap {
 			d.horizon = min(d.horizon, (length-c.gap)*3/2)
@@ -136,11 +136,11 @@ func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool
 	return explained
 }
 
-// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with silences between.
-func (c *source) troubledSince() int64 {
+// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with short silences between.
+func (c *source) troubledSince(now int64) int64 {
 	since := c.last
 	for _, d := range c.team.doubts {
-		if d.source == c {
+		if d.source == c && now-c.last <= 2*c.team.Lateness {
 			since = min(since, d.own.clock-c.gap-c.team.Lateness/5)
 		}
 	}
@@ -172,9 +172,9 @@ func (s *State) passTime(t *team, open int64) {
 			s.closeDoubt(t, d, s.now)
 		default:
 			d.waited += open
-			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince()))
+			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince(s.now)))
 		}
-		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince()) {
+		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince(s.now)) {
 			continue // Its senders are only backing off.
 		}
 		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is shut time to them.
@@ -324,7 +324,8 @@ func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
 	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
 	partial := !d.closed && d.quietTo != never
-	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial}
+	own := d.closed && d.source != nil && d.quietFrom == 0 // Its way in was known to be broken.
+	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: own}
 }
 
 // addDoubts lowers an outlook by the tenant's doubts.

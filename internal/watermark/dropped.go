@@ -28,7 +28,7 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
 func (o *Outlook) OwnFailures() (spans []Span) {
 	for _, t := range o.Troubles {
-		if t.Identity == (Identity{}) && !t.Strangers {
+		if t.Own {
 			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
 		}
 	}

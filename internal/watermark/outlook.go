@@ -22,6 +22,8 @@ type Trouble struct {
 	NoHoles bool
 	// FreshHoles says that a hole is awaited all the same until a horizon after it closed.
 	FreshHoles bool `json:",omitempty"`
+	// Own says that Tidemark or its load balancer has failed, and not the sender. Version 8 never says so.
+	Own bool `json:",omitempty"`
 	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
 	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
@@ -164,7 +166,9 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	for _, trouble := range s.troubles[t.Tenant] {
-		o = o.Merge(trouble.outlook(t, limit, s.lasts()))
+		part := trouble.outlook(t, limit, s.lasts())
+		part.Troubles[0].Own = trouble.kind == Refused && s.version >= versionSources
+		o = o.Merge(part)
 	}
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
@@ -234,6 +238,7 @@ const (
 	flagSiblings
 	flagRetried
 	flagFreshHoles
+	flagOwn
 )
 
 func (t *Trouble) appendFlags(b []byte) []byte {
@@ -246,6 +251,9 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 	}
 	if t.Retried {
 		flags |= flagRetried
+	}
+	if t.Own {
+		flags |= flagOwn
 	}
 	if t.FreshHoles {
 		flags |= flagFreshHoles
@@ -261,10 +269,11 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 
 func (t *Trouble) readFlags(r *codec.Reader) {
 	flags := r.Byte()
-	if flags >= flagFreshHoles<<1 {
+	if flags >= flagOwn<<1 {
 		r.Fail("a trouble with the unknown flags %#x", flags)
 	}
 	t.FreshHoles = flags&flagFreshHoles != 0
+	t.Own = flags&flagOwn != 0
 	t.Stuck = flags&flagStuck != 0
 	t.Strangers = flags&flagStrangers != 0
 	t.Retried = flags&flagRetried != 0

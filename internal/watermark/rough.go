@@ -181,7 +181,7 @@ func (s *State) addRough(o Outlook, t Terms) Outlook {
 		if n := len(rough.Troubles); n > 0 && rough.Troubles[n-1].From <= span.To {
 			rough.Troubles[n-1].From = min(rough.Troubles[n-1].From, span.From)
 		} else {
-			rough.Troubles = append(rough.Troubles, Trouble{Span: span})
+			rough.Troubles = append(rough.Troubles, Trouble{Span: span, Own: true})
 		}
 	}
 	if rough.Troubles == nil {

@@ -27,7 +27,9 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 func (s *State) takeOverLossesOf(terms Terms) {
 	d := doubt{from: unlimited(), quietFrom: never, began: s.now, horizon: terms.Horizon}
 	lost, unreachable := &cutoff{untilLast: true}, false
+	var lastFailure int64
 	for l := range s.lossesHolding(terms) {
+		lastFailure = max(lastFailure, l.last, l.freezeEnd(terms)-terms.Horizon)
 		d.from = d.from.lower(l.ceiling(terms.Tenant))
 		d.began = min(d.began, l.at)
 		d.quietFrom, d.quietTo = min(d.quietFrom, l.clock-Recent), max(d.quietTo, l.stoppedBy())
@@ -43,9 +45,10 @@ func (s *State) takeOverLossesOf(terms Terms) {
 	t.Terms = terms
 	add := func(d doubt) { t.doubts = append(t.doubts, &d) }
 
-	// Whatever else is awaited, the senders that a loss has turned away get a whole horizon.
+	// Whatever else is awaited, the senders that a loss has turned away get the rest of their horizon.
 	freeze := d
-	freeze.lost, freeze.closed, freeze.lastFailure, freeze.quietTo = &cutoff{}, true, s.thisMoment(), s.now
+	freeze.lost, freeze.closed, freeze.lastFailure, freeze.quietTo = &cutoff{}, true, s.thisMoment().after(lastFailure-s.now), s.now
+	t.failed = freeze.lastFailure
 	add(freeze)
 	if d.lost = lost; len(lost.nodes) > 0 {
 		add(d)

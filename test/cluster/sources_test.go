@@ -15,12 +15,14 @@ import (
 
 func TestASenderWhoseTokenHasExpiredIsAwaitedUntilTheTokenIsDeleted(t *testing.T) {
 	t.Parallel()
-	url := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8, AdminToken: adminToken}).Nodes[0].URL
+	url := clustertest.Start(t, localcluster.Config{
+		Nodes: 1, Partitions: 8, Args: func(int) []string { return []string{"--admin-token", adminToken} },
+	}).Nodes[0].URL
 	asAdmin := []string{"Authorization", "Bearer " + adminToken, "X-Scope-OrgID", "shop"}
 	set := call("PUT", url+"/admin/tenants/shop", `{"lateness_seconds": 5, "retry_horizon_seconds": 8}`, asAdmin...)
 	require.Equal(t, http.StatusOK, set.status, set.body)
 	token := decode[issued](t, call("POST", url+"/admin/tokens",
-		`{"tenant": "shop", "name": "agents", "scopes": ["write"], "expires_in": "5s"}`, asAdmin...).body)
+		`{"tenant": "shop", "name": "agents", "scopes": ["write"], "expires_in": "5s"}`, asAdmin...))
 	// writeAndExplain returns the answer to a write, and then what holds the tenant.
 	writeAndExplain := func() (status int, held string) {
 		status = call("POST", url+"/api/v2/write", fmt.Sprint("load,host=a value=1 ", time.Now().UnixNano()),

@@ -62,7 +62,7 @@ class Judge:
                 self.check("A1 A4", not done(d), d, "a deletion of series with a deleted tenant's token was acknowledged")
         for w in self.of["write"]:
             error = w.get("error", "")
-            stored = done(w) or w["status"] == 400 and bool(w["bad"] or w.get("new") or self.conflicts(w))
+            stored = done(w) or w["status"] == 400 and bool(w["bad"] or w.get("new") or "conflicting_values" in error)
             partly = w["status"] == 503 and error.startswith("max_series") and w.get("new")
             for s, t, v in w["points"]:
                 new = s in w.get("new", ())
@@ -75,12 +75,18 @@ class Judge:
                 if matches(s, d["match"]):
                     self.deletions[d["tenant"], s].append(d)
 
+    def rivals(self, w):
+        """Gives the series, the write and whether that was acknowledged, for each other value at a time of this write."""
+        return [(s, other, acked) for s, t, v in w["points"]
+                for value, other, acked in self.points[w["tenant"]].get(s, {}).get(t, ()) if value != v]
+
     def conflicts(self, w):
-        """The write has a delta for which another had been acknowledged before it was sent. That makes it a bad point.
-        A delta that `recover` may lose still counts for a write that came before the recovery."""
+        """The write has a value for which another had been acknowledged before it was sent. That makes it a bad point.
+        A value that `recover` may lose still counts for a write that came before the recovery."""
         counts = lambda first, acked: acked or done(first) and first["excused"] and w["excused"]
-        return any(counts(first, acked) and first["t1"] < w["t0"] and value != v for s, t, v in w["points"] if "__temporality__=delta" in s
-                   for value, first, acked in self.points[w["tenant"]].get(s, {}).get(t, ()))
+        deleted = lambda s, first: any(d["t0"] < w["t1"] and (d["t1"] > first["t0"] or not done(d))
+                                       for d in self.deletions.get((w["tenant"], s), ()))
+        return any(counts(first, acked) and first["t1"] < w["t0"] and not deleted(s, first) for s, first, acked in self.rivals(w))
 
     def state(self, tenant, s, t, r):
         """Gives the values that the read may show, and the acknowledged write that owes it one, if any."""
@@ -106,10 +112,11 @@ class Judge:
             if w["bad"]:
                 self.check("S2", not done(w), w, "a request with a bad point got 2xx")
             if self.conflicts(w):
-                told = w["status"] in (-1, 0, 503) or w["status"] == 400 and "conflicting_deltas" in w["error"]
-                self.check("B12 S2 S9", told, w, "a delta that does not count was not refused as such", what)
+                told = w["status"] in (-1, 0, 503) or w["status"] == 400 and "conflicting_values" in w["error"]
+                self.check("B12 S2", told, w, "a value that does not count was not refused as such", what)
             elif w["status"] > 0:
                 allowed = done(w) or w["status"] == 503 or w["status"] == 400 and (w["bad"] or w.get("new") and "reject" in w["tenant"])
+                allowed = allowed or w["status"] == 400 and "conflicting_values" in w["error"] and bool(self.rivals(w))
                 self.check("B12 G14 S2" + " L2" * ("reject" in w["tenant"]), allowed, w, "a good write got an error that is not retried", what)
             if w["status"] == 503:
                 self.check("G14", 0 <= int(w["retry_after"] or -1) <= 30, w, "a 503 has no Retry-After of at most 30 s", what)
