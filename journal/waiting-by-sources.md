@@ -37,7 +37,7 @@ A silent source may gain series, which could change any aggregate. Holding every
 2. Every alert that is in any doubt waits for a horizon, and again while the source delivers its backlog.
 3. For the whole silence, so do aggregates with an awaited series, unvouched absences, and counts that fire because a series has ended.
 
-What is left is assumption 6 of the promise.
+The first version of layer 3 left out lost zones, and `TestCutSources` replaced a pod into one. What is left is assumption 6 of the promise.
 
 ## Wrong guesses
 
