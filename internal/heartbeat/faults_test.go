@@ -246,7 +246,8 @@ type fault struct {
 	beyond bool
 	// within bounds the delay of every tenant, if set.
 	within time.Duration
-	// repeated says that failures come less than a retry horizon apart. Then within is for version 8, which awaited one horizon and not three.
+	// repeated says that failures come less than a retry horizon apart. Then within is for version 8, which awaited
+	// one horizon and not three.
 	repeated bool
 	// firstWithin does so for the first fleet alone, where the script judges all fleets by the delay's causes.
 	firstWithin time.Duration

@@ -164,7 +164,8 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 	tick.GivenUp = state.Hopeless(r.patienceOf, r.isTokenDeleted)
 }
 
-// haveMostStopped reports whether over half of the tenants that a node knows of have just stopped writing, and at least three.
+// haveMostStopped reports whether over half of the tenants that a node knows of have just stopped writing, and at
+// least three.
 func haveMostStopped(replicas []Replica) bool {
 	const leastTenants = 3
 	all, overdue, distinct := 0, 0, map[string]bool{}

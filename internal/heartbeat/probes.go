@@ -20,20 +20,22 @@ const (
 	probeTimeout = shortPause * time.Millisecond
 	// probeMemory is how long the outcome of a probe counts.
 	probeMemory = 5 * second
-	// blindAfter is how long an intake goes without an answer before its probes say more about itself than about senders.
+	// blindAfter is how long an intake goes without an answer before its probes say more about itself than about
+	// senders.
 	blindAfter = 10 * second
 	// leastFailures is how many probes must fail together not to be chance.
 	leastFailures = 3
 )
 
-// A Probe calls the external URL, on a new connection or a kept one. It returns the node that has answered that it would admit a
-// write, or zero.
+// A Probe calls the external URL, on a new connection or a kept one. It returns the node that has answered that it
+// would admit a write, or zero.
 type Probe func(ctx context.Context, keptConnection bool) rpc.NodeID
 
 // probeLog has an intake's recent probes. Its times are monotonic.
 type probeLog struct {
 	outcomes []probeOutcome
-	// answeredAt is when the last was answered, and relayedAt when a write last came through a load balancer. Zero is never.
+	// answeredAt is when the last was answered, and relayedAt when a write last came through a load balancer. Zero is
+	// never.
 	answeredAt, relayedAt int64
 }
 
@@ -52,8 +54,8 @@ type probeCount struct {
 	blind, bypassed bool
 }
 
-// RunProbes probes the external URL until ctx ends. New connections show whether the load balancer listens, and a kept one
-// whether it leaves senders with a node that has failed.
+// RunProbes probes the external URL until ctx ends. New connections show whether the load balancer listens, and a
+// kept one whether it leaves senders with a node that has failed.
 func (s *Sender) RunProbes(ctx context.Context) error {
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -92,7 +94,8 @@ func (s *Sender) cannotReach(node rpc.NodeID) bool {
 	return (s.silent[node] || refuses) && s.peers[node] == nil
 }
 
-// countProbes takes an answer from beyond a split for a failure, since this side would not hear of what that node refuses.
+// countProbes takes an answer from beyond a split for a failure, since this side would not hear of what that node
+// refuses.
 func (s *Sender) countProbes() probeCount {
 	now, log := s.mono(), &s.probes
 	count := probeCount{sent: s.cfg.Probe != nil, blind: log.answeredAt == 0 || now > log.answeredAt+blindAfter}

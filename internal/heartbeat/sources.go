@@ -31,8 +31,8 @@ type route struct {
 	relayed bool
 }
 
-// routeOf names a source that has not named itself by the address that it writes to. Every machine has a loopback address, so
-// that stands for this node.
+// routeOf names a source that has not named itself by the address that it writes to. Every machine has a loopback
+// address, so that stands for this node.
 func (s *Sender) routeOf(a Addressing) route {
 	host := canonicalHost(a.Host)
 	isOwn := host != s.externalHost && (host == s.ownHost || isLoopback(host))
@@ -85,7 +85,8 @@ func (r Request) Source() uint32 {
 	return model.SourceID(r.active.source)
 }
 
-// Expired reports that a write was turned away because its token has expired. Some senders keep such points, and try again.
+// Expired reports that a write was turned away because its token has expired. Some senders keep such points, and try
+// again.
 func (s *Sender) Expired(t *tenant.Tenant, a Addressing, token string) {
 	if s.cfg.WritesV8() {
 		return
@@ -136,7 +137,10 @@ func (p pendingReports) add(source watermark.Source, partitions []model.Partitio
 		i, reports = len(reports), append(reports, pendingReport{})
 		p[source.Tenant] = reports
 	}
-	reports[i] = pendingReport{Report: watermark.Report{Source: source, Heard: reports[i].With(h)}, partitions: partitions}
+	reports[i] = pendingReport{
+		Report:     watermark.Report{Source: source, Heard: reports[i].With(h)},
+		partitions: partitions,
+	}
 }
 
 // due returns what a heartbeat at this time must carry, each report with the partitions that still lack it.
@@ -145,7 +149,10 @@ func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) 
 		left := p[tenant][:0]
 		for _, r := range p[tenant] {
 			r.first = cmp.Or(r.first, now)
-			if has := func(id model.Partition) bool { return committed[id] >= r.first }; slices.ContainsFunc(r.partitions, has) {
+			if has := func(id model.Partition) bool { return committed[id] >= r.first }; slices.ContainsFunc(
+				r.partitions,
+				has,
+			) {
 				r.partitions = slices.DeleteFunc(slices.Clone(r.partitions), has)
 			}
 			if len(r.partitions) > 0 {
@@ -159,7 +166,8 @@ func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) 
 	return due
 }
 
-// addReports gives each node the reports for the partitions that it holds. Followers get them too, since one may be about to lead.
+// addReports gives each node the reports for the partitions that it holds. Followers get them too, since one may be
+// about to lead.
 func addReports(messages map[rpc.NodeID]*message, reports []pendingReport, placement Placement) {
 	var touched []*message
 	for _, r := range reports {

@@ -44,7 +44,8 @@ type message struct {
 	// probes is nil while the intake writes version 8.
 	probes  *probeCount
 	reports []watermark.Report
-	// reportTargets has, for each report, the number of its partitions and then those. lastCount is where the last report's begin.
+	// reportTargets has, for each report, the number of its partitions and then those. lastCount is where the last
+	// report's begin.
 	reportTargets []uint32
 	lastCount     int
 }

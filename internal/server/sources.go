@@ -28,7 +28,13 @@ func newProbe(externalURL string) heartbeat.Probe {
 	target, _ := url.JoinPath(externalURL, "/-/ready") // An address that does not parse fails every probe.
 	clients := map[bool]*http.Client{
 		false: {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}},
-		true:  {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 1, IdleConnTimeout: 5 * time.Second}},
+		true: {
+			Transport: &http.Transport{
+				Proxy:               http.ProxyFromEnvironment,
+				MaxIdleConnsPerHost: 1,
+				IdleConnTimeout:     5 * time.Second,
+			},
+		},
 	}
 	return func(ctx context.Context, keptConnection bool) rpc.NodeID {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
@@ -40,7 +46,11 @@ func newProbe(externalURL string) heartbeat.Probe {
 			return 0
 		}
 		const longestAnswer = 4 << 10
-		_, _ = io.CopyN(io.Discard, response.Body, longestAnswer) // A connection is kept only once its answer has been read.
+		_, _ = io.CopyN(
+			io.Discard,
+			response.Body,
+			longestAnswer,
+		) // A connection is kept only once its answer has been read.
 		_ = response.Body.Close()
 		node, err := rpc.ParseID(response.Header.Get("X-Tidemark-Node"))
 		if err != nil || (response.StatusCode != http.StatusOK && response.Header.Get(api.AdmitsHeader) == "") {

@@ -96,7 +96,8 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 	return int64(sh.table.Get(slot).At) * 1000, true
 }
 
-// WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those that keep to that source.
+// WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
+// that keep to that source.
 type WrittenSeries = struct {
 	Tenant   string
 	Via      uint32

@@ -13,7 +13,8 @@ import (
 // One node fails by itself. But when several fall silent together, or the last of a zone, the cause is most likely
 // a network or a power supply that hosts share. Those hosts may be alive and cut off, so their series are in doubt.
 
-// removedNodeWait is how long the senders that knew only a removed node are awaited, since a wiped node is about to return.
+// removedNodeWait is how long the senders that knew only a removed node are awaited, since a wiped node is about to
+// return.
 const removedNodeWait = 10 * minute
 
 // A cutoff is the nodes that were lost together.
@@ -33,7 +34,8 @@ func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
 	if s.Clock() == 0 {
 		return
 	}
-	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
+	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell
+	// whom it refused.
 	shut := !s.anySurvivor() || s.now-s.Clock() > minOutage
 	if cause == intakeStopped && !shut && s.isProbed() {
 		s.doubtDirectSenders()
@@ -52,7 +54,10 @@ func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
 // doubtDirectSenders awaits the retries of the senders that no load balancer steers round a node.
 func (s *State) doubtDirectSenders() {
 	for _, t := range s.teams {
-		if slices.ContainsFunc(t.sources[1:], func(c *source) bool { return !c.isRelayed() && s.Clock() < c.dueBy()+reachBack }) {
+		if slices.ContainsFunc(
+			t.sources[1:],
+			func(c *source) bool { return !c.isRelayed() && s.Clock() < c.dueBy()+reachBack },
+		) {
 			d := &doubt{lost: &cutoff{}, quietFrom: never}
 			s.beginDoubt(t, d, s.Clock())
 			s.closeDoubt(t, d, s.now)
@@ -161,7 +166,10 @@ func (s *State) noteBack(in *Intake) {
 
 // takeBackLoss forgets that an intake fell silent, once it has shown that it only paused and has missed no request.
 func (s *State) takeBackLoss(in *Intake) {
-	i := slices.IndexFunc(s.rough, func(r *roughSpan) bool { return r.intake == in.ID && r.began == in.LostAt && !r.shut })
+	i := slices.IndexFunc(
+		s.rough,
+		func(r *roughSpan) bool { return r.intake == in.ID && r.began == in.LostAt && !r.shut },
+	)
 	if i < 0 {
 		return
 	}

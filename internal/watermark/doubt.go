@@ -49,8 +49,8 @@ func (t *team) openDoubt(c *source) *doubt {
 	return nil
 }
 
-// beginDoubt opens one no later than the tenant's troubles and rough spans, since its senders may have been failing in those.
-// clock is the partition's before this tick, so that nothing is placed below the watermark.
+// beginDoubt opens one no later than the tenant's troubles and rough spans, since its senders may have been failing
+// in those. clock is the partition's before this tick, so that nothing is placed below the watermark.
 func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
 	d.own = clockCeiling(clock)
 	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
@@ -74,8 +74,8 @@ func (s *State) doubtSource(c *source, clock int64) *doubt {
 	return d
 }
 
-// judgeSilence begins a doubt for a source that is overdue at the time to which the clock is about to move, or cannot get through.
-// The silence of one host is its own page, unless something has failed.
+// judgeSilence begins a doubt for a source that is overdue at the time to which the clock is about to move, or cannot
+// get through. The silence of one host is its own page, unless something has failed.
 func (s *State) judgeSilence(c *source, next int64, mostStopped bool) {
 	switch {
 	case c.token != "" || c.verdict == judgedForGood || c.team.Horizon == 0:
@@ -105,7 +105,8 @@ func (s *State) noteHeard(c *source, h Heard) {
 			t.failed = s.thisMoment()
 		}
 		explained := s.closeDoubt(t, d, c.troubledSince(s.now))
-		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as short.
+		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as
+		// short.
 		if length := s.now - c.last; !explained && length <= t.Lateness+leastGap {
 			d.horizon = min(d.horizon, (length-c.gap)*3/2)
 		}
@@ -127,7 +128,8 @@ func (s *State) noteExpiredToken(c *source, h Heard) {
 	}
 }
 
-// closeDoubt starts a doubt's timer. A silence in which a failure was recorded is put down to that, and awaited no longer.
+// closeDoubt starts a doubt's timer. A silence in which a failure was recorded is put down to that, and awaited no
+// longer.
 func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool) {
 	d.closed, d.lastFailure, d.quietTo = true, s.thisMoment(), s.now+second
 	if explained = !d.unexplained && s.isHindered(t, silentSince); explained {
@@ -136,7 +138,8 @@ func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool
 	return explained
 }
 
-// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with short silences between.
+// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with
+// short silences between.
 func (c *source) troubledSince(now int64) int64 {
 	since := c.last
 	for _, d := range c.team.doubts {
@@ -147,7 +150,8 @@ func (c *source) troubledSince(now int64) int64 {
 	return since
 }
 
-// isHindered reports whether requests are known to have failed since a time, and so lately that their retries are awaited.
+// isHindered reports whether requests are known to have failed since a time, and so lately that their retries are
+// awaited.
 func (s *State) isHindered(t *team, since int64) bool {
 	last := latest(s.hindered, t.failed)
 	return last.at >= since && s.timer(t.Horizon).awaits(last)
@@ -172,12 +176,14 @@ func (s *State) passTime(t *team, open int64) {
 			s.closeDoubt(t, d, s.now)
 		default:
 			d.waited += open
-			d.unexplained = d.unexplained || (s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince(s.now)))
+			d.unexplained = d.unexplained ||
+				(s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince(s.now)))
 		}
 		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince(s.now)) {
 			continue // Its senders are only backing off.
 		}
-		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is shut time to them.
+		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is
+		// shut time to them.
 		for _, earlier := range t.doubts[:i] {
 			if earlier.closed && earlier.source == c {
 				earlier.lastFailure.at = s.now
@@ -187,7 +193,10 @@ func (s *State) passTime(t *team, open int64) {
 			}
 		}
 	}
-	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool { return d.closed && !s.timer(d.horizon).awaits(d.lastFailure) })
+	t.doubts = slices.DeleteFunc(
+		t.doubts,
+		func(d *doubt) bool { return d.closed && !s.timer(d.horizon).awaits(d.lastFailure) },
+	)
 }
 
 // noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
@@ -246,7 +255,10 @@ func (s *State) sizeSources(shard Shard) {
 	var sources []*source
 	for _, c := range s.sources {
 		if c.name != "" && c.token == "" && c.verdict == unjudged {
-			selections = append(selections, Selection{Tenant: c.team.Tenant, Via: c.via(), From: c.runningSince(), To: never})
+			selections = append(
+				selections,
+				Selection{Tenant: c.team.Tenant, Via: c.via(), From: c.runningSince(), To: never},
+			)
 			sources = append(sources, c)
 		}
 	}
@@ -278,7 +290,8 @@ func (s *State) giveUp(t *team, matches func(*doubt) bool) {
 	})
 }
 
-// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited either.
+// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited
+// either.
 func (s *State) giveUpSource(t *team, name string) {
 	named := t.source(name, "")
 	wasSilent := named != nil && t.openDoubt(named) != nil
@@ -302,8 +315,8 @@ func (s *State) applyGivenUp(serials []uint64) {
 	}
 }
 
-// Hopeless returns, in order, the serial numbers of the sources that have used up their tenant's patience, or whose expired
-// token has been deleted. A leader logs them, since applying the log must not depend on the catalog.
+// Hopeless returns, in order, the serial numbers of the sources that have used up their tenant's patience, or whose
+// expired token has been deleted. A leader logs them, since applying the log must not depend on the catalog.
 func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(token string) bool) (serials []uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -340,12 +353,18 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		mark := awaited.From - 1
 		own.Tenant = min(own.Tenant, mark)
 		own.Troubles = append(own.Troubles, awaited)
-		// A source with uneven gaps is missed late. The series that it had stopped before then are awaited all the same.
+		// A source with uneven gaps is missed late. The series that it had stopped before then are awaited all the
+		// same.
 		if c := d.source; c != nil && !d.closed && c.last < mark && c.dueBy() >= d.own.clock {
-			own.Troubles = append(own.Troubles, Trouble{Span: Span{From: c.last, To: mark}, Via: awaited.Via, NoHoles: true})
+			own.Troubles = append(
+				own.Troubles,
+				Trouble{Span: Span{From: c.last, To: mark}, Via: awaited.Via, NoHoles: true},
+			)
 		}
-		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go by.
-		isBack := t.openDoubt(d.source) == nil && (s.isFirstRetry(d.lastFailure, d.horizon) || d.quietTo-d.began > 2*minOutage)
+		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go
+		// by.
+		isBack := t.openDoubt(d.source) == nil &&
+			(s.isFirstRetry(d.lastFailure, d.horizon) || d.quietTo-d.began > 2*minOutage)
 		if isBack || d.source == t.whole() {
 			own.Unseen = min(own.Unseen, mark)
 		}
@@ -385,7 +404,8 @@ func (s *State) waitOf(d *doubt, t Terms) Wait {
 	return w
 }
 
-// declareDead takes an operator's word that nodes which are away have died, and the senders that were lost with them too.
+// declareDead takes an operator's word that nodes which are away have died, and the senders that were lost with them
+// too.
 func (s *State) declareDead(nodes []rpc.NodeID) {
 	isDeclared := func(in *Intake) bool { return in != nil && slices.Contains(nodes, in.ID) }
 	for _, t := range s.teams {
@@ -395,7 +415,8 @@ func (s *State) declareDead(nodes []rpc.NodeID) {
 			}
 		}
 		s.giveUp(t, func(d *doubt) bool {
-			return d.lost != nil && !d.closed && !slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
+			return d.lost != nil && !d.closed &&
+				!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
 		})
 	}
 	for i := range s.intakes {

@@ -40,7 +40,8 @@ func ReleaseSource(tenant, source string) []byte {
 	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Release{Release: m}})
 }
 
-// DeclareDead returns the log entry that gives up the senders which were lost with some nodes. It needs cluster version 9.
+// DeclareDead returns the log entry that gives up the senders which were lost with some nodes. It needs cluster
+// version 9.
 func DeclareDead(nodes []rpc.NodeID) []byte {
 	m := &watermarkpb.Dead{Nodes: idsToProto(nodes)}
 	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Dead{Dead: m}})

@@ -84,7 +84,13 @@ func WaitFromProto(m *watermarkpb.Wait) Wait {
 		Reason: m.Reason, Source: string(m.Source), Token: string(m.Token),
 		Nodes: codec.Convert(m.Nodes, textOf), Zones: codec.Convert(m.Zones, textOf),
 		Since: m.Since, Until: m.Until, patientSince: m.PatientSince,
-		Trouble: Trouble{Span: Span{m.From, m.To}, Via: m.Via, Strangers: true, NoHoles: m.Partial, FreshHoles: m.Partial},
+		Trouble: Trouble{
+			Span:       Span{m.From, m.To},
+			Via:        m.Via,
+			Strangers:  true,
+			NoHoles:    m.Partial,
+			FreshHoles: m.Partial,
+		},
 	}
 }
 
@@ -129,7 +135,9 @@ func (d *decoder) roughSpan(m *watermarkpb.RoughSpan) *roughSpan {
 		d.fail("a rough span of unknown cause %d", m.Cause)
 	}
 	r := &roughSpan{
-		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
+		cause: roughCause(
+			m.Cause,
+		), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
 		clock: m.Clock, began: m.Began, end: momentFromProto(m.End), inherited: map[string]ceiling{},
 	}
 	for _, h := range m.Inherited {
@@ -147,7 +155,11 @@ func (t *team) toProto() *watermarkpb.Team {
 
 // team also enters the tenant's sources under their serial numbers.
 func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
-	t := &team{Terms: TermsFromProto(m.Terms), failed: momentFromProto(m.Failed), givenUp: codec.Convert(m.GivenUp, WaitFromProto)}
+	t := &team{
+		Terms:   TermsFromProto(m.Terms),
+		failed:  momentFromProto(m.Failed),
+		givenUp: codec.Convert(m.GivenUp, WaitFromProto),
+	}
 	t.sources = codec.Convert(m.Sources, sourceFromProto)
 	for _, c := range t.sources {
 		c.team, bySerial[c.serial] = t, c
@@ -155,7 +167,10 @@ func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
 	if len(t.sources) == 0 || t.whole().name != "" {
 		d.fail("a tenant lacks the source that stands for all")
 	}
-	t.doubts = codec.Convert(m.Doubts, func(m *watermarkpb.Doubt) *doubt { return doubtFromProto(m, bySerial[m.Source]) })
+	t.doubts = codec.Convert(
+		m.Doubts,
+		func(m *watermarkpb.Doubt) *doubt { return doubtFromProto(m, bySerial[m.Source]) },
+	)
 	return t
 }
 

@@ -19,7 +19,8 @@ type Heard struct {
 	At, Age int64
 	// Target is as Identity.Host gives it.
 	Target uint32
-	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load balancer.
+	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load
+	// balancer.
 	Home uint32
 }
 

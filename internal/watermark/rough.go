@@ -15,7 +15,8 @@ import (
 
 const (
 	mostHorizons = 3
-	// longestSpan cuts rough time that goes on into spans which end one by one, so that it delays alerts and never stops them.
+	// longestSpan cuts rough time that goes on into spans which end one by one, so that it delays alerts and never
+	// stops them.
 	longestSpan = 10 * second
 	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
 	lastRefusal = 14 * second
@@ -90,7 +91,8 @@ func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 	s.rough = append(s.rough, r)
 }
 
-// takeOngoingSpan removes and returns the span that a sign prolongs, if any. The loss of an intake joins only those of its tick.
+// takeOngoingSpan removes and returns the span that a sign prolongs, if any. The loss of an intake joins only those
+// of its tick.
 func (s *State) takeOngoingSpan(cause roughCause, shut, lastingSign bool) *roughSpan {
 	for i, r := range slices.Backward(s.rough) {
 		if r.end.at <= s.Clock() {
@@ -168,8 +170,8 @@ func (s *State) roughHolding(t Terms) iter.Seq[*roughSpan] {
 	}
 }
 
-// addRough lowers an outlook by the rough spans. Any sender may have failed in one. If nothing is known of it, it gets one retry,
-// unless an outage has left all senders with long backoffs.
+// addRough lowers an outlook by the rough spans. Any sender may have failed in one. If nothing is known of it, it
+// gets one retry, unless an outage has left all senders with long backoffs.
 func (s *State) addRough(o Outlook, t Terms) Outlook {
 	rough := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit}
 	for r := range s.roughHolding(t) {

@@ -17,9 +17,11 @@ const (
 	followedAfter = 20 * second
 	// leastGap is the usual gap of a source that writes all the time, since it is reported only once a second.
 	leastGap = 2 * second
-	// leastGapMemory is how long a pause is remembered at least. A long one is remembered until it could have come thrice.
+	// leastGapMemory is how long a pause is remembered at least. A long one is remembered until it could have come
+	// thrice.
 	leastGapMemory = 5 * minute
-	// Of the pauses that a source remembers, the two latest may yet prove to have been outages. The others are the longest.
+	// Of the pauses that a source remembers, the two latest may yet prove to have been outages. The others are the
+	// longest.
 	maxPauses = 5
 )
 
@@ -85,7 +87,8 @@ const (
 // A pause is a time between two requests.
 type pause struct {
 	end, length int64
-	// It was an outage, and no habit, if a point from before its end arrives with at least this age. A usual pause has none.
+	// It was an outage, and no habit, if a point from before its end arrives with at least this age. A usual pause
+	// has none.
 	outageAge int64
 	// memory is for how much longer it counts.
 	memory int64

@@ -47,7 +47,10 @@ type rig struct {
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t, state: New(), now: 1_800_000_000_000, away: map[int]bool{}, way: WayOpen, patience: 120 * minute}
 	for i := range 6 {
-		r.beats = append(r.beats, Heartbeat{Intake: rpc.NodeID(i + 1), Epoch: 1, Name: fmt.Sprint("node", i), Zone: fmt.Sprint(i / 2)})
+		r.beats = append(
+			r.beats,
+			Heartbeat{Intake: rpc.NodeID(i + 1), Epoch: 1, Name: fmt.Sprint("node", i), Zone: fmt.Sprint(i / 2)},
+		)
 	}
 	return r
 }
@@ -105,7 +108,10 @@ func (r *rig) pass(d int64) {
 			}
 		}
 		r.state.AddReports(&tick, reports)
-		tick.GivenUp = r.state.Hopeless(func(string) int64 { return r.patience }, func(token string) bool { return token == r.deleted })
+		tick.GivenUp = r.state.Hopeless(
+			func(string) int64 { return r.patience },
+			func(token string) bool { return token == r.deleted },
+		)
 		r.apply(tick.Encode())
 	}
 }
@@ -253,7 +259,8 @@ func TestATenantWithTooManySourcesIsStillMissedAsAWhole(t *testing.T) {
 	require.Empty(t, r.state.sources)
 }
 
-// The sender is unknown, and meets a restart at each try. In the second story one node restarts twice, and is then cut off.
+// The sender is unknown, and meets a restart at each try. In the second story one node restarts twice, and is then
+// cut off.
 func TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons(t *testing.T) {
 	for _, nodes := range [][]int{{0, 1, 2, 3}, {0, 1, 1, 1}} {
 		r, a := newRig(t), usual("a")

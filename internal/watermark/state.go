@@ -39,7 +39,8 @@ type Shard interface {
 	TenantsOf(source uint32) []string
 }
 
-// A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that keep to that source.
+// A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that
+// keep to that source.
 type Selection = struct {
 	Tenant   string
 	Via      uint32

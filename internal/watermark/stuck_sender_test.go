@@ -47,7 +47,7 @@ func TestEverySeriesThatAFailingSenderMayHoldIsAwaited(t *testing.T) {
 		"the request had a point out of the series' rhythm":  {Identity{Targets: OneTarget, Target: 7}, 0, stuckUntil, false},
 		"it had a new series of the host with that address":  {Identity{Address: here}, here | selfReporting(), stuckUntil, true},
 	} {
-		assert.EqualValues(t, stuckUntil, c.watermark(), name)
+		assert.Less(t, c.watermark(), int64(stuckUntil), "%s: taken for complete", name)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestASeriesThatLooksWholeAwaitsNoRequestThatNamesNobody(t *testing.T) {
 		"the request had a point out of the series' rhythm":  {Identity{}, 0, stuckUntil, false},
 		"it had a new series of a host that sends by itself": {Identity{}, selfReporting(), stuckUntil, true},
 	} {
-		assert.Less(t, c.watermark(), int64(stuckUntil), "%s: taken for complete", name)
+		assert.EqualValues(t, stuckUntil, c.watermark(), name)
 	}
 }
 

@@ -79,8 +79,8 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	}
 }
 
-// noteSplit is for a sign that lost intakes may be serving beyond a split, where they turn senders away without a record.
-// Probes would meet them too, and so tell better.
+// noteSplit is for a sign that lost intakes may be serving beyond a split, where they turn senders away without a
+// record. Probes would meet them too, and so tell better.
 func (s *State) noteSplit(heartbeats []Heartbeat) {
 	isSplit := slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split })
 	if isSplit && !s.isProbed() && slices.ContainsFunc(s.intakes, func(in Intake) bool { return in.LostAt != 0 }) {

@@ -18,7 +18,11 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 	}
 	s.listVacant()
 	for _, id := range slices.Sorted(maps.Keys(tick.LongHorizons)) {
-		terms := Terms{Tenant: id, Lateness: tenant.Defaults().Lateness().Milliseconds(), Horizon: tick.LongHorizons[id]}
+		terms := Terms{
+			Tenant:   id,
+			Lateness: tenant.Defaults().Lateness().Milliseconds(),
+			Horizon:  tick.LongHorizons[id],
+		}
 		s.takeOverLossesOf(terms)
 	}
 	s.losses, s.longHorizons, s.longestHorizon = nil, nil, 0
@@ -47,7 +51,9 @@ func (s *State) takeOverLossesOf(terms Terms) {
 
 	// Whatever else is awaited, the senders that a loss has turned away get the rest of their horizon.
 	freeze := d
-	freeze.lost, freeze.closed, freeze.lastFailure, freeze.quietTo = &cutoff{}, true, s.thisMoment().after(lastFailure-s.now), s.now
+	freeze.lost, freeze.closed, freeze.lastFailure, freeze.quietTo = &cutoff{}, true, s.thisMoment().
+		after(lastFailure-s.now),
+		s.now
 	t.failed = freeze.lastFailure
 	add(freeze)
 	if d.lost = lost; len(lost.nodes) > 0 {

@@ -9,8 +9,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// The files named v8_*.go have the rules of cluster version 8 and before, which kept losses in place of rough spans and doubts.
-// A partition follows them until a tick names version 9.
+// The files named v8_*.go have the rules of cluster version 8 and before, which kept losses in place of rough spans
+// and doubts. A partition follows them until a tick names version 9.
 
 func (s *State) remembers() bool { return s.version >= versionRememberedLosses }
 

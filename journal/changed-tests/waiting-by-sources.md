@@ -19,7 +19,7 @@
 | The stories with the sign `byChecks` | No `--external-url` | They have it. Nothing else has changed |
 | `TestSimulation` | Some seed must reach `roll_call` | It must reach `source_silent` |
 | `TestATenantThatDiesLongAfterMostTenantsLeftPages` | A page within 2 minutes | It stays at version 8. `TestATenantThatHasDiedIsNoticedAndPagesAfterItsPatience` demands the notice within 150 s, and the pages within 30 s of the patience |
-| The fleets `*-tenants-die` | All pages within 20 s | The dead tenants' own pages count as blocked until a horizon after they are back, and must still come. All others keep 20 s |
+| The fleets `*-tenants-die` | All pages within 20 s | The dead tenants' own pages count as blocked until a horizon after they are back, and must come within 170 s. All others keep 20 s |
 | `TestATenantCannotFeignThatAQuietNodeIsDeserted` (H27) | Marked | It passes. The honest tenant first has four minutes at its slow pace |
 | `TestAShortLivedPodThatMetOnlyOneNodeDelaysNoAlert` (F35) | Marked | It passes. The pod's requests carry the load balancer's address, as the story says |
 | The marked tests of F17, F22, H20, H28, P14 and P16 | Marked | They pass unchanged |

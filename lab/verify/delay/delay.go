@@ -80,7 +80,11 @@ func (t Target) Misses(measured map[Class]Summary) (misses []string) {
 func TargetOf(scenario string) Target {
 	const s = time.Second
 	switch scenario {
-	case "churn", "half-of-the-tenants-die", "all-tenants-die", "both-tenants-die":
+	case "all-tenants-die", "both-tenants-die": // They are in doubt for the minute that they are dead.
+		return Target{Blocked: {Max: (60 + 110) * s}}
+	case "half-of-the-tenants-die":
+		return Target{Arrived: {P99: 20 * s}, Doubtful: {P99: 20 * s}, Blocked: {Max: (60 + 110) * s}}
+	case "churn":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P99: 20 * s}}
 	case "abandoned-uploads", "abandoned-opaque-uploads":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P50: 20 * s, Max: 110 * s}}

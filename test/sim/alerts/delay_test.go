@@ -197,7 +197,7 @@ func (a *truth) class(window int64) delay.Class {
 		return delay.Blocked
 	}
 	// Such a host looks like a sender that keeps trying the node, and may be holding new series for any aggregate.
-	stranded := func(a *agent) bool { return a.w.when(window) < a.strandedUntil }
+	stranded := func(a *agent) bool { return a.w.when(window) < max(a.strandedUntil, a.inDoubtUntil) }
 	source := agents[0]
 	if stranded(source) || (len(agents) > 1 && slices.ContainsFunc(source.agents, stranded)) {
 		return delay.Blocked

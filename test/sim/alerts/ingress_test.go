@@ -37,8 +37,9 @@ func balancerScenarios() []scenario {
 	die := func(teams []*team, end time.Duration) {
 		for _, t := range teams {
 			for _, a := range t.agents {
-				a.deadUntil, a.strandedUntil = end, end+t.widest.Settings.RetryHorizon()+2*scrapeEvery
+				a.deadUntil = end
 			}
+			t.inDoubtUntil = end + t.widest.Settings.RetryHorizon()
 		}
 	}
 	return []scenario{

@@ -66,7 +66,8 @@ func requireNoticeSince(w *world, fault time.Duration) {
 	w.Require(w.pager.noticed > fault && w.pager.noticed <= fault+inTime, "late notice: at %v", w.pager.noticed)
 }
 
-// breach has a host of the service that runs only in the last zone get hot, and returns its own alert and its service's.
+// breach has a host of the service that runs only in the last zone get hot, and returns its own alert and its
+// service's.
 func breach(fleet *team) (own, aggregate alertOn) {
 	a := fleet.agents[1]
 	a.busyUntil = fleet.w.Now + 20*sec
@@ -133,7 +134,13 @@ func TestACutIsNoticedAndItsBreachPagesAfterwards(t *testing.T) {
 	}
 	cuts := map[string]cut{}
 	for _, lasts := range []time.Duration{3 * time.Minute, 30 * time.Minute} {
-		cuts[fmt.Sprint("a zone for ", lasts)], cuts[fmt.Sprint("an uplink for ", lasts)] = cut{splitZone, lasts}, cut{cutUplink, lasts}
+		cuts[fmt.Sprint("a zone for ", lasts)], cuts[fmt.Sprint("an uplink for ", lasts)] = cut{
+			splitZone,
+			lasts,
+		}, cut{
+			cutUplink,
+			lasts,
+		}
 	}
 	eachOf(t, cuts, func(t *testing.T, c cut) {
 		playZones(t, func(w *world, fleet *team) {
@@ -150,7 +157,8 @@ func TestACutIsNoticedAndItsBreachPagesAfterwards(t *testing.T) {
 	})
 }
 
-// A pod moves to a site that has long been cut off, and none of whose series belongs to its service. The service is never thin.
+// A pod moves to a site that has long been cut off, and none of whose series belongs to its service. The service is
+// never thin.
 func TestAPodThatMovesToACutSiteIsAwaited(t *testing.T) {
 	eachOf(t, map[string]bool{"with stale markers": true, "without": false}, func(t *testing.T, marksStale bool) {
 		playZones(t, func(w *world, fleet *team) {
@@ -210,7 +218,10 @@ func TestATenantThatKeepsItsMajorityGoesOnWhenTwoOfFiveNodesLosePower(t *testing
 		lost := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(own, n) })
 		other := w.logs[(fleet.fleet.owner+1)%partitions]
 		for _, n := range lost {
-			other.move(other.voters[slices.IndexFunc(other.voters, func(v *node) bool { return !slices.Contains(lost, v) })], n)
+			other.move(
+				other.voters[slices.IndexFunc(other.voters, func(v *node) bool { return !slices.Contains(lost, v) })],
+				n,
+			)
 			w.Pass(20 * sec)
 		}
 		fault := w.Now
@@ -277,7 +288,10 @@ func TestATenantThatHasDiedIsNoticedAndPagesAfterItsPatience(t *testing.T) {
 		}
 		w.Pass(settings.Patience())
 		requireNoticeSince(w, fault)
-		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", "a1"}})) == 1, "early page: the host may be alive")
+		w.Require(
+			len(unpagedOf(w, map[string]alertOn{"down": {"Silent", "a1"}})) == 1,
+			"early page: the host may be alive",
+		)
 		w.Pass(30 * sec)
 		requirePaged(w, settings.Patience()+30*sec, alertOn{"Silent", "a1"}, alertOn{"Absent", "a0"})
 	})
@@ -330,7 +344,10 @@ func TestAWaitSurvivesFinalizing(t *testing.T) {
 			w.Pass(3 * time.Minute)
 			w.writesV8.Store(false)
 			w.Pass(outage)
-			w.Require(!w.logs[0].furthest().machine.Watermark().Version().WritesV8(), "story: the partition is not finalized")
+			w.Require(
+				!w.logs[0].furthest().machine.Watermark().Version().WritesV8(),
+				"story: the partition is not finalized",
+			)
 			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 		})
 	})

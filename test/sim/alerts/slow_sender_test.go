@@ -25,7 +25,8 @@ func TestASenderThatWritesEveryQuarterOfAnHourIsAwaited(t *testing.T) {
 	loseTheNodeOfASlowSender(t, 15*time.Minute)
 }
 
-// The limit: a sender's series are forgotten after 20 minutes, so that one which has ended holds nothing when its node is lost.
+// The limit: a sender's series are forgotten after 20 minutes, so that one which has ended holds nothing when its
+// node is lost.
 func TestASenderThatHasBeenSilentForOverTwentyMinutesIsNotAwaited(t *testing.T) {
 	t.Parallel()
 	playLongHold(t, 1, func(w *world, fleet *team) {

@@ -11,8 +11,9 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-// TestCutSources cuts off sites, whole tenants and zones at random, while hosts die and breach and pods move between sites.
-// The world's checks end a run at an early watermark or a false page, and the calm ends it if any wait outlasts its cause.
+// TestCutSources cuts off sites, whole tenants and zones at random, while hosts die and breach and pods move between
+// sites. The world's checks end a run at an early watermark or a false page, and the calm ends it if any wait
+// outlasts its cause.
 func TestCutSources(t *testing.T) {
 	paths := []string{"held_by_source_silent", "held_by_lost_with_nodes", "pod_replaced", "noticed", "paged"}
 	sim.RunFewer(t, 10, paths, playing(func(w *world) {
@@ -97,7 +98,8 @@ func (t *team) strikeAHost() {
 	}
 }
 
-// cutSite cuts the first zone's hosts off from all nodes. If sites do not name themselves, only a whole tenant can be missed.
+// cutSite cuts the first zone's hosts off from all nodes. If sites do not name themselves, only a whole tenant can be
+// missed.
 func cutSite(t *team, end time.Duration) {
 	if !t.namesSites {
 		cutUplink(t, end)

@@ -49,10 +49,13 @@ type team struct {
 	// These are set only in a fleet.
 	fleet    *group
 	services map[string][]*agent
-	// spread says that its hosts run in the nodes' zones, and namesSites that those of each zone name themselves as a source.
+	// spread says that its hosts run in the nodes' zones, and namesSites that those of each zone name themselves as a
+	// source.
 	spread, namesSites bool
 	// Until these times, the requests of all its hosts, or of those in the first zone, are lost on their way.
 	cutUntil, firstZoneCutUntil time.Duration
+	// inDoubtUntil is the end of the wait for its hosts, if they have all been dead.
+	inDoubtUntil time.Duration
 	// abandonNext has the next request of any agent abandoned. Until fullUntil, new pods are over the series limit.
 	abandonNext bool
 	fullUntil   time.Duration
