@@ -291,6 +291,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external(), policy)
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
+	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
 	s.work.window.SetOutages(s.outages)
@@ -396,9 +397,7 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 	if s.cfg.writesV8() {
 		return s.writeAsV8(ctx, batch, priority)
 	}
-	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls model.Labels) int {
-		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
-	})
+	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, rules.Headrooms(batch, priority, s.tenant.Settings.MaxSeries))
 	// Beside series that were left out, an error says only that it was memory which was short.
 	if err != nil && len(leftOut) == 0 {
 		return nil, waitf(WaitWrite, "%v", err)
