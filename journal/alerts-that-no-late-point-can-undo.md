@@ -37,6 +37,9 @@ A node marks each series that it has omitted. So the ruler sees for itself if an
 `TestWhateverPagesOrEndsEarlyDoesSoWithAllTheData` runs real passes over random expressions and histories, with `for`, `keep_firing_for`, holes, hosts never seen, NaN, infinities and stale markers. It compares each transition with Prometheus's engine on all the data.
 With `-expressions 100000` it passes, and 9,924 of its pages are inevitable but not decided. It failed twice on the way, and both times the test was wrong. `topk(1, ...)` breaks ties by the order of its input. And a series came back after a stale marker under an outlook that said no such series was awaited.
 
+That test cannot see a page that is lost. `TestCutSources` found one, with seed 9. A pod began and breached during an outage, in windows that were replayed before its backlog came. Its next breach was inevitable, and hid the first.
+So an inevitable alert is now confirmed by a replay of the whole hold, which finds the earliest spell that has come. A spell that is still on its way then gets no page of its own, since the same alert is already firing.
+
 ## Healthy neighbours
 
 While one host's uploads broke off, the Alerts page listed 74 of 75 series as late, and `max by (host) (disk) > 0.9` paged 66 s late for a healthy host with `job` and `instance`.

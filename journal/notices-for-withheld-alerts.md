@@ -20,7 +20,7 @@ These were weighed by argument, and only the chosen ones were built.
 
 The last row is an assumption, and as first built it went too far. In the simulation a pod moved to a site that was cut off, and `count by (service) (...) < 5` paged falsely, which 8159ec6b would not have done.
 So a count or sum that fires for being low now waits for a silent source, if a series of its group has a gap. `TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed` has both sides.
-It does not wait for a lost zone, to which nothing moves, nor if a recording rule does the counting.
+We first left out lost zones, thinking that nothing moves there. Seed 18 of `TestCutSources` moved a pod into one that was only split off. A count that a recording rule takes does not wait.
 
 The first version named every alert that was not yet decided. That included a sum over a healthy site, which was only a horizon late, so its team got a notice and then the page.
 `TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts` found it. A rule is now named only if an awaited series, or a doubt that lasts as long, holds it.

@@ -52,6 +52,8 @@ type customers struct {
 	mu     sync.Mutex
 	delays map[string][]time.Duration // by "TENANT ALERT", one for each time that it has begun to fire
 	seen   map[string]bool
+	// excused counts, by tenant, the silences that may yet bring one TidemarkSourceSilent each. Any more are pages.
+	excused map[string]int
 }
 
 // startCustomers returns once every agent has been writing for long enough to be missed. args gives node i further flags.
@@ -147,9 +149,24 @@ func (c *customers) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 		name := a.Labels["tenant"] + " " + a.Labels["alertname"]
 		if spell := name + a.StartsAt.String(); !c.seen[spell] && !slices.Contains([]string{"TidemarkAlertsDelayed", "Always"}, a.Labels["alertname"]) {
 			c.seen[spell] = true
+			if tenant := a.Labels["tenant"]; a.Labels["alertname"] == "TidemarkSourceSilent" && c.excused[tenant] > 0 {
+				c.excused[tenant]--
+				continue
+			}
 			c.delays[name] = append(c.delays[name], time.Since(a.StartsAt).Round(time.Second/10))
 		}
 	}
+}
+
+// silence stops the load balancer. Each of the tenants may be told once that its senders are silent.
+func (c *customers) silence(tenants ...string) {
+	c.mu.Lock()
+	c.excused = map[string]int{}
+	for _, tenant := range tenants {
+		c.excused[tenant] = 1
+	}
+	c.mu.Unlock()
+	c.stopHAProxy()
 }
 
 // breach makes one host of each tenant hot for a moment.
@@ -217,7 +234,7 @@ func TestNoFalsePageWhileTheLoadBalancerIsDown(t *testing.T) {
 			t.Parallel()
 			c := startCustomers(t, args)
 			c.dead[0].Store(true)
-			await(t, "the page for the dead tenant", func() bool {
+			await(t, "the notice for the dead tenant", func() bool {
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				return len(c.delays) > 0
@@ -225,12 +242,16 @@ func TestNoFalsePageWhileTheLoadBalancerIsDown(t *testing.T) {
 			c.dead[0].Store(false)
 			time.Sleep(10 * time.Second)
 
-			c.stopHAProxy()
+			var all []string
+			for tenant := range customerCount {
+				all = append(all, tenantName(tenant))
+			}
+			c.silence(all...)
 			back := time.After(c.lasts)
 			c.breach()
 			<-back
 			startHAProxyAt(t, c.Cluster, c.balancer)
-			c.expectPages(tenantName(0) + " Silent")
+			c.expectPages(tenantName(0)+" TidemarkSourceSilent", tenantName(0)+" Silent")
 		})
 	}
 }

@@ -49,13 +49,17 @@ func (e *replay) chooseBase() {
 		// A base cannot serve a rule that reads recorded series, since nothing shows when one of those has gained a past.
 		e.base = e.committedBase()
 	case e.refreshDue(b):
-		// A replay from the start may be over a query limit by now. Then only the outputs of lagging series have to wait.
-		b.replayedAt = e.outlook.Limit
-		e.base = e.committedBase()
-		e.fallback = b
+		e.refresh(b)
 	default:
-		e.base = b
+		e.base, e.resumed = b, true
 	}
+}
+
+// refresh has the replay start from the committed state. That may be over a query limit by now. Then it falls back on
+// the given base, and only the outputs of lagging series have to wait.
+func (e *replay) refresh(b *base) {
+	b.replayedAt = e.outlook.Limit
+	e.base, e.fallback, e.resumed = e.committedBase(), b, false
 }
 
 func (e *replay) committedBase() *base {
@@ -112,7 +116,7 @@ func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries)
 	}
 	b.unseen = ifLacking(e.marks.outlook.Unseen)
 	s := e.marks.strangers
-	b.strangers = strangers{ifLacking(s.ofFailing), ifLacking(s.ofSources), ifLacking(s.ofAny)}
+	b.strangers = strangers{ifLacking(s.ofFailing), ifLacking(s.ofAny)}
 	for _, t := range e.outlook.Troubles {
 		if t.From < needed {
 			b.troubles = append(b.troubles, t.From)

@@ -88,6 +88,10 @@ func (n *inevitability) advance(
 			found = append(found, t)
 		}
 	}
+	// A page hides all of its alert's earlier spells, so those that have come by now must go first.
+	if len(found) > 0 && n.resumed {
+		return nil, errOldBase
+	}
 	return found, n.annotate(ctx, found, vector, window)
 }
 

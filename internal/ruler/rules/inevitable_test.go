@@ -313,3 +313,15 @@ func TestWhateverPagesOrEndsEarlyDoesSoWithAllTheData(t *testing.T) {
 	t.Log("pages that were inevitable, and not decided:", inevitable)
 	require.Greater(t, inevitable, int(*expressions)/40)
 }
+
+// The host's first spell lies in windows that were replayed before it had been seen.
+func TestAnInevitableAlertDoesNotOvertakeAnEarlierSpellThatHasComeSince(t *testing.T) {
+	h := newHeldTenant(t, `{alert: A, expr: max(x) > 1}`, scraped("c", 0, 0))
+	for n := 1; n <= 30; n++ {
+		h.runTo(windowAt(n), heldAt)
+	}
+	h.arrived = append(h.arrived, scraped("a", 31, slices.Concat([]float64{0, 2}, make([]float64, 28), []float64{2})...))
+	h.progress.rules[h.pass.Group.Rules[0].Key].base.replayedAt = windowAt(30)
+	h.runTo(windowAt(31), heldAt)
+	assert.Equal(t, "fires@2", h.story())
+}

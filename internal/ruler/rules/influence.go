@@ -385,25 +385,18 @@ type outputWatermarks struct {
 //
 // A sender that is seen to fail will bring them, and may bring any. One that is only silent may be dead, and is awaited
 // for hours. It is taken to bring none into an aggregate that has had none of its series. But a pod may move to a
-// silent source, so that source may have the successor of any series that a group has lost.
-type strangers struct {
-	ofFailing int64
-	// ofSources includes those of silent sources, and ofAny also those of senders that were lost with nodes.
-	ofSources, ofAny int64
-}
+// place that is cut off, so it may have the successor of any series that a group has lost.
+type strangers struct{ ofFailing, ofAny int64 }
 
-func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64, math.MaxInt64} }
+func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64} }
 
 func strangersOf(o *watermark.Outlook) strangers {
-	without := func(excluded func(watermark.Trouble) bool) int64 {
-		return (&watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), excluded)}).Strangers()
-	}
-	isLostWithNodes := func(t watermark.Trouble) bool { return t.Via == 0 && o.IsSilence(t) }
-	return strangers{ofFailing: without(o.IsSilence), ofSources: without(isLostWithNodes), ofAny: o.Strangers()}
+	failing := watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), o.IsSilence)}
+	return strangers{ofFailing: failing.Strangers(), ofAny: o.Strangers()}
 }
 
-func (s strangers) and(t strangers) strangers {
-	return strangers{min(s.ofFailing, t.ofFailing), min(s.ofSources, t.ofSources), min(s.ofAny, t.ofAny)}
+func (s strangers) and(other strangers) strangers {
+	return strangers{min(s.ofFailing, other.ofFailing), min(s.ofAny, other.ofAny)}
 }
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {

@@ -27,6 +27,7 @@ const (
 )
 
 var (
+	errOldBase        = errors.New("late points may have brought an earlier spell than the base knows of")
 	errUnfinished     = errors.New("there is more to page or record early than there is room for at once")
 	errGapAhead       = errors.New("what the rule reads has a gap, which is left to the group's own windows")
 	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
@@ -45,6 +46,8 @@ type replay struct {
 	last int64
 	// fallback, if it is set, is a later base, for when the replay is over a query limit.
 	fallback *base
+	// resumed says that the replay has not tried to start from the committed state.
+	resumed bool
 	// batched says that the rule has had its chance of a place in the batch.
 	batched bool
 
@@ -133,6 +136,10 @@ func (e *replay) queryAround(ctx context.Context, s span, queriesLeft *int) (*re
 
 func (e *replay) run(ctx context.Context) error {
 	err := e.inPieces(ctx)
+	if errors.Is(err, errOldBase) {
+		e.refresh(e.base)
+		err = e.inPieces(ctx)
+	}
 	if isFault(err) && e.fallback != nil {
 		e.base = e.fallback
 		return e.inPieces(ctx)
@@ -174,8 +181,8 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return d.Awaited && settled < d.Watermark && d.Watermark <= s.last+e.Wait
 	})
 
-	// A series with a gap may have moved to a silent source, under labels that have never been seen.
-	successors := strangersOf(e.outlook).ofSources
+	// A series with a gap may have moved to a silent sender, under labels that have never been seen.
+	successors := e.outlook.Strangers()
 	for i, d := range lagging {
 		if successors < d.Watermark && e.rule.analysis.maySucceed(d.Labels) {
 			lagging[i].Watermark = successors

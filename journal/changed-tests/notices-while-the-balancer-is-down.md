@@ -1,0 +1,13 @@
+# A notice while the load balancer is down
+
+Two tests in `test/e2e` counted every alert but `TidemarkAlertsDelayed` as a page. A whole source's silence now brings [`TidemarkSourceSilent`](../notices-for-withheld-alerts.md) by design, so both failed.
+Their faults, loads and times are unchanged, and both still demand exactly the same pages of the tenants' own rules.
+
+| Test | What it now allows and demands |
+|---|---|
+| `TestTheOnlyTenantIsNotPagedWhileTheLoadBalancerIsDown` | One notice is allowed once the load balancer has stopped. A second fails the test |
+| `TestNoFalsePageWhileTheLoadBalancerIsDown` | The same for each tenant. The tenant whose hosts all die first must get the notice, and its own page once they are back. It used to get that page while they were dead |
+
+The outage's notice is not demanded, because in the second test the outage lasts just one retry horizon. Any notice in another test of these files still counts as a false page.
+
+Second reading: pending.
