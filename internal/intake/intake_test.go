@@ -326,7 +326,7 @@ func TestASeriesThatMovedIsTrackedByItsOldPartitionUntilTheReshardingIsSettled(t
 		c.post("team", hosts("up", 0, 40, now, 3), hosts("up", 0, 20, now.Add(-time.Millisecond), 2), hosts("new", 0, 30, now, 3)).is(t, 204, "")
 		onRolls := func(shardSize int) (n int) {
 			for _, p := range wide.Layout.Partitions()[:shardSize] {
-				n += c.leader(p).Shard().CountSeries(c.leader(p).Watermark().Address(1), 0)["team"].All
+				n += c.leader(p).Shard().CountSeries(model.SourceID("example.com"), 0)["team"].All
 			}
 			return n
 		}

@@ -26,16 +26,15 @@ func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.
 // tellFormerPartitions follows a live write of a recently resharded tenant. It sends the IDs of the series that have moved,
 // without points, to the partitions that they moved out of. See tenant.Layout.FormerPartitions for why.
 //
-// A partition remembers which intake each series last came through. If that intake is lost, the partition holds the
-// tenant's watermark until those series come through another. So a series that the old partition must keep waiting for
-// is sent as a live write, which records this intake. One that it may stop waiting for is sent as a derived write,
-// which records no intake.
+// A partition remembers which source each series last came from, and waits for a silent source only if it has such a
+// series. So a series that the old partition must keep waiting for is sent as a live write, which records its source.
+// One that it may stop waiting for is sent as a derived write, which records none.
 func (w *Writer) tellFormerPartitions(ctx context.Context, stored *write, now time.Time) error {
 	layout := stored.tenant.Layout
 	if layout.Fixed() {
 		return nil
 	}
-	kept, released := new(write), new(write)
+	kept, released := &write{source: stored.source}, new(write)
 	for i := range stored.cuts {
 		s := &stored.cuts[i]
 		for old, release := range layout.FormerPartitions(s, now.UnixMilli()) {

@@ -292,14 +292,6 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		mark := awaited.From - 1
 		own.Tenant = min(own.Tenant, mark)
 		own.Troubles = append(own.Troubles, awaited)
-		// A source with uneven gaps is missed late. The series that it had stopped before then are awaited all the
-		// same.
-		if c := d.source; c != nil && !d.closed && c.last < mark && c.dueBy() >= d.own.clock {
-			own.Troubles = append(
-				own.Troubles,
-				Trouble{Span: Span{From: c.last, To: mark}, Via: awaited.Via, NoHoles: true},
-			)
-		}
 		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go
 		// by.
 		isBack := t.openDoubt(d.source) == nil &&

@@ -47,6 +47,9 @@ func (t Trouble) mayConcern(e Evidence) bool {
 	return (t.Via == 0 || e.Via == 0 || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
 }
 
+// silencesSource reports whether nothing at all gets through from the trouble's source.
+func (t Trouble) silencesSource() bool { return t.Strangers && !t.NoHoles }
+
 // Vouches reports whether a series shows that an absence is real, although some sender may be holding strangers.
 // It does if it has a gap, and is another sender's. A host that has never been seen has no series to vouch for it.
 func (o *Outlook) Vouches(e Evidence) bool {
@@ -243,8 +246,8 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 			continue
 		}
 		dueBy := g.dueBy
-		if t.Via != 0 && g.irregular && g.silent() {
-			dueBy = never // It is on the roll, however seldom it is sent.
+		if t.Via != 0 && g.silent() && (g.irregular || t.silencesSource()) {
+			dueBy = never // However seldom it is sent or long ago it stopped, its next point could not come.
 		}
 		span := t.Span
 		if queued {

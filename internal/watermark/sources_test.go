@@ -183,6 +183,23 @@ func TestASilentSourceIsAwaitedUntilItIsGivenUp(t *testing.T) {
 	}
 }
 
+// The host was down as its source fell silent, and may have come back since.
+func TestEverySeriesOfASilentSourceIsAwaited(t *testing.T) {
+	r, a := newRig(t), usual("a")
+	eu, us := r.add(a, "eu", 5), r.add(a, "us", 5)
+	r.pass(2 * minute)
+	eu[0].stopped, us[0].stopped = true, true
+	r.pass(minute)
+	stop(eu, true)
+	r.pass(5 * minute)
+	o := r.outlook(a)
+	for h, want := range map[*host]int64{eu[0]: o.Tenant, us[0]: o.Unseen} {
+		times := []int64{h.written - 15*second, h.written - 10*second, h.written - 5*second, h.written}
+		mark, _ := o.Series(Evidence{Times: times, IsStale: func(int) bool { return false }, At: h.written, Via: h.via})
+		require.Equal(t, want, mark, h.Name)
+	}
+}
+
 func TestASourceWithANewNameIsNotAwaitedUnderTheOld(t *testing.T) {
 	r, a := newRig(t), usual("a")
 	hosts := r.add(a, "old", 10)

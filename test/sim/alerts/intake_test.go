@@ -105,7 +105,7 @@ func (l *life) accept(r *request) {
 					l.followFence(r.team, t)
 					l.after(w.UpTo(sec), try)
 				case err == nil:
-					l.tellFormerPartitions(t, route(t, batch), deadline, finish)
+					l.tellFormerPartitions(t, watch.Source(), route(t, batch), deadline, finish)
 				default:
 					finish(err)
 				}

@@ -152,7 +152,7 @@ func (t *team) settle(span int) {
 }
 
 // tellFormerPartitions tells them of the series that resharding has lately taken from them.
-func (l *life) tellFormerPartitions(t *tenant.Tenant, stored seriesByPartition, deadline time.Duration, done func(error)) {
+func (l *life) tellFormerPartitions(t *tenant.Tenant, source uint32, stored seriesByPartition, deadline time.Duration, done func(error)) {
 	var kept, signedOff seriesByPartition
 	for _, s := range slices.Concat(stored[:]...) {
 		for old, signOff := range t.Layout.FormerPartitions(&s, l.sender.Now().UnixMilli()) {
@@ -166,7 +166,7 @@ func (l *life) tellFormerPartitions(t *tenant.Tenant, stored seriesByPartition, 
 			}
 		}
 	}
-	l.forward(t, uint32(l.id), 0, 0, kept, deadline, func(err error) {
+	l.forward(t, uint32(l.id), source, 0, kept, deadline, func(err error) {
 		if err != nil {
 			done(err)
 		} else {
