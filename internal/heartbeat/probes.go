@@ -18,6 +18,7 @@ const (
 	probeEvery = 500 * time.Millisecond
 	// probeTimeout outlasts a pause in which an intake misses no request.
 	probeTimeout = shortPause * time.Millisecond
+	hangsAfter   = 2 * second
 	// probeMemory is how long the outcome of a probe counts.
 	probeMemory = 5 * second
 	// blindAfter is how long an intake goes without an answer before its probes say more about itself than about
@@ -34,6 +35,7 @@ type Probe func(ctx context.Context, keptConnection bool) rpc.NodeID
 // probeLog has an intake's recent probes. Its times are monotonic.
 type probeLog struct {
 	outcomes []probeOutcome
+	underWay []int64 // when each was sent
 	// answeredAt is when the last was answered, and relayedAt when a write last came through a load balancer. Zero is
 	// never.
 	answeredAt, relayedAt int64
@@ -48,8 +50,8 @@ type probeOutcome struct {
 
 // A probeCount is what a heartbeat says of its intake's probes.
 type probeCount struct {
-	sent             bool
-	answered, failed int
+	sent                      bool
+	answered, failed, hanging int
 	// bypassed says that writes come through the load balancer although the intake is blind.
 	blind, bypassed bool
 }
@@ -75,9 +77,15 @@ func (s *Sender) RunProbes(ctx context.Context) error {
 func (s *Sender) probe(ctx context.Context, keptConnection bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	sent := s.mono()
+	s.mu.Lock()
+	s.probes.underWay = append(s.probes.underWay, sent)
+	s.mu.Unlock()
 	node := s.cfg.Probe(ctx, keptConnection)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	i := slices.Index(s.probes.underWay, sent)
+	s.probes.underWay = slices.Delete(s.probes.underWay, i, i+1)
 	outcome := probeOutcome{at: s.mono(), failed: node == 0}
 	if s.cannotReach(node) {
 		outcome.suspect = node
@@ -100,6 +108,11 @@ func (s *Sender) countProbes() probeCount {
 	now, log := s.mono(), &s.probes
 	count := probeCount{sent: s.cfg.Probe != nil, blind: log.answeredAt == 0 || now > log.answeredAt+blindAfter}
 	count.bypassed = count.blind && log.relayedAt > max(log.answeredAt, s.startedAt)+blindAfter
+	for _, sent := range log.underWay {
+		if now-sent > hangsAfter {
+			count.hanging++
+		}
+	}
 	for _, o := range log.outcomes {
 		switch {
 		case o.at < now-probeMemory:
@@ -125,12 +138,13 @@ func (s *Sender) balancerDown() bool {
 
 // judgeWay weighs the probes of all intakes. One that gets no answer while others do has a fault of its own.
 func judgeWay(counts []probeCount) watermark.Way {
-	var answered, failed int
+	var answered, failed, hanging int
 	var sent, bypassed, sighted bool
 	for _, c := range counts {
 		sent, bypassed = sent || c.sent, bypassed || c.bypassed
 		if c.sent && !c.blind {
 			sighted, answered, failed = true, answered+c.answered, failed+c.failed
+			hanging += c.hanging
 		}
 	}
 	switch {
@@ -140,8 +154,10 @@ func judgeWay(counts []probeCount) watermark.Way {
 		return watermark.WayUnprobed
 	case !sighted:
 		return watermark.WayClosed
-	case failed < leastFailures:
+	case failed+hanging < leastFailures:
 		return watermark.WayOpen
+	case failed < leastFailures:
+		return watermark.WaySlow
 	case 10*failed > answered+failed:
 		return watermark.WayShut
 	}

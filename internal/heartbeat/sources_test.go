@@ -43,6 +43,7 @@ func TestWhatProbesSayOfTheWay(t *testing.T) {
 		"two fail":                      {[]probeCount{fine, {sent: true, answered: 13, failed: 2}}, watermark.WayOpen},
 		"three of 45 fail":              {[]probeCount{fine, fine, {sent: true, answered: 12, failed: 3}}, watermark.WayRough},
 		"four of 30 fail":               {[]probeCount{fine, {sent: true, answered: 11, failed: 4}}, watermark.WayShut},
+		"three hang":                    {[]probeCount{fine, {sent: true, answered: 9, hanging: 3}}, watermark.WaySlow},
 		"one intake has no route":       {[]probeCount{fine, blind}, watermark.WayOpen},
 		"none is answered":              {[]probeCount{blind, blind}, watermark.WayClosed},
 		"none is, but writes come thus": {[]probeCount{blind, bypassed}, watermark.WayUnprobed},

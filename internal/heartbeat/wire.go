@@ -61,6 +61,7 @@ func (m *message) encode() []byte {
 	if c := m.probes; c != nil {
 		encoded.Probes = &heartbeatpb.Probes{
 			Sent: c.sent, Answered: uint32(c.answered), Failed: uint32(c.failed), Blind: c.blind, Bypassed: c.bypassed,
+			Hanging: uint32(c.hanging),
 		}
 	}
 	return codec.AppendProto(nil, encoded)
@@ -98,7 +99,10 @@ func decodeMessage(body []byte) (*message, error) {
 		reports: watermark.ReportsFromProto(m.Reports, hb.At), reportTargets: m.ReportTargets,
 	}
 	if c := m.Probes; c != nil {
-		decoded.probes = &probeCount{sent: c.Sent, answered: int(c.Answered), failed: int(c.Failed), blind: c.Blind, bypassed: c.Bypassed}
+		decoded.probes = &probeCount{
+			sent: c.Sent, answered: int(c.Answered), failed: int(c.Failed), hanging: int(c.Hanging),
+			blind: c.Blind, bypassed: c.Bypassed,
+		}
 	}
 	return decoded, nil
 }

@@ -29,7 +29,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
-		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes)
+		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
 		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.writesV8}, n.meter}
 	}

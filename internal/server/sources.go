@@ -6,11 +6,14 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -72,4 +75,26 @@ func (n *node) isTokenDeleted(idAndName string) bool {
 	id, _, _ := strings.Cut(idAndName, " ")
 	_, known := n.catalog.Token(id)
 	return !known
+}
+
+// probeRefusingNodes asks the intakes that refuse this node's connections whether they are ready for senders all the same,
+// as they are behind a firewall that rejects only the traffic between nodes.
+func (n *node) probeRefusingNodes(ctx context.Context) error {
+	const every, timeout = 5 * time.Second, 2 * time.Second
+	for clock.Sleep(ctx, every) {
+		refusing := n.sender.Refusing()
+		if len(refusing) == 0 {
+			continue
+		}
+		round, cancel := context.WithTimeout(ctx, timeout)
+		var probes sync.WaitGroup
+		for _, m := range n.catalog.Members() {
+			if probe := newProbe(m.URL); probe != nil && m.Has(catalog.Intake) && slices.Contains(refusing, m.ID) {
+				probes.Go(func() { n.sender.SeenServing(probe(round, false)) })
+			}
+		}
+		probes.Wait()
+		cancel()
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +47,7 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		Network:    n.network, Logger: n.cfg.Logger,
 	})
 	keepBalancer := func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) }
-	n.tasks = append(n.tasks, n.whileV8(monitor.Run), n.whileV8(n.probeRefusingNodes), n.whileV8(keepBalancer))
+	n.tasks = append(n.tasks, n.whileV8(monitor.Run), n.whileV8(keepBalancer))
 	n.checked = func(address, userAgent string) {
 		if n.writesV8() {
 			monitor.Checked(address, userAgent)
@@ -91,28 +90,6 @@ func (n *node) keepBalancer(ctx context.Context, monitor *ingress.Monitor, saved
 			continue
 		}
 		saved = known
-	}
-	return nil
-}
-
-// probeRefusingNodes asks the intakes that refuse this node's connections whether they are ready for senders all the same,
-// as they are behind a firewall that rejects only the traffic between nodes.
-func (n *node) probeRefusingNodes(ctx context.Context) error {
-	const every, timeout = 5 * time.Second, 2 * time.Second
-	for clock.Sleep(ctx, every) {
-		refusing := n.sender.Refusing()
-		if len(refusing) == 0 {
-			continue
-		}
-		round, cancel := context.WithTimeout(ctx, timeout)
-		var probes sync.WaitGroup
-		for _, m := range n.catalog.Members() {
-			if probe := probeOf(m.URL, n.sender.SeenServing); probe != nil && m.Has(catalog.Intake) && slices.Contains(refusing, m.ID) {
-				probes.Go(func() { probe(round) })
-			}
-		}
-		probes.Wait()
-		cancel()
 	}
 	return nil
 }

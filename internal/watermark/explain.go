@@ -195,7 +195,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 			intake = describe(r.intake, r.name)
 		}
 		c := Cause{Reason: ReasonIntakeLost, Since: r.clock, Intake: r.intake, Ceiling: r.ceiling(t.Tenant).watermark(t)}
-		if r.cause == probesFailed {
+		if r.cause == probesFailed || r.cause == probesHang {
 			c.Reason = ReasonLoadBalancer
 		}
 		c.Detail = [...]string{
@@ -204,6 +204,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 			intakeStopped:   intake + " was stopped",
 			noIntakeServed:  "no intake was in service",
 			probesFailed:    "probes of --external-url failed",
+			probesHang:      "probes of --external-url hang",
 			maybeSplit:      "lost intakes may be serving beyond a split",
 		}[r.cause] + "; senders that may have been turned away are awaited " + s.timeLeft(r.lastFailure(t.Horizon), t.Horizon)
 		if i := slices.IndexFunc(causes, func(o Cause) bool { return o.Reason == c.Reason && o.Intake == c.Intake }); i < 0 {

@@ -43,6 +43,7 @@ const (
 	intakeStopped
 	noIntakeServed
 	probesFailed
+	probesHang
 	maybeSplit
 )
 
@@ -73,7 +74,9 @@ func (r *roughSpan) isOutage() bool { return r.shut && r.end.at-r.clock > 2*minO
 // noteRough makes the time from the partition's clock until now rough. in is the intake concerned, or nil.
 func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 	s.shut = s.shut || shut
-	s.hindered = s.thisMoment()
+	if cause != probesHang {
+		s.hindered = s.thisMoment()
+	}
 	r := s.takeOngoingSpan(cause, shut, in == nil)
 	switch {
 	case r != nil:
@@ -206,6 +209,7 @@ const (
 	WayUnknown  Way = iota // no intake has reported
 	WayUnprobed            // there is no such address, or senders get through where probes do not
 	WayOpen
+	WaySlow   // a few probes hang, and may yet be answered
 	WayRough  // a few probes fail
 	WayShut   // over a tenth fail
 	WayClosed // none has been answered for a while
@@ -219,15 +223,31 @@ func (s *State) noteWay(way Way) {
 		return
 	case way == WayClosed && s.way <= WayUnprobed:
 		return // An address that has never answered is most likely wrong.
+	case way == WaySlow && s.way != WayClosed:
+		s.noteRough(probesHang, nil, false)
 	case way == WayRough || way == WayShut:
 		s.noteRough(probesFailed, nil, way == WayShut)
 	case way != s.way && (way == WayClosed || s.way == WayClosed):
 		s.noteRough(probesFailed, nil, true)
 	}
+	if s.way == WaySlow && way != WaySlow {
+		s.settleHangingProbes(way == WayOpen)
+	}
 	if way == WayClosed && s.way != WayClosed {
 		s.closedAt = s.now
 	}
 	s.way = way
+}
+
+// settleHangingProbes takes back the time in which probes hung, if they have all been answered. It had to be rough
+// meanwhile, since by the time that a probe fails, the watermark has passed the points of a request that hung with it.
+func (s *State) settleHangingProbes(answered bool) {
+	s.rough = slices.DeleteFunc(s.rough, func(r *roughSpan) bool { return r.cause == probesHang && answered })
+	for _, r := range s.rough {
+		if r.cause == probesHang {
+			r.cause = probesFailed
+		}
+	}
 }
 
 // isProbed reports whether probes would show the requests that fail on their way through the load balancer.

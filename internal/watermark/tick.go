@@ -62,7 +62,7 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	case !known:
 		in.Away = true
 	case in.Epoch == hb.Epoch:
-	case in.Epoch == hb.Resumes && s.way == WayOpen && s.anySurvivor():
+	case in.Epoch == hb.Resumes && (s.way == WayOpen || s.way == WaySlow) && s.anySurvivor():
 		s.takeBackLoss(in)
 	case hb.Goodbye:
 		s.noteAway(in, intakeSilent, shard) // It may have missed senders, and it stays away.

@@ -16,7 +16,7 @@
 
 | Test | Before | Now |
 |---|---|---|
-| The stories with the sign `byChecks` | No `--external-url` | They have it. Nothing else has changed |
+| The stories with the sign `byChecks`, and the two tests of `cutTheBalancerOffANode` in `test/cluster` | No `--external-url` | They have it. Nothing else has changed |
 | `TestSimulation` | Some seed must reach `roll_call` | It must reach `source_silent` |
 | `TestATenantThatDiesLongAfterMostTenantsLeftPages` | A page within 2 minutes | It stays at version 8. `TestATenantThatHasDiedIsNoticedAndPagesAfterItsPatience` demands the notice within 150 s, and the pages within 30 s of the patience |
 | The fleets `*-tenants-die` | All pages within 20 s | The dead tenants' own pages count as blocked until a horizon after they are back, and must come within 170 s. All others keep 20 s |

@@ -235,12 +235,16 @@ func cutTheBalancerOffANode(t *testing.T, transport http.RoundTripper, directlyT
 	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		cut.RLock()
 		defer cut.RUnlock()
+		if target.Load() == nil {
+			http.Error(w, "the nodes are still starting", http.StatusServiceUnavailable)
+			return
+		}
 		proxy := httputil.NewSingleHostReverseProxy(target.Load())
 		proxy.Transport = transport
 		proxy.ServeHTTP(w, request)
 	}))
 	t.Cleanup(balancer.Close)
-	r := startScrapeRig(t, 3, `{"lateness_seconds": 8, "retry_horizon_seconds": 20}`)
+	r := startScrapeRig(t, 3, `{"lateness_seconds": 8, "retry_horizon_seconds": 20}`, "--external-url", balancer.URL)
 	node, err := url.Parse(r.node.URL)
 	require.NoError(t, err)
 	target.Store(node)

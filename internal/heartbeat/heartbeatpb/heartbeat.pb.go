@@ -130,7 +130,9 @@ type Probes struct {
 	// None has been answered for 10 s.
 	Blind bool `protobuf:"varint,4,opt,name=blind,proto3" json:"blind,omitempty"`
 	// A write has come through a load balancer since then all the same.
-	Bypassed      bool `protobuf:"varint,5,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	Bypassed bool `protobuf:"varint,5,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	// How many have been under way for over 2 s.
+	Hanging       uint32 `protobuf:"varint,6,opt,name=hanging,proto3" json:"hanging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *Probes) GetBypassed() bool {
 		return x.Bypassed
 	}
 	return false
+}
+
+func (x *Probes) GetHanging() uint32 {
+	if x != nil {
+		return x.Hanging
+	}
+	return 0
 }
 
 // Targets are the partitions that a hold is for. None means all.
@@ -598,13 +607,14 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
 	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
 	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
-	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x82\x01\n" +
+	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x9c\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\rR\x06failed\x12\x14\n" +
 	"\x05blind\x18\x04 \x01(\bR\x05blind\x12\x1a\n" +
-	"\bbypassed\x18\x05 \x01(\bR\bbypassed\")\n" +
+	"\bbypassed\x18\x05 \x01(\bR\bbypassed\x12\x18\n" +
+	"\ahanging\x18\x06 \x01(\rR\ahanging\")\n" +
 	"\aTargets\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +

@@ -150,7 +150,7 @@ type Tick struct {
 	SerialReports []uint64 `protobuf:"varint,14,rep,packed,name=serial_reports,json=serialReports,proto3" json:"serial_reports,omitempty"`
 	// The serial numbers of the sources that are awaited no longer.
 	GivenUp []uint64 `protobuf:"varint,15,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// 0 is no news, 1 no probes, 2 open, 3 rough, 4 shut and 5 closed.
+	// 0 is no news, 1 no probes, 2 open, 3 slow, 4 rough, 5 shut and 6 closed.
 	Way           uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
 	MostStopped   bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,7 +1247,8 @@ func (x *Moment) GetOpen() int64 {
 
 type RoughSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 is an intake's silence, 1 its new epoch, 2 its goodbye, 3 a time without any, 4 failed probes and 5 a split.
+	// 0 is an intake's silence, 1 its new epoch, 2 its goodbye, 3 a time without any, 4 failed probes,
+	// 5 hanging probes and 6 a split.
 	Cause         uint32       `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Intake        uint64       `protobuf:"fixed64,2,opt,name=intake,proto3" json:"intake,omitempty"`
 	Name          []byte       `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
