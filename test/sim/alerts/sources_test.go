@@ -30,7 +30,9 @@ func TestCutSources(t *testing.T) {
 			w.until(end, 30*sec, fleet.replacePod)
 			w.Pass(w.UpTo(4 * sec))
 			sim.Pick(w, cutSite, cutUplink, splitZone, stopBalancer)(fleet, end)
-			w.Pass(end - w.Now + w.UpTo(2*time.Minute))
+			pause := w.UpTo(2 * time.Minute)
+			w.watch(end - w.Now)
+			w.Pass(pause)
 		}
 		w.trouble(time.Minute) // The longest backoff.
 		w.calm(w.Now + 20*time.Minute)
