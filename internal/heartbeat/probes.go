@@ -41,6 +41,8 @@ type probeLog struct {
 	answeredAt, relayedAt int64
 }
 
+func (l *probeLog) isBlind(now int64) bool { return l.answeredAt == 0 || now > l.answeredAt+blindAfter }
+
 type probeOutcome struct {
 	at     int64
 	failed bool
@@ -91,6 +93,9 @@ func (s *Sender) probe(ctx context.Context, keptConnection bool) {
 		outcome.suspect = node
 	}
 	if !outcome.failed {
+		if s.probes.isBlind(outcome.at) {
+			s.probes.outcomes = nil // Those failures did not count then, and must not now.
+		}
 		s.probes.answeredAt = outcome.at
 	}
 	isOld := func(o probeOutcome) bool { return o.at < outcome.at-probeMemory }
@@ -106,7 +111,7 @@ func (s *Sender) cannotReach(node rpc.NodeID) bool {
 // refuses.
 func (s *Sender) countProbes() probeCount {
 	now, log := s.mono(), &s.probes
-	count := probeCount{sent: s.cfg.Probe != nil, blind: log.answeredAt == 0 || now > log.answeredAt+blindAfter}
+	count := probeCount{sent: s.cfg.Probe != nil, blind: log.isBlind(now)}
 	count.bypassed = count.blind && log.relayedAt > max(log.answeredAt, s.startedAt)+blindAfter
 	for _, sent := range log.underWay {
 		if now-sent > hangsAfter {

@@ -408,6 +408,9 @@ func (s *Sender) checkContinuity() {
 	mono := s.mono()
 	oldStep := s.time.step
 	gap := mono - s.time.followed
+	if longPause < gap && gap <= shortPause {
+		s.lastHeard += second // Or it would refuse the very requests that have waited for it.
+	}
 	lostTouch := s.checkTouch(mono)
 	var why string
 	var resumes int64
