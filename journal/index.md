@@ -68,6 +68,7 @@
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
+- [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
@@ -113,6 +114,7 @@
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [Where the last hour lives](the-last-hour.md)
+- [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
 - [A transport of our own](transport.md)
 - [Requests that a starved node has not read](unread-requests.md)
