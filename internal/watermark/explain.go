@@ -189,7 +189,12 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 
 // explainRough gives the earliest span of each intake, and of the way as a whole.
 func (s *State) explainRough(t Terms) (causes []Cause) {
+	split := false
 	for r := range s.roughHolding(t) {
+		cause := r.cause
+		if split = split || cause == maybeSplit; split && cause == intakeSilent {
+			cause = maybeSplit // That is why the wait goes on.
+		}
 		intake := "more than one intake"
 		if r.intake != 0 {
 			intake = describe(r.intake, r.name)
@@ -206,7 +211,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 			probesFailed:    "probes of --external-url failed",
 			probesHang:      "probes of --external-url hang",
 			maybeSplit:      "lost intakes may be serving beyond a split",
-		}[r.cause] + "; senders that may have been turned away are awaited " + s.timeLeft(r.lastFailure(t.Horizon), t.Horizon)
+		}[cause] + "; senders that may have been turned away are awaited " + s.timeLeft(r.lastFailure(t.Horizon), t.Horizon)
 		if i := slices.IndexFunc(causes, func(o Cause) bool { return o.Reason == c.Reason && o.Intake == c.Intake }); i < 0 {
 			causes = append(causes, c)
 		} else if c.Ceiling <= causes[i].Ceiling {
