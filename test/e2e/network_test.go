@@ -196,6 +196,11 @@ func (c *customers) expectPages(others ...string) {
 			return len(answer.Data.Groups) == 1 && answer.Data.Groups[0].Tidemark.EvaluatedThrough > now
 		})
 	}
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.t.Logf("from a window's end to its page: %v; failed writes: %d", c.delays, c.failures.Load())
+	}()
 	var got []string
 	await(c.t, "the pages", func() bool {
 		c.mu.Lock()
@@ -206,9 +211,6 @@ func (c *customers) expectPages(others ...string) {
 		}
 		return len(got) >= len(want)
 	})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.t.Logf("from a window's end to its page: %v; failed writes: %d", c.delays, c.failures.Load())
 	require.ElementsMatch(c.t, want, got)
 }
 
