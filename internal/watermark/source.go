@@ -144,9 +144,12 @@ func (c *source) learnGap(h Heard) {
 		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
 		return wasOutage || p.memory < 0
 	})
-	var longest, second int64
+	var longest, second, longestBegan int64
 	shortest := 0
 	for i, p := range c.pauses {
+		if p.length > longest {
+			longestBegan = p.end - p.length
+		}
 		longest, second = max(longest, p.length), max(second, min(longest, p.length))
 		if i < len(c.pauses)-2 && p.length < c.pauses[shortest].length {
 			shortest = i
@@ -155,7 +158,8 @@ func (c *source) learnGap(h Heard) {
 	if len(c.pauses) > maxPauses {
 		c.pauses = slices.Delete(c.pauses, shortest, shortest+1)
 	}
-	if h.At-c.first < max(3*longest, longestInterval) { // It is too young to have repeated itself.
+	hadAHabit := longestBegan-c.first >= max(3*second, followedAfter)
+	if !hadAHabit && h.At-c.first < max(3*longest, longestInterval) { // It is too young to have repeated itself.
 		second = longest
 	}
 	c.gap = max(second, leastGap)
