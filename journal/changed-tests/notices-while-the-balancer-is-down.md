@@ -10,4 +10,7 @@ Their faults, loads and times are unchanged, and both still demand exactly the s
 
 The outage's notice is not demanded, because in the second test the outage lasts just one retry horizon. Any notice in another test of these files still counts as a false page.
 
+Without `--external-url` the second test then failed in five runs of six, with a lost page and in three of them a false one. The dead tenant's one pause had been taken for its usual gap.
+That was fixed in `watermark`, and six runs of six passed.
+
 Second reading: pending.
