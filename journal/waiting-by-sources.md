@@ -57,5 +57,6 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 
 - A tenant whose hosts all die gets the notice, and its own pages only after its patience.
 - Failures less than a horizon apart keep the tenant's watermark three horizons behind, where it was one if no series had stopped. Without `--external-url` that includes a rolling restart.
+- So the fleet `crash-loop`, with a kill in every minute, misses its target: doubtful pages take 277 s at the 99th percentile, where 120 s are allowed. Those whose data has come take 17 s.
 - One host that is cut off together with one node pages after a horizon, unless that node was the last of its zone.
 - Each replica keeps a record for every source of its tenants, by calculation about 700 bytes for a tenant with one. With 30,000 tenants that is 500 MB in the cluster. It has not been measured under load.

@@ -200,6 +200,22 @@ func TestEverySeriesOfASilentSourceIsAwaited(t *testing.T) {
 	}
 }
 
+func TestAWaitThatASecondSilenceProlongsIsExplainedByThat(t *testing.T) {
+	r, a := newRig(t), usual("a")
+	hosts := r.add(a, "eu", 5)
+	r.pass(2 * minute)
+	first := r.now
+	for range 2 {
+		stop(hosts, false)
+		r.pass(5 * second)
+		stop(hosts, true)
+		r.pass(10 * minute)
+	}
+	strictest := r.state.ExplainFor(a)[0]
+	require.Less(t, strictest.Ceiling, first)
+	require.Equal(t, ReasonSourceSilent, strictest.Reason)
+}
+
 func TestASourceWithANewNameIsNotAwaitedUnderTheOld(t *testing.T) {
 	r, a := newRig(t), usual("a")
 	hosts := r.add(a, "old", 10)
