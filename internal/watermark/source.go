@@ -144,10 +144,14 @@ func (c *source) learnGap(h Heard) {
 		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
 		return wasOutage || p.memory < 0
 	})
-	var longest, second int64
+	var longest, second, initial int64
 	shortest := 0
 	for i, p := range c.pauses {
 		longest, second = max(longest, p.length), max(second, min(longest, p.length))
+		// The pauses that a source begins with count at once, until they have had time to repeat.
+		if p.end-p.length < c.first+followedAfter && h.At-c.first < max(3*p.length, longestInterval) {
+			initial = max(initial, p.length)
+		}
 		if i < len(c.pauses)-2 && p.length < c.pauses[shortest].length {
 			shortest = i
 		}
@@ -155,10 +159,7 @@ func (c *source) learnGap(h Heard) {
 	if len(c.pauses) > maxPauses {
 		c.pauses = slices.Delete(c.pauses, shortest, shortest+1)
 	}
-	if h.At-c.first < max(3*longest, longestInterval) { // It is too young to have repeated itself.
-		second = longest
-	}
-	c.gap = max(second, leastGap)
+	c.gap = max(second, initial, leastGap)
 }
 
 // dueBy is when the source's next request is overdue. Four fifths of the lateness are left for the age of its points.

@@ -216,6 +216,17 @@ func TestAWaitThatASecondSilenceProlongsIsExplainedByThat(t *testing.T) {
 	require.Equal(t, ReasonSourceSilent, strictest.Reason)
 }
 
+// The hosts were dead in the first silence, so no late point shows that it was no habit.
+func TestOneSilenceDoesNotTeachAYoungSourceItsGap(t *testing.T) {
+	c := &source{team: &team{Terms: usual("a")}}
+	for at := int64(second); at < 80*second; at += second {
+		if at < 35*second || at > 65*second {
+			c.hear(Heard{At: at})
+		}
+	}
+	require.EqualValues(t, leastGap, c.gap)
+}
+
 func TestASourceWithANewNameIsNotAwaitedUnderTheOld(t *testing.T) {
 	r, a := newRig(t), usual("a")
 	hosts := r.add(a, "old", 10)
