@@ -51,11 +51,13 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - **Every OTLP sender may drop its points.** The fault runs lost true pages of hosts that died during an outage. Collectors and agents are now told from SDKs by their `User-Agent`.
 - **A silent source holds only the series that were running.** In the fault run `pinned-down`, a host that was down as the node was killed came back unseen, and an answer's watermark passed its points. All of the source's series now wait.
 - **A probe counts when it fails.** Its timeout must outlast a harmless pause, and by then the watermark has passed points that were 8 s old. A hanging probe now makes the time rough after 2 s, which its answer takes back.
+- **A young source's longest pause is its gap.** A tenant that was dead for 30 s in its first two minutes was then missed too late when the load balancer stopped, and paged falsely. Only a pause that begins in the first 20 s counts without repeating.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
 
 ## What gets worse
 
 - A tenant whose hosts all die gets the notice, and its own pages only after its patience.
 - Failures less than a horizon apart keep the tenant's watermark three horizons behind, where it was one if no series had stopped. Without `--external-url` that includes a rolling restart.
+- So the fleet `crash-loop`, with a kill in every minute, misses its target: doubtful pages take 277 s at the 99th percentile, where 120 s are allowed. Those whose data has come take 17 s.
 - One host that is cut off together with one node pages after a horizon, unless that node was the last of its zone.
 - Each replica keeps a record for every source of its tenants, by calculation about 700 bytes for a tenant with one. With 30,000 tenants that is 500 MB in the cluster. It has not been measured under load.

@@ -134,6 +134,7 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
+	s.noteRecovery(answer)
 	matrix, ok := answer.Value.(promql.Matrix)
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
@@ -142,7 +143,7 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
-	if err := s.commit(ctx, op); err != nil {
+	if err := s.commit(ctx, s.withRecovery(op)...); err != nil {
 		return err
 	}
 	if state := s.state(); state == nil || state.Next != op.Expect || state.Revision != op.Revision {
