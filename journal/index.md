@@ -4,6 +4,7 @@
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
+- [For how long is a late page shown?](a-committed-turn.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
@@ -63,6 +64,7 @@
 - [Answers that were marked while a majority lived](marked-with-a-majority.md)
 - [Measuring how late pages are](measuring-page-delay.md)
 - [Who is a node, and where replicas go](membership.md)
+- [What undoes a resolution that arrives after its request was given up?](mending-a-late-resolution.md)
 - [Where metric metadata lives](metadata.md)
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
@@ -106,6 +108,7 @@
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
 - [One program, one Raft log for each partition](shape.md)
+- [A shorter CI](shorter-ci.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)

@@ -131,3 +131,76 @@ func TestANodeGrowsOnlyWithFlagsThatOutliveItsDisk(t *testing.T) {
 	}
 	askUntilComplete(t, f, first)
 }
+
+// The first node's --join names only the second, whose empty disk makes it look like the newcomer that it once was.
+func TestAnOldDiskDoesNotGrowASecondTimeOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.others[0].Start())
+	c.startFirstAlone(t)
+	awaitLog(t, c.first, "from before its cluster grew")
+
+	require.NoError(t, c.others[1].Start())
+	awaitLog(t, c.first, "kept/1")
+}
+
+func TestAnOldDiskWithoutJoinIsServedOnlyOnceItsProgressFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	dropFlags(c.first, "--join")
+	c.startFirstAlone(t)
+	awaitLog(t, c.first, c.first.StateDir())
+
+	c.first.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.Restart(patiently(t)))
+	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first)
+}
+
+// This is a limit. Without the progress file, the two have the same disks and flags as when the cluster first grew.
+func TestAnOldDiskOnANewMachineGrowsASecondTime(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.others[0].Start())
+	require.NoError(t, c.first.Restart(patiently(t)))
+	require.NoError(t, c.others[0].WaitReady(patiently(t)))
+	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first, c.others[0])
+}
+
+// The points that only the first node had are lost, so no answer that needs them may be marked complete.
+func TestAnOldDiskWithTheOnlyReplicasIsKeptAndGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	c, f, old := start(t, 1, "--replicas", "1"), &feed{tenant: "a"}, filepath.Join(t.TempDir(), "old")
+	first := c.Nodes[0]
+	f.write(t, first.URL)
+	first.Kill()
+	require.NoError(t, first.SaveDisk(old))
+	require.NoError(t, first.Restart(patiently(t)))
+	for range 2 {
+		_, err := c.Add(patiently(t))
+		require.NoError(t, err)
+	}
+	settle(t, 1, c.Nodes...)
+	f.write(t, first.URL)
+
+	first.Kill()
+	require.NoError(t, first.RestoreDisk(old))
+	require.NoError(t, first.Start())
+	awaitLog(t, first, "kept/1")
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for _, n := range c.Nodes {
+			if a := f.ask(n.URL, ""); a.status == http.StatusOK {
+				f.judge(t, a)
+			}
+		}
+	}
+}
