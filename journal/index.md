@@ -69,6 +69,7 @@
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
+- [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
@@ -124,6 +125,7 @@
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
+- [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)
 - [Watermarks outside the model](watermarks.md)

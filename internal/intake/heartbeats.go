@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -23,6 +24,7 @@ func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
 		r.watch.Headers(r.SenderTag, r.Length)
+		r.watch.From(r.Addressing)
 	}
 }
 
@@ -31,7 +33,17 @@ func (in *Intake) beginUnidentified(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.BeginUnidentified(r.Tenant, r.Sender)
 		r.watch.Headers(r.SenderTag, r.Length)
+		r.watch.From(r.Addressing)
 	}
+}
+
+// source returns what the request's series are to remember of where it came from.
+func (r *request) source() uint32 {
+	source := r.watch.Source()
+	if source != 0 && r.MayDrop {
+		source |= model.SourceMayDrop
+	}
+	return source
 }
 
 // noteTenant follows beginUnidentified once r.tenant is set.

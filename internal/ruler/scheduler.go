@@ -52,6 +52,7 @@ type Scheduler struct {
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
+	unpaged        unpagedBook
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
@@ -62,6 +63,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
+	rpc.HandleJSON(cfg.Network, methodUnpaged, s.serveUnpaged)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	rpc.HandleJSON(cfg.Network, methodRecordings, s.serveRecordings)
 	rpc.HandleJSON(cfg.Network, methodGaps, s.serveGaps)
@@ -73,6 +75,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
+	s.tasks.Go(func() { s.sendNotices(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -244,6 +247,7 @@ func (s *Scheduler) assign(h *ownerPartition, id, lane uint64, tenant string, li
 
 func (s *Scheduler) dropJob(j *job) {
 	j.dropped = true
+	s.withholdNothing(j)
 	j.queue.remove(j)
 	j.queue.jobs--
 	s.groups--
@@ -351,6 +355,9 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
+	if !s.cfg.writesV8() { // Until then, nothing says which series came by OTLP.
+		st.outages = l.outages
+	}
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
 	}
@@ -370,6 +377,9 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	l := j.queue
 	l.running--
 	s.running--
+	if j.dropped || len(st.outlook.Waits) == 0 {
+		s.withholdNothing(j)
+	}
 	s.followLanes(j)
 	switch {
 	case j.dropped:

@@ -76,6 +76,7 @@ type step struct {
 	tenantGroups      *tenantGroups
 	rulesVersion      uint64
 	outlook           watermark.Outlook
+	outages           knownOutages
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
@@ -268,6 +269,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err != nil {
 		return err
 	}
+	s.noteExcused(s.work.window.Excused())
 	if outcome.Stalled != nil {
 		return s.stallOn(ctx, state, outcome)
 	}
@@ -294,6 +296,8 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
+	s.work.window.SetGivenUp(s.outlook.GivenUp)
+	s.work.window.SetOutages(s.outages)
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
@@ -360,7 +364,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
 		s.noteRecovery(a)
-		if a != nil && o != nil {
+		if a != nil && o.AsksForLagging() {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}

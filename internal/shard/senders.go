@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -91,4 +94,59 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 		return 0, false
 	}
 	return int64(sh.table.Get(slot).At) * 1000, true
+}
+
+// WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
+// that keep to that source.
+type WrittenSeries = struct {
+	Tenant   string
+	Via      uint32
+	From, To int64
+}
+
+// CountRunning counts the series of each selection that have not ended. It reads the shard's series once.
+func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	byTenant := make([][]int, len(sh.tenantsByNumber))
+	for i, s := range selections {
+		if t := sh.tenants[s.Tenant]; t != nil {
+			byTenant[t.number] = append(byTenant[t.number], i)
+		}
+	}
+	tallies := make([]seriestable.Tally, len(selections))
+	for _, rec := range sh.table.All() {
+		for _, i := range byTenant[rec.Tenant] {
+			if s := &selections[i]; !rec.Forgotten {
+				inTime := rec.At >= seconds(s.From) && rec.At <= seconds(s.To)
+				tallies[i].Add(rec, inTime && isRunningFrom(rec, s.Via))
+			}
+		}
+	}
+	running := make([]int, len(selections))
+	for i, tally := range tallies {
+		if running[i] = tally.Through; selections[i].Via != 0 {
+			running[i] = tally.Sticky()
+		}
+	}
+	return running
+}
+
+func isRunningFrom(rec *seriestable.Record, source uint32) bool {
+	return rec.Running() && (source == 0 || model.SameSource(rec.Via, source))
+}
+
+// TenantsOf returns, in order, the tenants with a running series that keeps to a source.
+func (sh *Shard) TenantsOf(source uint32) (tenants []string) {
+	sh.mu.RLock()
+	all := codec.ConvertMap(sh.tenants, func(name string, _ *tenant) WrittenSeries {
+		return WrittenSeries{Tenant: name, Via: source, To: math.MaxInt64}
+	})
+	sh.mu.RUnlock()
+	for i, running := range sh.CountRunning(all) {
+		if running > 0 {
+			tenants = append(tenants, all[i].Tenant)
+		}
+	}
+	return tenants
 }

@@ -35,15 +35,20 @@ type Evidence struct {
 	Sender model.SenderTag
 	// Recorded says that it was written by a rule, and not through an intake.
 	Recorded bool
-	// Via is the address through which it last came, or zero if that is not known. Roams says that it often changes.
+	// MayDrop says that it last came by OTLP, whose senders may not keep what they fail to send.
+	MayDrop bool
+	// Via is the source from which it last came, or zero if that is not known. Roams says that it often changes.
 	Via   uint32
 	Roams bool
 }
 
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
-	return (t.Via == 0 || e.Via == 0 || (t.Via == e.Via && !e.Roams)) && t.Identity.mayHaveSent(e)
+	return (t.Via == 0 || e.Via == 0 || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
 }
+
+// silencesSource reports whether nothing at all gets through from the trouble's source.
+func (t Trouble) silencesSource() bool { return t.Strangers && !t.NoHoles }
 
 // Vouches reports whether a series shows that an absence is real, although some sender may be holding strangers.
 // It does if it has a gap, and is another sender's. A host that has never been seen has no series to vouch for it.
@@ -233,14 +238,16 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	from := int64(never)
 	for _, t := range o.Troubles {
 		// A sender that has just been pointed at another node may send its newest points first.
-		justMoved := t.Via != 0 && !g.silent() && g.To >= o.Limit-o.Horizon
+		fresh := !g.silent() && g.To >= o.Limit-o.Horizon
+		justMoved := t.Via != 0 && fresh
+		mayBeFilled := g.silent() || !t.NoHoles || (t.FreshHoles && fresh)
 		queued := t.Stuck && g.silent()
-		if !(t.mayConcern(e) || justMoved || queued) || (t.NoHoles && !g.silent()) {
+		if !(t.mayConcern(e) || justMoved || queued) || !mayBeFilled {
 			continue
 		}
 		dueBy := g.dueBy
-		if t.Via != 0 && g.irregular && g.silent() {
-			dueBy = never // It is on the roll, however seldom it is sent.
+		if t.Via != 0 && g.silent() && (g.irregular || t.silencesSource()) {
+			dueBy = never // However seldom it is sent or long ago it stopped, its next point could not come.
 		}
 		span := t.Span
 		if queued {

@@ -9,6 +9,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
+- [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
@@ -16,4 +17,5 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The harness of CI](the-harness-of-ci.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
+- [Waiting by sources](waiting-by-sources.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)

@@ -7,6 +7,7 @@
 package writeapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,11 +17,13 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -117,9 +120,31 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
-		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
+		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
+		MayDrop: mayDrop(r),
 	})
+}
+
+// keepers are parts of the User-Agents of the programs that send OTLP and keep what they could not send.
+var keepers = []string{"collector", "otelcol", "alloy", "prometheus", "telegraf", "vmagent"}
+
+// mayDrop reports whether the sender may be an OpenTelemetry SDK. A gap in any other's series is real, and must page.
+func mayDrop(r *http.Request) bool {
+	if !strings.HasSuffix(r.URL.Path, "/v1/metrics") {
+		return false
+	}
+	agent := strings.ToLower(r.UserAgent())
+	return !slices.ContainsFunc(keepers, func(name string) bool { return strings.Contains(agent, name) })
+}
+
+// AddressingOf returns what a request's headers say of its source. A sender that lies can mislead only its own tenant.
+func AddressingOf(r *http.Request) heartbeat.Addressing {
+	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
+	return heartbeat.Addressing{
+		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
+		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "",
+	}
 }
 
 // senderTag stands for the address that a load balancer gives. The connection's own address may be one
@@ -141,10 +166,14 @@ func senderTag(r *http.Request) model.SenderTag {
 // sender names who to look at when a request holds a watermark. A sender that lies can mislead only its own tenant.
 func sender(r *http.Request) string {
 	const longest = 64
+	address := r.RemoteAddr
 	if first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ","); first != "" && len(first) <= longest {
-		return first
+		address = first
 	}
-	return r.RemoteAddr
+	if name := r.Header.Get("X-Tidemark-Source"); name != "" && len(name) <= longest {
+		return name + " at " + address
+	}
+	return address
 }
 
 // fail answers in plain text, which senders copy into their logs.

@@ -34,16 +34,15 @@ type inevitability struct {
 }
 
 func (e *replay) newInevitability(arrived *result, from *base) *inevitability {
-	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince, paged: map[string]bool{}}
+	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince}
 	if e.rule.analysis.hasHarmless() {
-		for key, a := range e.State.Rule(e.rule.Key).Current() {
-			n.paged[key] = a.Firing()
-		}
+		n.paged = e.pagedBefore()
 	}
 	return n
 }
 
-// advance takes a window's breaches and its decided transitions, and returns the other alerts that must be firing by then.
+// advance takes a window's breaches and its decided transitions, and returns the other alerts that must be firing by
+// then.
 func (n *inevitability) advance(
 	ctx context.Context, window int64, breaches map[string]rulestate.Alert, decided []rulestate.Transition,
 ) (found []rulestate.Transition, _ error) {
@@ -88,6 +87,10 @@ func (n *inevitability) advance(
 			n.paged[key] = true
 			found = append(found, t)
 		}
+	}
+	// A page hides all of its alert's earlier spells, so those that have come by now must go first.
+	if len(found) > 0 && n.resumed {
+		return nil, errOldBase
 	}
 	return found, n.annotate(ctx, found, vector, window)
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -79,9 +80,14 @@ type influence struct {
 	partner bool
 	// survives are the moves of the selector's result that leave every alert standing.
 	survives moves
+	// below says that the result is compared in such a way that a lower value may breach.
+	below bool
+	// countsLack says that this result is a count or a sum, so that the alert can fire for the lack of a series.
+	countsLack bool
 }
 
-// isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join them.
+// isHarmless reports whether an alert that is made from several of the selector's series stands whichever others join
+// them.
 func (in influence) isHarmless() bool { return in.exposure != unexposed && in.survives.has(appears) }
 
 func (in influence) selects(ls model.Labels) bool {
@@ -224,6 +230,7 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 		a.walk(n.Param, everywhere())
 	}
 	in.exposure = max(in.exposure, aggregated)
+	in.countsLack = in.countsLack || (in.below && (n.Op == parser.COUNT || n.Op == parser.SUM))
 	in.survives = in.survives.ofAggregated(n.Op.String(), n.Expr)
 	a.walk(n.Expr, in)
 }
@@ -231,8 +238,25 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	left, right := in.ofOperands(n)
 	left.survives, right.survives = in.survives.ofOperands(n)
+	switch {
+	case n.Op.IsComparisonOperator():
+		left.below = n.Op != parser.GTR && n.Op != parser.GTE
+		right.below = n.Op != parser.LSS && n.Op != parser.LTE
+	case n.Op == parser.SUB:
+		right.below = !in.below
+	case n.Op == parser.DIV && isAggregate(n.RHS): // A series that is lacking is so on both sides of a ratio.
+		left.below, right.below = false, false
+	}
 	a.walk(n.LHS, left)
 	a.walk(n.RHS, right)
+}
+
+func isAggregate(expr parser.Expr) bool {
+	if inner, ok := expr.(*parser.ParenExpr); ok {
+		return isAggregate(inner.Expr)
+	}
+	_, ok := expr.(*parser.AggregateExpr)
+	return ok
 }
 
 func (in influence) ofOperands(n *parser.BinaryExpr) (left, right influence) {
@@ -322,6 +346,13 @@ func (a analysis) reach(o *watermark.Outlook) int64 {
 	return a.withoutHarmless().unseenBound(o, func(string) bool { return true })
 }
 
+// maySucceed reports whether another series could take the place of the given one in a count or sum across hosts.
+func (a analysis) maySucceed(ls model.Labels) bool {
+	return slices.ContainsFunc(a.influences, func(in influence) bool {
+		return in.countsLack && in.selects(ls) && !in.namesHost(ls)
+	})
+}
+
 // isExposed reports whether series that have never been seen could change some output.
 func (a analysis) isExposed() bool {
 	return slices.ContainsFunc(a.influences, func(in influence) bool { return in.exposure != unexposed })
@@ -346,15 +377,32 @@ type outputWatermarks struct {
 	// lagging has, for each influence, the least watermark among its lagging series that share their kept labels.
 	lagging []map[string]int64
 	// vouched has, for each influence, the kept labels of its series that vouch for an absence.
-	vouched []map[string]bool
-	// strangers is the watermark of the series that have never been seen, and may be waiting in one sender.
-	strangers int64
+	vouched   []map[string]bool
+	strangers strangers
+}
+
+// strangers are the watermarks of the series that have never been seen, and may be waiting in one sender.
+//
+// A sender that is seen to fail will bring them, and may bring any. One that is only silent may be dead, and is awaited
+// for hours. It is taken to bring none into an aggregate that has had none of its series. But a pod may move to a
+// place that is cut off, so it may have the successor of any series that a group has lost.
+type strangers struct{ ofFailing, ofAny int64 }
+
+func noStrangers() strangers { return strangers{math.MaxInt64, math.MaxInt64} }
+
+func strangersOf(o *watermark.Outlook) strangers {
+	failing := watermark.Outlook{Troubles: slices.DeleteFunc(slices.Clone(o.Troubles), o.IsSilence)}
+	return strangers{ofFailing: failing.Strangers(), ofAny: o.Strangers()}
+}
+
+func (s strangers) and(other strangers) strangers {
+	return strangers{min(s.ofFailing, other.ofFailing), min(s.ofAny, other.ofAny)}
 }
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
 	n := len(a.influences)
 	w := outputWatermarks{
-		analysis: a, outlook: o, series: lagging, strangers: o.Strangers(),
+		analysis: a, outlook: o, series: lagging, strangers: strangersOf(o),
 		lagging: make([]map[string]int64, n), vouched: make([]map[string]bool, n),
 	}
 	for i, in := range a.influences {
@@ -405,11 +453,15 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 		}
 		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
 		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
-			mark = min(mark, w.strangers)
+			mark = min(mark, w.strangers.ofFailing)
+		}
+		// An absence that no series vouches for could be anyone's.
+		if !in.safe(has) && in.exposure != aggregated && !w.vouched[i][key] {
+			mark = min(mark, w.strangers.ofAny)
 		}
 		// It could also have taken the place of a partner that has a gap.
 		if w.vouched[i][key] && in.isReplaceable(output) {
-			mark = min(mark, w.strangers)
+			mark = min(mark, w.strangers.ofFailing)
 		}
 		for _, refused := range w.outlook.Refused {
 			if refused.Watermark < mark && in.couldReach(refused.Pattern, output) {

@@ -41,6 +41,8 @@ type Store interface {
 	// QueryBatch returns such an answer or nil for each request. With an outlook, an
 	// answer lists the selected series that the outlook does not show to be complete.
 	QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error)
+	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
+	QueryRange(ctx context.Context, q RangeQuery) (promql.Matrix, []query.LaggingSeries, error)
 	// Write returns once the points are acknowledged, but for those of the new
 	// series that the tenant has no room for.
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
@@ -79,6 +81,12 @@ type Window struct {
 	state    *rulestate.Group
 	external External
 	expiry   Expiry
+	givenUp  []watermark.Wait
+	outages  []watermark.Span
+	excused  []string
+	// batched is the last rule that took its result from the batch, and batchedLagging has its dropped series.
+	batched        *Rule
+	batchedLagging []query.LaggingSeries
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -356,6 +364,10 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if err != nil {
 		return rulestate.Change{}, err
 	}
+	if err := w.excuseDropped(ctx, store, r, breaches, before); err != nil {
+		return rulestate.Change{}, err
+	}
+	w.noteGivenUp(r, breaches, before)
 	leftOut := fitAlerts(breaches, before, reserve)
 	change := r.transition(breaches, before, out)
 	change.Error = cmp.Or(doubts.text, r.stateError(leftOut))
@@ -388,11 +400,12 @@ func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector pr
 func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	if !w.filled && w.batch.results[r] == nil {
 		w.filled = true
-		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), nil); err != nil {
+		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), w.askForDropped(w.batch.last)); err != nil {
 			return nil, err
 		}
 	}
-	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
+	if vector, from := w.batch.takeWindow(r, w.group, w.state.Next); from != nil {
+		w.batched, w.batchedLagging = r, from.lagging
 		return vector, nil
 	}
 	if w.policy == LeaveGaps {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -24,6 +25,9 @@ type agent struct {
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
 	direct bool
+	// steered says that it is the load balancer which sends it there each time.
+	steered          bool
+	movedToFirstZone bool
 	// besideBalancer says that it does so from the load balancer's own address.
 	besideBalancer bool
 
@@ -123,6 +127,11 @@ func (a *agent) address() *life {
 	if w.pinned || a.direct {
 		return a.home.life
 	}
+	return w.balance()
+}
+
+// balance returns the process that the load balancer chooses, or nil.
+func (w *world) balance() *life {
 	if w.Now < w.balancerDownUntil {
 		return nil
 	}
@@ -154,7 +163,8 @@ func (b *batch) series() (all []model.Series) {
 // A request is one attempt.
 type request struct {
 	*batch
-	over bool
+	addressing heartbeat.Addressing
+	over       bool
 	// abandoned says that the sender hangs up in the middle of the body.
 	abandoned bool
 }
@@ -175,7 +185,8 @@ func (b *batch) try() {
 		r.fail("no connection")
 		return
 	}
-	if !b.direct && w.Now < l.unreachedUntil {
+	r.addressing = b.addressingOf(l)
+	if (!b.direct && w.Now < l.unreachedUntil) || b.isCutOff() {
 		w.After(sendTimeout, func() { r.fail("timeout") })
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
@@ -24,7 +23,19 @@ var (
 
 // playOutage tells a story of a healthy cluster with so many tenants of five hosts each.
 func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
+	sim.RunFewer(t, 3, nil, playing(outageStory(nodes, tenants, watchedBy, pinned, s, story)))
+}
+
+// playOutageAtV8 is playOutage for a cluster that has not been finalized.
+func playOutageAtV8(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
 	sim.RunFewer(t, 3, nil, playing(func(w *world) {
+		w.writesV8.Store(true)
+		outageStory(nodes, tenants, watchedBy, pinned, s, story)(w)
+	}))
+}
+
+func outageStory(nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) func(*world) {
+	return func(w *world) {
 		w.sign = watchedBy
 		w.found(nodes)
 		w.pinned = pinned
@@ -41,7 +52,7 @@ func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s
 		w.Pass(92 * sec) // The fault begins at 1m40s.
 		story(w)
 		w.Pass(3 * time.Minute)
-	}))
+	}
 }
 
 // cutOffSenders has the senders reach nothing for a while. They go on measuring, and deliver it all afterwards.
@@ -342,9 +353,6 @@ func TestAHostThatDiesWithANodeThatNobodySawEndPages(t *testing.T) {
 // No lifeline tells that the node has not ended, as when a proxy has closed it.
 func TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P14", "false page|early watermark") {
-		return
-	}
 	keepToANodeBehindAFirewall(t, rpc.ErrConnectionRefused)
 }
 
@@ -368,10 +376,10 @@ func TestAHostThatDiesWithANodesProcessPages(t *testing.T) {
 }
 
 // sendFirstScrapesThroughOneNode starts a pod, and lets six of its scrapes go through the first node.
-func sendFirstScrapesThroughOneNode(w *world) *agent {
+func sendFirstScrapesThroughOneNode(w *world, byChance bool) *agent {
 	pod := w.teams[0].addPod("a-0")
 	pod.style, pod.every, pod.jitter = likePrometheus, scrapeEvery, 0
-	pod.direct, pod.home = true, w.nodes[0]
+	pod.direct, pod.steered, pod.home = true, byChance, w.nodes[0]
 	for len(pod.scraped) < 6 || len(pod.unsent()) > 0 {
 		w.Pass(100 * ms)
 	}
@@ -381,22 +389,20 @@ func sendFirstScrapesThroughOneNode(w *world) *agent {
 // The load balancer has chosen one node for all of a pod's few requests. The pod ends without stale markers, and the node stops for good.
 func TestAShortLivedPodThatMetOnlyOneNodeDelaysNoAlert(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F35", "alerts stalled") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-		sendFirstScrapesThroughOneNode(w).ended = true
+		pod := sendFirstScrapesThroughOneNode(w, true)
+		pod.ended = true
 		w.nodes[0].life.leave(func() {})
 		w.Pass(150 * sec)
 		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 	})
 }
 
-// The nodes see the same, but this pod is alive and knows no other node.
+// This pod is alive, and was given the address of that node.
 func TestAYoungPodThatKnowsOnlyOneNodeIsAwaited(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-		sendFirstScrapesThroughOneNode(w)
+		sendFirstScrapesThroughOneNode(w, false)
 		w.nodes[0].life.leave(func() {})
 		w.Pass(5 * time.Minute)
 		w.nodes[0].start()
@@ -406,9 +412,6 @@ func TestAYoungPodThatKnowsOnlyOneNodeIsAwaited(t *testing.T) {
 // A node is cut off, and the senders get round it for 45 s before they keep to it.
 func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F17", "false page|early watermark") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
 		for _, other := range w.nodes[1:] {
 			w.cutLink(w.nodes[0], other, w.Now+5*time.Minute)
@@ -422,9 +425,6 @@ func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
 // The senders' way to the load balancer is cut for a minute, while its health checks go on. There is only one tenant.
 func TestALoneTenantWhoseSendersReachNothingPagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P16", "early watermark") {
-		return
-	}
 	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
 		cutOffSenders(w, time.Minute)
 		w.Pass(time.Minute)

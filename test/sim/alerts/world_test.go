@@ -3,11 +3,13 @@ package alerts
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,16 +32,27 @@ const (
 	checkEvery, checkTimeout = 2 * sec, 5 * sec
 )
 
+var allAtV8 = flag.Bool("v8", false, "play every story by the rules of cluster version 8")
+
 func TestSimulation(t *testing.T) {
 	paths := []string{
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "snapshot_restored", "replica_moved",
 		"joined", "drained", "lost_for_good", "wiped", "goodbye", "resharded", "resharded_without_catalog",
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
 		"message_relayed", "heartbeat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
-		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
+		"held_by_source_silent", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved",
 	}
 	sim.Run(t, paths, playing((*world).script))
+}
+
+// TestFinalizing is TestSimulation for a cluster that begins at version 8, and is finalized at any moment.
+func TestFinalizing(t *testing.T) {
+	sim.RunFewer(t, 10, nil, playing(func(w *world) {
+		w.writesV8.Store(true)
+		w.After(w.UpTo(5*time.Minute), func() { w.writesV8.Store(false) })
+		w.script()
+	}))
 }
 
 // TestLostAnswers has senders come back from an outage to nodes whose answers are slow, and cross with their timeouts.
@@ -61,6 +74,7 @@ func playing(script func(*world)) func(*testing.T, *sim.World) {
 		bubble.Test(t, func(*testing.T) {
 			w := &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
 			w.Sleep = w.sleep
+			w.writesV8.Store(*allAtV8)
 			w.Play(func() { script(w) }, w.describe)
 			for _, n := range w.nodes {
 				n.halt()
@@ -82,6 +96,8 @@ type world struct {
 	catalog *view
 	teams   []*team
 	pager   pager
+	// writesV8 says that the cluster has not been finalized since its upgrade.
+	writesV8 atomic.Bool
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
 	// aloneUntil is when a cluster of one node got its second, or 0.

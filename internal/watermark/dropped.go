@@ -1,0 +1,48 @@
+package watermark
+
+import "slices"
+
+// MayLeaveGapAt reports whether a series whose points were dropped in the span can still lack one at a time.
+func (s Span) MayLeaveGapAt(t int64) bool { return s.From <= t && t-longestInterval <= s.To }
+
+// Dropped returns a series' gaps that are Tidemark's fault: all the missing points were due in one of the outlook's
+// Outages, and the sender may not have kept them.
+func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
+	if len(o.Outages) == 0 || !e.MayDrop {
+		return nil
+	}
+	interval := shortestInterval(e.Times)
+	// A point may come a quarter of an interval off its time.
+	step := interval * 5 / 4
+	for i := 1; i < len(e.Times) && interval > 0; i++ {
+		last, next := e.Times[i-1], e.Times[i]
+		isGap := next-last > interval*3/2 && !e.IsStale(i-1)
+		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
+		if isGap && slices.ContainsFunc(o.Outages, explains) {
+			gaps = append(gaps, Span{From: last + 1, To: next - 1})
+		}
+	}
+	return gaps
+}
+
+// OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
+func (o *Outlook) OwnFailures() (spans []Span) {
+	for _, t := range o.Troubles {
+		if t.Own {
+			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
+		}
+	}
+	return spans
+}
+
+// AskForDropped returns an outlook by which no series lags, for a reader who wants only the gaps that some outages have
+// left. It is nil if there are none. They must be in order.
+func AskForDropped(outages []Span) *Outlook {
+	if len(outages) == 0 {
+		return nil
+	}
+	return &Outlook{Tenant: outages[0].From - 1, Outages: outages}
+}
+
+// AsksForLagging reports whether there is an outlook, and it is not from AskForDropped.
+func (o *Outlook) AsksForLagging() bool { return o != nil && o.Limit != 0 }
