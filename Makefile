@@ -24,7 +24,7 @@ run: build
 # Each test runs in a process of its own. POOL has flags for that, such as "-match internal/ruler" or "-record".
 POOL ?=
 RUN_TESTS = go run ./test/pool
-WITH_NODES := '^test/(cluster|e2e)$$'
+WITH_NODES := test/cluster|test/e2e|lab/bench
 
 ## test: the tests of every package that take under five seconds, with clusters of real processes among them.
 test: with-faults
@@ -32,11 +32,11 @@ test: with-faults
 
 ## test-packages: all that starts no node. The tests with the build tag "slow" run without the race detector.
 test-packages: $(UI)/index.html
-	$(RUN_TESTS) -omit '^test/(cluster|e2e|sim/.*)$$' $(POOL) race slow
+	$(RUN_TESTS) -omit '^($(WITH_NODES)|test/sim/.*)$$' $(POOL) race slow
 
 ## test-clusters: clusters of real processes, also with the real programs that Tidemark works with. Some need root.
 test-clusters: tools raced with-faults
-	$(RUN_TESTS) -match $(WITH_NODES) $(POOL) race slow e2e s3
+	$(RUN_TESTS) -match '^($(WITH_NODES))$$' $(POOL) race slow e2e s3
 
 ## test-chart: the Helm chart.
 test-chart: tools

@@ -19,14 +19,18 @@ import (
 // programVariable gives a run's process the program for its nodes, and so tells that process from its parent.
 const programVariable = "TEST_FAULT_RUN_PROGRAM"
 
-// nodeProgram returns a script that starts the program under test below its parent's priority. On a crowded machine
-// the senders then go first. A starved node may only cost time, but a starved sender is outside the promises.
 func nodeProgram(t *testing.T) string {
 	if path := os.Getenv(programVariable); path != "" {
 		return path
 	}
+	return yielding(t, clustertest.Build(t))
+}
+
+// yielding returns a script that starts a program below its parent's priority. On a crowded machine the senders then
+// go first. A starved node may only cost time, but a starved sender is outside the promises.
+func yielding(t *testing.T, program string) string {
 	path := filepath.Join(t.TempDir(), "tidemark")
-	script := fmt.Sprintf("#!/bin/sh\nexec nice -n 5 %q \"$@\"\n", clustertest.Build(t))
+	script := fmt.Sprintf("#!/bin/sh\nexec nice -n 5 %q \"$@\"\n", program)
 	require.NoError(t, os.WriteFile(path, []byte(script), 0o755))
 	return path
 }

@@ -16,7 +16,7 @@ import (
 // testUpgrade has blocks sealed and series deleted throughout, so that each release gets to read the other's files.
 func testUpgrade(t *testing.T, binary string) {
 	report := run(t, verify.Config{
-		Binary: binary, OldBinary: clustertest.BuildCommit(t, clustertest.LastRelease), Seed: 1, Scenario: "upgrade", Speed: 5,
+		Binary: binary, OldBinary: yielding(t, clustertest.BuildCommit(t, clustertest.LastRelease)), Seed: 1, Scenario: "upgrade", Speed: 5,
 		BlockDuration: 2 * time.Second, Bucket: true, Delete: true,
 	})
 	for _, kind := range fault.OfUpgrade() {

@@ -22,7 +22,9 @@ type test struct {
 func (t test) String() string { return t.suite + " " + t.dir + " " + t.name }
 
 // startsNodes reports whether the test runs real processes against real time.
-func (t test) startsNodes() bool { return t.dir == "test/cluster" || t.dir == "test/e2e" }
+func (t test) startsNodes() bool {
+	return slices.Contains([]string{"test/cluster", "test/e2e", "lab/bench"}, t.dir)
+}
 
 type result struct {
 	cost
