@@ -33,26 +33,3 @@ func (w *windows) leadIn() {
 		w.chosen[i].Delay = max(w.minT-from, 0)
 	}
 }
-
-// bridge has a whole half's window of two points begin at another half's earlier point, if the window before went by
-// that half. The rise between the two halves' points would otherwise be in neither window.
-func (w *windows) bridge(h *half, f Function) {
-	if h.hi-h.lo != 2 {
-		return
-	}
-	times := h.measured.T
-	first, gap := times[h.lo], times[h.lo+1]-times[h.lo]
-	hasReturned := (h.lo == 0 || first-times[h.lo-1] > gap*3/2) && first-gap*3/2 >= h.knownFrom
-	wasPreferred := true
-	for _, o := range w.present {
-		wasPreferred = wasPreferred && o != h
-		if (wasPreferred || hasReturned) && o.measured.T[o.lo] < first {
-			from, to := Stretch{Points: o.measured, Lo: o.lo, Hi: o.lo + 1}, w.chosen[0]
-			to.Lo++
-			if !f.ofCounter || !(w.disagree(from, from.Lo, to) || w.disagree(to, to.Lo, from)) {
-				w.chosen = append(w.chosen[:0], from, to)
-			}
-			return
-		}
-	}
-}

@@ -108,9 +108,6 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		}
 		if _, _, leaves := w.leave(ref{h, h.lo}); !leaves {
 			w.chosen = append(w.chosen, Stretch{Points: h.measured, Lo: h.lo, Hi: h.hi})
-			if f.byEdges {
-				w.bridge(h, f)
-			}
 			return w.chosen, nil
 		}
 		if start == nil {
