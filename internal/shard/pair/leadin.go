@@ -28,8 +28,11 @@ func (w *windows) leadIn() {
 	if !fits || hasEnded || !isSameKind || from < w.minT-History {
 		return
 	}
+	if until-(length+1)/gap*gap+gap >= first.Points.T[first.Lo] {
+		return
+	}
 	first.Lo--
 	for i := range w.chosen {
-		w.chosen[i].Delay = max(w.minT-from, 0)
+		w.chosen[i].Delay = max(until-(length+1)/gap*gap+gap-from, w.minT-from, 0)
 	}
 }

@@ -114,9 +114,9 @@ func (w *windows) concatenate(stretches []Stretch) chunk.Points {
 		w.joined.Add(s.Points, s.Lo, s.Hi)
 	}
 	if delay := delayOf(stretches); delay != 0 {
-		for i := range w.joined.T {
-			w.joined.T[i] += delay
-		}
+		T, V := w.joined.T, w.joined.V
+		V[0] += (V[1] - V[0]) * float64(delay) / float64(T[1]-T[0])
+		T[0] += delay
 	}
 	return w.joined
 }

@@ -303,7 +303,7 @@ func (w *windows) dropBesideCut() {
 		second.Lo++
 	case len(w.chosen) > 2:
 		w.chosen = slices.Delete(w.chosen, 1, 2)
-	case first.Hi-first.Lo > 1:
+	case first.Hi-first.Lo > 2 || (first.Delay == 0 && first.Hi-first.Lo > 1):
 		first.Hi--
 	}
 }
