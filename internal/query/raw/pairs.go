@@ -73,12 +73,8 @@ func (w *Windows) Between(ctx context.Context, minT, maxT int64, f pair.Function
 			return points, err
 		}
 		cut := len(w.joined.Histograms)
-		for _, p := range points.Floats {
-			w.joined.Floats = append(w.joined.Floats, promql.FPoint{T: p.T + s.Delay, F: p.F})
-		}
-		for _, p := range points.Histograms {
-			w.joined.Histograms = append(w.joined.Histograms, promql.HPoint{T: p.T + s.Delay, H: p.H})
-		}
+		w.joined.Floats = append(w.joined.Floats, points.Floats...)
+		w.joined.Histograms = append(w.joined.Histograms, points.Histograms...)
 		if len(points.Histograms) > 0 && points.Histograms[0].H.CounterResetHint == histogram.NotCounterReset {
 			// The hint is about the point before it in its own half, which is not the one that it follows here.
 			h := *points.Histograms[0].H

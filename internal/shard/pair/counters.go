@@ -11,7 +11,7 @@ func (w *windows) keepOwnCountersApart() {
 		before, after := w.chosen[i-1], w.chosen[i]
 		if w.disagree(before, before.Hi-1, after) || w.disagree(after, after.Lo, before) {
 			fullest := slices.MaxFunc(w.present, func(a, b *half) int { return (a.hi - a.lo) - (b.hi - b.lo) })
-			w.chosen = append(w.chosen[:0], Stretch{Points: fullest.measured, Lo: fullest.lo, Hi: fullest.hi})
+			w.chosen = append(w.chosen[:0], Stretch{fullest.measured, fullest.lo, fullest.hi})
 			return
 		}
 	}

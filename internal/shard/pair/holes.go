@@ -83,7 +83,7 @@ func (p *Pair) allInWindow() Stretch {
 			}
 		})
 	}
-	return Stretch{Points: &w.all, Lo: countBefore(w.all.T, w.minT), Hi: countUntil(w.all.T, w.maxT)}
+	return Stretch{&w.all, countBefore(w.all.T, w.minT), countUntil(w.all.T, w.maxT)}
 }
 
 // findHoles judges each gap by all the points around it. A window sees fewer, and so no shorter an interval. So it

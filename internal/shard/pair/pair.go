@@ -9,8 +9,6 @@
 //   - If some half has missed no scrape in a window of two intervals or more, the window has all the points of such
 //     a half, and no others. Otherwise it has only points that were sent, and those of different halves are half an
 //     interval apart. The exception is a target that stamps its own points, of which a window has all.
-//   - A rate over joined halves takes in the point before its window, where it would otherwise stretch a burst further
-//     than one server does.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph as in a rule.
@@ -143,11 +141,9 @@ func contradict(a, b float64) bool {
 	return math.Float64bits(a) != math.Float64bits(b) && !value.IsStaleNaN(a) && !value.IsStaleNaN(b)
 }
 
-func isHistogram(points *chunk.Points, i int) bool { return len(points.H) > 0 && points.H[i] != nil }
-
 // valueAt is a float, a histogram's count, or a stale marker.
 func valueAt(points *chunk.Points, i int) float64 {
-	if !isHistogram(points, i) {
+	if len(points.H) == 0 || points.H[i] == nil {
 		return points.V[i]
 	}
 	if model.IsStaleHistogram(points.H[i]) {
@@ -159,7 +155,7 @@ func valueAt(points *chunk.Points, i int) float64 {
 func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }
 
 func copyPoint(into, from *chunk.Points, i int) {
-	if isHistogram(from, i) {
+	if len(from.H) > 0 && from.H[i] != nil {
 		into.AddHistogram(from.T[i], from.H[i])
 	} else {
 		into.AddFloat(from.T[i], from.V[i])

@@ -70,9 +70,6 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 // extendRun adds a window's points to the run, if both have the same points from the window's start until the run's
 // end.
 func (w *windows) extendRun(chosen []Stretch, minT, runEnd int64) bool {
-	if delayOf(w.run) != 0 || delayOf(chosen) != 0 {
-		return false
-	}
 	shared := len(w.run)
 	for shared > 0 && w.run[shared-1].Points.T[w.run[shared-1].Hi-1] >= minT {
 		shared--
@@ -113,19 +110,7 @@ func (w *windows) concatenate(stretches []Stretch) chunk.Points {
 	for _, s := range stretches {
 		w.joined.Add(s.Points, s.Lo, s.Hi)
 	}
-	if delay := delayOf(stretches); delay != 0 {
-		T, V := w.joined.T, w.joined.V
-		V[0] += (V[1] - V[0]) * float64(delay) / float64(T[1]-T[0])
-		T[0] += delay
-	}
 	return w.joined
-}
-
-func delayOf(window []Stretch) int64 {
-	if len(window) == 0 {
-		return 0
-	}
-	return window[0].Delay
 }
 
 // Raw replaces the contents of into with what a raw read gets between two times, both included. That is one window, and

@@ -13,8 +13,6 @@ import (
 type Stretch struct {
 	Points *chunk.Points
 	Lo, Hi int
-	// Delay must be added to their times. It is the same for all of a window, and 0 for the zero Function.
-	Delay int64
 }
 
 // windows is the state for choosing the points of one window after another.
@@ -107,7 +105,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 			continue
 		}
 		if _, _, leaves := w.leave(ref{h, h.lo}); !leaves {
-			w.chosen = append(w.chosen, Stretch{Points: h.measured, Lo: h.lo, Hi: h.hi})
+			w.chosen = append(w.chosen, Stretch{h.measured, h.lo, h.hi})
 			return w.chosen, nil
 		}
 		if start == nil {
@@ -122,7 +120,6 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		w.keepOwnCountersApart()
 	}
 	if f.byEdges {
-		w.leadIn()
 		w.dropBesideCut()
 	}
 	return w.chosen, err
@@ -280,7 +277,7 @@ func (w *windows) join(ctx context.Context, at ref) error {
 	for {
 		end, next, leaves := w.leave(at)
 		if at.at < end {
-			w.chosen = append(w.chosen, Stretch{Points: at.measured, Lo: at.at, Hi: end})
+			w.chosen = append(w.chosen, Stretch{at.measured, at.at, end})
 		}
 		if !leaves {
 			return nil
@@ -295,7 +292,7 @@ func (w *windows) join(ctx context.Context, at ref) error {
 // dropBesideCut drops an inner point from a window that begins and ends in different halves. A short gap at the cut
 // would lower the mean gap, by which PromQL would take an ordinary distance from the edge for the end of the series.
 func (w *windows) dropBesideCut() {
-	if !w.hasMixedEdges() {
+	if len(w.chosen) < 2 || w.chosen[0].Points == w.chosen[len(w.chosen)-1].Points {
 		return
 	}
 	switch first, second := &w.chosen[0], &w.chosen[1]; {
@@ -303,7 +300,7 @@ func (w *windows) dropBesideCut() {
 		second.Lo++
 	case len(w.chosen) > 2:
 		w.chosen = slices.Delete(w.chosen, 1, 2)
-	case first.Hi-first.Lo > 2 || (first.Delay == 0 && first.Hi-first.Lo > 1):
+	case first.Hi-first.Lo > 1:
 		first.Hi--
 	}
 }
