@@ -7,3 +7,5 @@ Our first thought was to add the samples up. That is right only if there is one 
 **What won.** An expression that has a counter's function on a subquery first asks the index whether its selectors have deltas. If so, the function is moved inside, to the stored points. That is exact wherever the subquery is linear. Any other, such as one of `max`, has no right answer, and fails with a message that says what to write.
 
 It costs such expressions one more round of calls and two more parses, and keeps their rules out of batches. Others pay nothing. We did not measure it.
+
+A second reader tried 19 expressions on a real node, and found [Q311](bugs/q311-subqueries-of-deltas-that-were-still-wrong.md).

@@ -21,7 +21,7 @@ import (
 type counterSubquery struct {
 	call     *parser.Call
 	subquery *parser.SubqueryExpr
-	// sampled are the instant selectors whose values reach the function.
+	// sampled are the selectors whose values reach the function.
 	sampled []*parser.VectorSelector
 }
 
@@ -52,7 +52,7 @@ func withoutParens(expr parser.Expr) parser.Expr {
 	return expr
 }
 
-// appendSampled appends the instant selectors from whose values a node's are made.
+// appendSampled appends the selectors from whose single points a node's values are made.
 func appendSampled(sampled []*parser.VectorSelector, node parser.Node) []*parser.VectorSelector {
 	switch e := node.(type) {
 	case *parser.VectorSelector:
@@ -64,7 +64,14 @@ func appendSampled(sampled []*parser.VectorSelector, node parser.Node) []*parser
 			return sampled
 		}
 	case *parser.Call:
-		if e.Func.Name == "timestamp" || e.Func.Name == "absent" {
+		switch e.Func.Name {
+		case "timestamp", "absent":
+			return sampled
+		case "first_over_time", "last_over_time", "min_over_time", "max_over_time":
+			// These pick one point of their range, as an instant selector does.
+			for inner := range parser.ChildrenIter(withoutParens(e.Args[0])) {
+				sampled = appendSampled(sampled, inner)
+			}
 			return sampled
 		}
 	case *parser.BinaryExpr:
@@ -166,6 +173,9 @@ func rewrite(text string, subqueries []counterSubquery) (string, error) {
 // moveInto applies the function to each selector of an expression, which it changes. It returns nil unless the
 // expression is linear in them, since the result would then differ.
 func (c counterSubquery) moveInto(expr parser.Expr) parser.Expr {
+	if readsMetricName(expr) {
+		return nil // The function would drop the name first.
+	}
 	var operands []*parser.Expr
 	switch e := expr.(type) {
 	case *parser.VectorSelector:
@@ -194,6 +204,22 @@ func (c counterSubquery) moveInto(expr parser.Expr) parser.Expr {
 		return nil
 	}
 	return expr
+}
+
+func readsMetricName(expr parser.Expr) bool {
+	switch e := expr.(type) {
+	case *parser.AggregateExpr:
+		return !e.Without && slices.Contains(e.Grouping, model.MetricName)
+	case *parser.BinaryExpr:
+		m := e.VectorMatching
+		return m != nil && m.On && slices.Contains(m.MatchingLabels, model.MetricName)
+	case *parser.Call:
+		return slices.ContainsFunc(e.Args, func(arg parser.Expr) bool {
+			label, ok := withoutParens(arg).(*parser.StringLiteral)
+			return ok && label.Val == model.MetricName
+		})
+	}
+	return false
 }
 
 func linearOperands(e *parser.BinaryExpr) []*parser.Expr {

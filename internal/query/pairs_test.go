@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -197,9 +198,16 @@ func TestASubqueryOfDeltasIsAddedUp(t *testing.T) {
 		} {
 			w.requireValue(expr, 600, want, 1e-9)
 		}
-		_, err := w.Nodes[0].Instant(w.Context(), "t", `increase(max(n)[5m:])`, time.UnixMilli(epoch+600_000), asRule)
-		require.ErrorIs(w, err, query.ErrExecution)
-		require.ErrorContains(w, err, "sum(increase(x[5m]))")
+		w.requireValue(`increase(last_over_time(n{host="totals"}[1m])[5m:10s])`, 600, 300, 1e-9)
+		for _, sampled := range []string{
+			`max(n)`, `last_over_time(n[1m])`, `max_over_time(sum(n)[1m:])`, `sum by (__name__) (n)`,
+			`label_replace(n, "metric", "$1", "__name__", "(.*)")`, `(n + on (__name__, host) n)`,
+		} {
+			expr := "increase(" + sampled + "[5m:])"
+			_, err := w.Nodes[0].Instant(w.Context(), "t", expr, time.UnixMilli(epoch+600_000), asRule)
+			assert.ErrorIs(w, err, query.ErrExecution, expr)
+			assert.ErrorContains(w, err, "sum(increase(x[5m]))")
+		}
 	})
 }
 
