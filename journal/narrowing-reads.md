@@ -13,3 +13,9 @@ Several `extra_filters[]` are alternatives, and a node knows only selectors whos
 **Invariant.** The answer is the one that there would be if no other series existed. `TestAFilteredQueryIsAnsweredAsIfNoOtherSeriesExisted` compares random, overlapping filters with Prometheus's engine on the series that pass.
 
 Routes refuse these parameters unless they say that they take them, so a new route cannot ignore one. The filters of the URL and of the body must both hold, since a client could otherwise add an alternative to its proxy's.
+
+## How it was attacked
+
+A write still ignored `extra_label`, so senders that differed only in it shared their series. It now gets 400. Adding the label, as VictoriaMetrics does, would have renamed such running series at the upgrade, and differently on nodes of the two releases.
+
+On a real node, a graph that was asked for with one filter after another never showed another's series. An alternative that requires a pair's replica label gives that half as a series of its own, as any such selector does. So it can count beside the whole pair, if a later alternative passes that too.

@@ -62,3 +62,26 @@ We did not measure two cases that must be slower. A range function that only the
 ## Two releases in one cluster
 
 The last release already has a task that returns halves as they are stored. Until the upgrade is finalized, a coordinator that meets pairs asks again with that, and chooses itself, as it does near a resharding. Pipelines run by the rules of the node that has the series. A coordinator of the last release gets one window, with the junctions by which its own code keeps a rate even.
+
+## How it was attacked
+
+A second reader ran `verify --pairs --varied` for two minutes with each of the seeds 31001 to 31003, and both oracles with 40 times their histories. All held. They then played 4,200 new histories through the real query path, with `TestComparePairDesigns` of bb6cae2d. Each also had a counter that rises once, by 100.
+
+### Short ranges lose more than a third server does
+
+The totals above held: over 30 s this design lost 356 pages of 38,371, the splice 155, and a third server 453. But they are not the same kind. A third server loses only marginal pages, and never missed the single rise. This design missed it 119 times, and the splice twice. That is [Q310](bugs/q310-a-short-range-misses-a-burst-at-a-takeover.md).
+
+### A joined window stretches a burst
+
+Over a minute, the rise counted for more than 136 in 82 histories. Of those, 72 were among the 600 in which one half goes a scrape after the other is back, and 4 among the 600 slower rolling restarts. We tried taking in the point before such a window, where all the points then still span less than its range.
+
+| | Highest over a minute | False and lost of 71,552, over 1 and 5 minutes | Without a `for` one interval short of the range |
+|---|---|---|---|
+| The splice | 161 | 1,068 and 177 | 199 and 156 |
+| **One whole half** | 188 | 778 and 182 | 186 and 133 |
+| With the point before (9ab5566c) | 135 | 1,050 and 206 | 166 and 154 |
+| The same, only if the span is a tenth of the range short | 153 | 826 and 186 | 187 and 137 |
+| With a first point interpolated from it (bb6cae2d) | 135 | 954 and 189 | 159 and 138 |
+| A third healthy server | 133 | 302 and 259 | 203 and 169 |
+
+We expected fewer false pages, and got more. What is no longer stretched is shown for one more evaluation, as [Q49's proof](bugs/q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) says it must be. With a clock 3 s ahead, the first of the three also showed a burst 74 s after it came, in a range of a minute. So we took them out, and [P32](bugs/p32-a-pairs-rate-dips.md) stays open.

@@ -118,19 +118,26 @@ func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
 	}
 }
 
-// One server shows a burst for all of a window but one interval, and stretches it by as much. Joined halves can
-// leave out two intervals. A rule must not miss the burst,
-// nor see it for longer than the window, by which a `for` tells it from a lasting rise.
-func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
-	const hosts, interval, stepsPerInterval = 12, 15, 10
+// burstsInRollingRestarts has four counters for each host. Each rises once, by 100, as a half goes or comes.
+func burstsInRollingRestarts(t *testing.T, hosts int, interval float64) pairedNode {
 	r := rand.New(rand.NewPCG(15, 16))
 	p := newPairedNode(t)
 	for host := range hosts {
 		h := p.newRollingRestart(r, interval, 0)
 		for i, moment := range h.moments {
-			p.sendCounter(h, "n", fmt.Sprint(host, i), func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/moment)) })
+			burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/moment)) }
+			p.sendCounter(h, "n", fmt.Sprint(host, i), burst)
 		}
 	}
+	return p
+}
+
+// One server shows a burst for all of a window but one interval, and stretches it by as much. Joined halves can
+// leave out two intervals. A rule must not miss the burst,
+// nor see it for longer than the window, by which a `for` tells it from a lasting rise.
+func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
+	const hosts, interval, stepsPerInterval = 12, 15, 10
+	p := burstsInRollingRestarts(t, hosts, interval)
 	for _, intervals := range []float64{4, 12} {
 		for _, expr := range waysToIncrease("n", intervals*interval) {
 			all := p.ruleValues(expr+" > 0", 10*interval, 58*interval, float64(interval)/stepsPerInterval)

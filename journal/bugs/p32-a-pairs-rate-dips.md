@@ -2,7 +2,11 @@
 
 Area: Checking the fixes
 
-**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
+[A pair now gives one whole half for each window](../one-whole-half.md). The error of wrong clocks is settled, as a [limit](../../docs/guarantees.md#limits-of-a-pair), and the stretch of a burst is open. The sections from "How it showed" on describe the spliced timeline that this replaced.
+
+## Known issue
+
+If both halves of a pair miss scrapes in one window, as in a quick rolling restart, `rate` and `increase` can stretch a burst further than one server does. Over four intervals a burst of 100 can count as nearly 200, where one server gives 133. Over 20 it is 111 against 105. Restart the halves further apart than your rules' short ranges.
 
 ## How it was settled
 
@@ -12,7 +16,7 @@ If neither half is whole, a rate must span points of two clocks. Where the halve
 
 Such a window's points can also leave out nearly two intervals, where one healthy server's leave out one. Over four intervals a burst of 100 then counted for up to 192, against 133. That is a choice, and the argument does not cover it: the old code took in a point from before the window. That showed bursts for longer, and [Q49](q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) proves that a design must do one or the other, or let sums dip.
 
-Second reading: pending.
+Second reading: agreed for wrong clocks, since the two histories have the same points. The stretch stays open. Ordinary use meets it, 8159ec6b hardly had it, and so it is no impossibility. [Three ways to mend it](../one-whole-half.md#a-joined-window-stretches-a-burst) all sent more false pages. `TestJoinedHalvesStretchABurstNoMoreThanOneServerDoes` has the old bound, and is marked as failing.
 
 ## How it showed
 

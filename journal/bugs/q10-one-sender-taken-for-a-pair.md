@@ -8,7 +8,7 @@ Area: Queries, the UI and the commands
 
 One sender's series in separate requests can be the same to the byte as a real pair's recorded series, as [the argument below](#what-is-still-open) shows. The default label, `__replica__`, is one that no target may use, so only a tenant that has chosen another can meet this. `TestSeriesThatDifferOnlyInTheReplicaLabelCountAsOneWhoeverSentThem` in `test/cluster` asserts the limit, that the answer says so, and that each series can still be read.
 
-Second reading: pending.
+Second reading: agreed. The two histories send the same bytes and demand different counts, so only the setting can tell them apart. The default is safe, and no point is lost.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ Area: Queries, the UI and the commands
 
 If the fast half fails between two good scrapes of the slow one, the points are the same whether the target was down or only that half had lost it. To page is false in one history, and not to page loses an outage in the other. So a slower half excuses failures for five minutes, which is as long as a selector sees its point. `TestAMuchSlowerHalfExcusesFailuresForFiveMinutes` in `internal/shard/pair` asserts both sides. Halves with one interval, of up to an hour, never meet this.
 
-Second reading: pending.
+Second reading: agreed. Between the slow half's scrapes both histories have the same points, and waiting for its next does not tell them apart either. Any bound trades false pages for lost ones, and the tables below show that a longer one loses real outages.
 
 ## How it showed
 

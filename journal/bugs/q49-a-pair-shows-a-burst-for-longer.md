@@ -10,7 +10,7 @@ Each step is now the answer of one real server. But the rule changes servers at 
 
 Ordinary use meets this at a takeover, and there is no default to change. With true clocks, a `for` as long as the range ignores every single burst, as `TestAPairShowsABurstAsOneServerDoesThroughARollingRestart` checks.
 
-Second reading: pending.
+Second reading: agreed. At 316 s only 34 s of rises are left for a sum that needs 45, whatever the design. In [4,200 new histories](../one-whole-half.md#how-it-was-attacked), rules whose `for` is one interval short of a range of 1 or 5 minutes paged falsely 592 times, where 8159ec6b did 869 times and a third healthy server 99.
 
 ## How it showed
 

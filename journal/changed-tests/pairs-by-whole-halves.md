@@ -32,4 +32,10 @@ A pair now gives [one whole half for each window](../one-whole-half.md). Some te
 - The tests of `internal/shard/pair` went with its code. Those of `up`, of uneven series, of many halves and of independence from the range were rewritten for the new one. Those that demanded no gap of over an interval gave way to the oracle.
 - The story `pairs` of `test/promises` keeps all its claims, and has one more.
 
-Second reading: pending.
+Second reading: agreed in part. The old tests of the first table were not wrong. They held what promise S8 then said, and the new ones are less strict.
+
+- From four intervals on, a burst that is shown for less time is [Q51](../bugs/q51-a-pair-shows-a-burst-lower.md), and one shown for longer is [Q49](../bugs/q49-a-pair-shows-a-burst-for-longer.md). Those changes stand, as do the marked tests that became limits.
+- A stretch over two intervals, which also spreads a clock's error over fewer, is a step back. [P32](../bugs/p32-a-pairs-rate-dips.md) stays open.
+- So is a burst or a rate that is missing over a short range, which is [Q310](../bugs/q310-a-short-range-misses-a-burst-at-a-takeover.md).
+
+Four marked tests in `pair_known_bugs_test.go` make those last two demands again, on the old seeds and histories. All four pass with 8159ec6b. The reader did not compare the deleted tests of `internal/shard/pair` with their successors.
