@@ -110,6 +110,7 @@ func TestARawReadIsOneWindow(t *testing.T) {
 		"the other scrapes more often":       {"0 20 40 | 3 13 23 33 43", "b3 b13 b23 b33 b43"},
 		"an uneven series changes halves":    {"0 8 11 19 | 21", "a0 a8 a11 a19 b21"},
 		"both have parts of an uneven one":   {"0 8 17 21 30 | 0 8 17 19 30", "a0 a8 a17 b19 a21 a30"},
+		"it misses two scrapes, then one":    {"0 30 50 | 18 28", "a0 b18 b28 a50"},
 		"both scrape unevenly":               {"0 11 19 31 | 3 14 22 35", "a0 a11 a19 a31"},
 		"both scrape unevenly, side by side": {"0 11 19 30 | 0.5 10 21 29", "a0 a11 a19 a30"},
 		"the other starts beside it":         {"0 10 20 30 | 37", "a0 a10 a20 a30"},

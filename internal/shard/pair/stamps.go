@@ -48,7 +48,33 @@ func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
 			uneven += int(half.uneven[last] - half.uneven[second])
 		}
 	}
-	return uneven > 0 && 2*uneven >= judged
+	// Gaps of two and three intervals are out of step with each other. They can outvote the rest only among few.
+	const few = 16
+	return uneven > 0 && 2*uneven >= judged && (judged > few || !p.hasOneInterval(minT, maxT))
+}
+
+// hasOneInterval reports whether each half's gaps between two times are all multiples of the shortest of any half.
+func (p *Pair) hasOneInterval(minT, maxT int64) bool {
+	gaps := func(yield func(int64) bool) {
+		for h := range p.halves {
+			times := p.halves[h].stored.T
+			for i := countBefore(times, minT) + 1; i < len(times) && times[i] <= maxT; i++ {
+				if !yield(times[i] - times[i-1]) {
+					return
+				}
+			}
+		}
+	}
+	shortest := int64(unknown)
+	for gap := range gaps {
+		shortest = min(shortest, gap)
+	}
+	for gap := range gaps {
+		if !isAboutAMultiple(gap, shortest) {
+			return false
+		}
+	}
+	return true
 }
 
 // isUneven reports whether any stored point is out of step.
