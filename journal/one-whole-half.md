@@ -65,7 +65,7 @@ The last release already has a task that returns halves as they are stored. Unti
 
 ## How it was attacked
 
-A second reader ran `verify --pairs --varied` for two minutes with each of the seeds 31001 to 31003, and both oracles with 40 times their histories. All held. They then played 4,200 new histories through the real query path, with `TestComparePairDesigns` of bb6cae2d. Each also had a counter that rises once, by 100.
+A second reader ran `verify --pairs --varied` for two minutes with each of the seeds 31001 to 31003, which kept every promise. With 40 times their histories, the oracle of answers held, and that of windows found [Q312](bugs/q312-missed-scrapes-looked-like-a-targets-stamps.md) and [Q313](bugs/q313-halves-that-scrape-at-nearly-one-moment.md). They then played 4,200 new histories through the real query path, with `TestComparePairDesigns` of bb6cae2d. Each also had a counter that rises once, by 100.
 
 ### Short ranges lose more than a third server does
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
@@ -178,6 +179,15 @@ func TestAWindowIsOneWholeHalfIfThereIsOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second half's next scrape is due at 40.05 s, after the window.
+func TestAHalfIsWholeThoughItScrapesJustAfterTheOther(t *testing.T) {
+	if knownbug.Open(t, "Q313", "a40") {
+		return
+	}
+	p := pairOf("n", parse("0 10 20 40 | 0.05 10.05 20.05 30.05")...)
+	require.Equal(t, "b20.05 b30.05", format(windowOf(t, p, 15*second, 40*second, Function{})))
 }
 
 // An exporter that stamps its own points, as cAdvisor does, gives both halves the same uneven times.
