@@ -3,6 +3,7 @@ package heartbeat_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ const (
 // and a network that can be cut. It lives in a synctest bubble, and the test's
 // goroutine holds its lock except in yield.
 type cluster struct {
+	writesV8   bool
 	began      time.Time
 	nodes      []*node
 	partitions []*partition
@@ -217,7 +219,7 @@ func (n *node) start() {
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
-		CatchUp: n.catchUp,
+		CatchUp: n.catchUp, WritesV8: func() bool { return n.writesV8 },
 	}
 	if n.intake {
 		cfg.Time = n.time
@@ -415,4 +417,27 @@ func (r replica) DeletedAt(string) uint64 { return 0 }
 
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)
+}
+
+func (sh shard) CountRunning(selections []watermark.Selection) []int {
+	running := make([]int, len(selections))
+	for i, of := range selections {
+		for _, s := range sh {
+			fromSource := of.Via == 0 || (model.SameSource(s.Via, of.Via) && !s.Roams())
+			if s.tenant == of.Tenant && fromSource && of.From <= s.at && s.at <= of.To {
+				running[i]++
+			}
+		}
+	}
+	return running
+}
+
+func (sh shard) TenantsOf(source uint32) []string {
+	tenants := map[string]bool{}
+	for _, s := range sh {
+		if model.SameSource(s.Via, source) && !s.Roams() {
+			tenants[s.tenant] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(tenants))
 }

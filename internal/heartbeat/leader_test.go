@@ -61,3 +61,6 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 	l.heartbeat.Epoch++
 	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
 }
+
+func (*loneLeader) CountRunning(all []watermark.Selection) []int { return make([]int, len(all)) }
+func (*loneLeader) TenantsOf(uint32) []string                    { return nil }

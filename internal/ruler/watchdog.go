@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -52,6 +53,8 @@ type verdict struct {
 	unknown bool
 	// cutOff says that it is unknown because a group looks late, but this node reaches no majority.
 	cutOff bool
+	// graceEnds is until when late groups are put down to a silent source, of which the tenant has had its own notice.
+	graceEnds time.Duration
 	// raised says that the announcer still has the alert. The checks go on until it is resolved, since another delay may begin first.
 	raised bool
 }
@@ -71,7 +74,8 @@ func (w *watchdog) run(ctx context.Context) {
 		return announce.Speaker
 	})
 	announce.KeepInLogs(announcer, delayedAlert, w.cfg.Replicas)
-	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, func(announce.Notice) announce.Role { return announce.Speaker })
+	speaksForItself := func(announce.Notice) announce.Role { return announce.Speaker }
+	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, speaksForItself)
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
 			toOperator.Announce(ctx, w.present(), w.forOperator())
@@ -171,6 +175,11 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 		}
 		late, unknown = w.lateGroups(ctx, t, now) // This node may have been cut off until just now.
 	}
+	if len(late) > 0 && w.isLateForSilence(ctx, t, v) {
+		late = slices.DeleteFunc(late, func(g GroupStatus) bool {
+			return slices.Contains([]string{WaitWatermark, WaitTurn, WaitDependency}, g.Wait.Reason)
+		})
+	}
 	if len(late) == 0 {
 		v.unknown = v.raised && unknown
 		return
@@ -231,4 +240,22 @@ func (w *watchdog) lateGroups(ctx context.Context, t *tenant.Tenant, now int64) 
 	unknown = slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late = slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	return late, unknown
+}
+
+// isLateForSilence reports whether a tenant has long been held only by senders that may be dead. That lasts
+// for tooLong after their wait, since they have a backlog to deliver and the groups have to catch up.
+func (w *watchdog) isLateForSilence(ctx context.Context, t *tenant.Tenant, v *verdict) bool {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	_, causes := w.cfg.Marks.Explain(ctx, t)
+	for _, c := range causes {
+		isBack := c.Reason == watermark.ReasonSourceBack
+		switch {
+		case c.IsSilence(), isBack && v.graceEnds == 0:
+			v.graceEnds = w.cfg.Clock.Mono() + tooLong
+		case !isBack && w.present()-c.Since > tooLong.Milliseconds():
+			return false
+		}
+	}
+	return w.cfg.Clock.Mono() < v.graceEnds
 }

@@ -65,6 +65,7 @@ type world struct {
 	outage int64
 	// refused is when the senders of the series with the label late="yes" were first turned away, or 0. The clock goes on.
 	refused int64
+	givenUp atomic.Pointer[watermark.Wait]
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
 	queries atomic.Int64
@@ -143,7 +144,10 @@ func (w *world) start(i int) {
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
-		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, URLs: []string{"http://operator"}}),
+		Notifier: notify.NewClient(notify.Config{
+			URLs: []string{"http://operator"}, TenantURLs: func(string) []string { return w.destinations },
+			Pagers: &w.pager, Transport: w,
+		}),
 		SilentFor: n.network.SilentFor, ClusterVersion: w.clusterVersion,
 		Members: func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {
@@ -248,7 +252,11 @@ func (w *world) outlook() watermark.Outlook {
 	if since := w.refusedSince(); since != 0 {
 		o.Tenant = min(at(since), limit)
 		o.Unseen = o.Tenant
-		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: limit}}}
+		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: limit}, Own: true}}
+		w.awaitSource(&o, since)
+	}
+	if wait := w.givenUp.Load(); wait != nil {
+		o.GivenUp = []watermark.Wait{*wait}
 	}
 	return o
 }
@@ -260,6 +268,9 @@ func (w *world) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermar
 }
 
 func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
+	if o := w.outlook(); len(o.Waits) > 0 {
+		return o.Tenant, []heartbeat.Cause{{Cause: watermark.Cause{Reason: o.Waits[0].Reason, Since: o.Waits[0].Since}}}
+	}
 	return w.mark(), []heartbeat.Cause{{Partition: 1, Cause: watermark.Cause{Reason: "refused", Detail: "no majority"}}}
 }
 

@@ -89,7 +89,9 @@ func (n *node) checkFolder(ctx context.Context, saved catalog.Snapshot) error {
 func (n *node) serveClients(ctx context.Context) error {
 	defer n.front.SetBackend(nil)
 	handler := n.handler(n.routes, n.authorizer)
-	n.front.SetBackend(&api.Backend{Node: n.self.ID.String(), Handler: handler, Ready: n.ready, Checked: n.checked})
+	n.front.SetBackend(&api.Backend{
+		Node: n.self.ID.String(), Handler: handler, Ready: n.ready, Admits: n.admitsWrites, Checked: n.checked,
+	})
 	n.opened.Store(true)
 	return n.bootstrapper.Watch(ctx)
 }

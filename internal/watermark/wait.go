@@ -22,7 +22,7 @@ type Wait struct {
 	Reason string
 	// Source is the source's name. It is empty if the senders may be any of the tenant's.
 	Source string
-	// Token is the ID of the token that has expired.
+	// Token is the ID and name of the token that has expired.
 	Token string
 	// Nodes are the addresses of the nodes that the senders were lost with, and Zones the zones that have no node left.
 	Nodes, Zones []string
@@ -32,6 +32,9 @@ type Wait struct {
 	Until int64
 	// Trouble is the wait's part of Outlook.Troubles: which series it holds, and from when.
 	Trouble Trouble
+
+	// patientSince is Until less the patience, which a partition does not know.
+	patientSince int64
 }
 
 // String says who is awaited, as in "source eu-1 is silent".
@@ -71,6 +74,7 @@ func mergeWaits(known, more []Wait) []Wait {
 		k := &known[i]
 		k.Nodes, k.Zones = sortedUnion(k.Nodes, w.Nodes), sortedUnion(k.Zones, w.Zones)
 		k.Since, k.Until = min(k.Since, w.Since), max(k.Until, w.Until)
+		k.patientSince = max(k.patientSince, w.patientSince)
 		k.Trouble.Span = Span{From: min(k.Trouble.From, w.Trouble.From), To: max(k.Trouble.To, w.Trouble.To)}
 	}
 	return known
@@ -78,4 +82,53 @@ func mergeWaits(known, more []Wait) []Wait {
 
 func sortedUnion(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// WithPatience completes the waits of an outlook that has been merged from all of a tenant's partitions.
+func (o Outlook) WithPatience(patience int64) Outlook {
+	o.Waits, o.GivenUp = withoutWhole(o.Waits), withoutWhole(o.GivenUp)
+	for i, w := range o.Waits {
+		if w.patientSince != 0 {
+			o.Waits[i].Until = w.patientSince + patience
+		}
+	}
+	return o
+}
+
+// withoutWhole returns a copy that leaves out the tenant's silence as a whole, if that of named sources explains it.
+func withoutWhole(waits []Wait) []Wait {
+	isNamed := slices.ContainsFunc(waits, func(w Wait) bool { return w.Reason == ReasonSourceSilent && w.Source != "" })
+	return slices.DeleteFunc(slices.Clone(waits), func(w Wait) bool {
+		return isNamed && w.Reason == ReasonSourceSilent && w.Source == ""
+	})
+}
+
+// waitsOf describes the open doubts that match.
+func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
+	for _, d := range t.doubts {
+		if !d.closed && matches(d) {
+			waits = mergeWaits(waits, []Wait{s.waitOf(d, t.Terms)})
+		}
+	}
+	return waits
+}
+
+func (s *State) waitOf(d *doubt, t Terms) Wait {
+	w := Wait{Reason: ReasonSourceSilent, Since: d.began, Trouble: d.trouble(t, s.Clock())}
+	c := d.source
+	if c == nil {
+		w.Reason = ReasonLostWithNodes
+		w.Nodes, w.Zones = s.describeCutoff(d.lost)
+		return w
+	}
+	if w.Source, w.Token = c.name, c.token; c.token != "" {
+		w.Reason = ReasonTokenExpired
+	}
+	if in := s.awayAt(c.onlyNode()); in != nil {
+		w.Nodes = []string{in.Name}
+	}
+	if !s.isBlocked(c) {
+		w.patientSince = s.now - d.waited
+	}
+	return w
 }

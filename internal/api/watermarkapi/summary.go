@@ -14,7 +14,7 @@ func summarize(c heartbeat.Cause) string {
 		if strings.HasPrefix(c.Refusal, "max_") {
 			return "an agent is over your limit " + c.Refusal
 		}
-		return "an agent was turned away, and has yet to retry"
+		return "an agent's write was turned away or broke off, and it has yet to retry"
 	case watermark.ReasonInFlight:
 		return "an agent's write is taking long"
 	case watermark.ReasonBacklog:
@@ -27,6 +27,14 @@ func summarize(c heartbeat.Cause) string {
 		return "no node is taking writes"
 	case watermark.ReasonLoadBalancer:
 		return "the load balancer was down"
+	case watermark.ReasonSourceSilent:
+		return "a source has been silent"
+	case watermark.ReasonSourceBack:
+		return "some agents can get through again, and have yet to retry"
+	case watermark.ReasonLostWithNodes:
+		return "some of your hosts fell silent as several nodes were lost"
+	case watermark.ReasonTokenExpired:
+		return "an agent's token has expired"
 	case watermark.ReasonPartition:
 		return "part of your data is out of reach"
 	}

@@ -29,14 +29,20 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
 		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
 		mark, awaited := o.Series(evidence)
-		if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
-			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})
+		evidence.MayDrop = s.Metric.Has("otel_scope_name")
+		d := query.LaggingSeries{
+			Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited,
+			Vouches: !awaited && o.Vouches(evidence), Dropped: o.Dropped(evidence),
+		}
+		if mark < o.Limit || d.Vouches || d.Dropped != nil {
+			lagging = append(lagging, d)
 		}
 	}
 	return lagging
 }
 
-// Omit returns the selected series that query.Options.CompleteBeyond leaves, and marks the others among the lagging ones.
+// Omit returns the selected series that query.Options.CompleteBeyond leaves, and marks the others among the lagging
+// ones.
 func Omit(selected promql.Matrix, lagging []query.LaggingSeries, completeBeyond int64) promql.Matrix {
 	omitted := map[string]bool{}
 	for i, d := range lagging {

@@ -147,6 +147,9 @@ func (q *Request) Encode() ([]byte, error) {
 	}
 	if q.Outlook != nil {
 		m.Outlook = q.Outlook.Append(nil)
+		for _, s := range q.Outlook.Outages {
+			m.Outages = append(m.Outages, s.From, s.To)
+		}
 	}
 	return proto.Marshal(m)
 }
@@ -174,6 +177,10 @@ func DecodeRequest(body []byte) (*Request, error) {
 		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
 		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
+		for ends := range slices.Chunk(m.Outages, 2) {
+			span := watermark.Span{From: ends[0], To: ends[len(ends)-1]}
+			q.Outlook.Outages = append(q.Outlook.Outages, span)
+		}
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}

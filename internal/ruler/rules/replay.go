@@ -27,6 +27,7 @@ const (
 )
 
 var (
+	errOldBase        = errors.New("late points may have brought an earlier spell than the base knows of")
 	errUnfinished     = errors.New("there is more to page or record early than there is room for at once")
 	errGapAhead       = errors.New("what the rule reads has a gap, which is left to the group's own windows")
 	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
@@ -45,6 +46,8 @@ type replay struct {
 	last int64
 	// fallback, if it is set, is a later base, for when the replay is over a query limit.
 	fallback *base
+	// resumed says that the replay has not tried to start from the committed state.
+	resumed bool
 	// batched says that the rule has had its chance of a place in the batch.
 	batched bool
 
@@ -133,6 +136,10 @@ func (e *replay) queryAround(ctx context.Context, s span, queriesLeft *int) (*re
 
 func (e *replay) run(ctx context.Context) error {
 	err := e.inPieces(ctx)
+	if errors.Is(err, errOldBase) {
+		e.refresh(e.base)
+		err = e.inPieces(ctx)
+	}
 	if isFault(err) && e.fallback != nil {
 		e.base = e.fallback
 		return e.inPieces(ctx)
@@ -174,6 +181,13 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return d.Awaited && settled < d.Watermark && d.Watermark <= s.last+e.Wait
 	})
 
+	// A series with a gap may have moved to a silent sender, under labels that have never been seen.
+	successors := e.outlook.Strangers()
+	for i, d := range lagging {
+		if successors < d.Watermark && e.rule.analysis.maySucceed(d.Labels) {
+			lagging[i].Watermark = successors
+		}
+	}
 	outlook := e.outlook.WithRefused(b.refused)
 	for labels, d := range b.lagging {
 		d.Labels = model.Labels(labels)
@@ -184,7 +198,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	}
 	outlook.Unseen = min(outlook.Unseen, b.unseen)
 	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
-	e.marks.strangers = min(e.marks.strangers, b.strangers)
+	e.marks.strangers = e.marks.strangers.and(b.strangers)
 	// A base stays behind Unseen while that is only a horizon late, so that it need not remember any lack.
 	upTo := max(min(e.Outlook.Unseen, settled), settled-e.Outlook.Horizon)
 	next := e.baseAt(min(e.lastBehind(upTo), evaluated)+e.Group.Interval.Milliseconds(), b, lagging)
@@ -220,7 +234,8 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 // An alert that was pending across a doubtful window waits as well, since that window might have reset it.
 // So does all that follows an undecided transition, for a series that vouches later must not let a replay skip it.
 func (e *replay) certain(t rulestate.Transition) bool {
-	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers) || e.outlook.Recorded != 0)
+	unseen := min(e.marks.outlook.Unseen, e.marks.strangers.ofAny)
+	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= unseen || e.outlook.Recorded != 0)
 	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
 	waits := kept || edited
 	if t.Firing() {
@@ -269,6 +284,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 		if err != nil {
 			return err
 		}
+		e.excuseDropped(e.window(i), breaches, alerts)
 		found := e.advance(alerts, breaches, e.window(i))
 		found = slices.DeleteFunc(found, func(t rulestate.Transition) bool { return !committed.IsNews(t) || !e.certain(t) })
 		if err := e.annotate(ctx, found, vector, e.window(i)); err != nil {
@@ -288,11 +304,15 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	}
 	next.lingering = maps.Clone(e.lingering)
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
+	e.progress.withheld = e.withheld(op.Transitions)
 	return e.commit(ctx, op)
 }
 
 // commit logs as many of the transitions as there is room for.
 func (e *replay) commit(ctx context.Context, op rulestate.Early) error {
+	for i, t := range op.Transitions {
+		op.Transitions[i].Annotations = withGivenUpNote(t.Annotations, givenUpNote(e.Outlook.GivenUp, t.Alert))
+	}
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, e.State.Rule(e.rule.Key))
 	if len(op.Transitions) > 0 {

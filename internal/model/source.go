@@ -1,0 +1,17 @@
+package model
+
+import "github.com/zeebo/xxh3"
+
+// sourceBits are those of a number that name a source. The highest is a flag.
+const sourceBits = 1<<31 - 1
+
+// SourceMayDrop is the flag of a request by OTLP. An SDK drops the points that it cannot send within seconds.
+const SourceMayDrop = 1 << 31
+
+// SourceID returns what a series remembers of the source with a name. Its bits are neither all clear nor all set.
+func SourceID(name string) uint32 {
+	return min(max(uint32(xxh3.HashString(name))&sourceBits, 1), sourceBits-1)
+}
+
+// SameSource reports whether two numbers stand for one source, whatever their flags.
+func SameSource(a, b uint32) bool { return (a^b)&sourceBits == 0 }

@@ -1,0 +1,306 @@
+package watermark
+
+import (
+	"slices"
+)
+
+// This file keeps the doubts: the waits for senders that may be late or dead.
+//
+// A doubt is open while its senders are silent. It closes when they are heard, when none of their series is left, or
+// when its cause ends, and then holds until the timer of rough.go has run. Or it is given up, and ends at once.
+
+// recountEvery is the longest time between two counts of an open doubt's series. A count reads all of a partition's.
+const recountEvery = 10 * second
+
+type doubt struct {
+	// source is nil if the senders were lost with nodes. lost is nil otherwise.
+	source *source
+	lost   *cutoff
+	// The tenant's watermark stops at from, which may be inherited from other waits. Without them it would stop at own.
+	from, own ceiling
+	// The awaited series were last written from quietFrom to quietTo, which is never while a source is silent.
+	quietFrom, quietTo int64
+	began              int64
+	// waited is how much of the tenant's patience it has used.
+	waited int64
+	// deadline, unless it is zero, is the reading of the open clock at which it closes.
+	deadline int64
+	// unexplained says that it has outlasted the retries of every failure that is known.
+	unexplained bool
+	closed      bool
+	// Once it is closed, it awaits retries that come within horizon of lastFailure.
+	lastFailure moment
+	horizon     int64
+}
+
+func (s *State) doubtsOf(tenant string) []*doubt {
+	if t := s.teams[tenant]; t != nil {
+		return t.doubts
+	}
+	return nil
+}
+
+func (t *team) openDoubt(c *source) *doubt {
+	if i := slices.IndexFunc(t.doubts, func(d *doubt) bool { return d.source == c && !d.closed }); i >= 0 {
+		return t.doubts[i]
+	}
+	return nil
+}
+
+// beginDoubt opens one no later than the tenant's troubles and rough spans, since its senders may have been failing
+// in those. The clock must not have moved yet in this tick, so that nothing is placed below the watermark.
+func (s *State) beginDoubt(t *team, d *doubt) {
+	d.own = clockCeiling(s.Clock())
+	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
+	d.began, d.horizon = s.now, t.Horizon
+	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
+	for _, earlier := range t.doubts {
+		if earlier.source == d.source { // Its senders may not have had a try since.
+			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
+		}
+	}
+	t.doubts = append(t.doubts, d)
+}
+
+// doubtSource begins the wait for a source that has fallen silent.
+func (s *State) doubtSource(c *source) *doubt {
+	d := c.team.openDoubt(c)
+	if d == nil {
+		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never}
+		s.beginDoubt(c.team, d)
+	}
+	return d
+}
+
+// judgeSilence begins a doubt for a source that is overdue at the time to which the clock is about to move, or cannot
+// get through. The silence of one host is its own page, unless something has failed.
+func (s *State) judgeSilence(c *source, next int64, mostStopped bool) {
+	switch {
+	case c.token != "" || c.verdict == judgedForGood || c.team.Horizon == 0:
+	case s.isBlocked(c):
+		c.verdict = judgedForGood
+		s.doubtSource(c).quietFrom = 0 // However seldom its series are written, none can be now.
+	case c.verdict == judgedOverdue || !c.isOverdue(next):
+	case c.hasSeveralHosts() || (mostStopped && next < c.dueBy()+Recent):
+		c.verdict = judgedOverdue
+		s.doubtSource(c)
+	}
+}
+
+// isBlocked reports whether a source is known to have no way in.
+func (s *State) isBlocked(c *source) bool {
+	if c.isRelayed() {
+		return s.way == WayClosed && c.last < s.closedAt
+	}
+	return s.awayAt(c.onlyNode()) != nil
+}
+
+// noteHeard closes the doubt of a source that is back.
+func (s *State) noteHeard(c *source, h Heard) {
+	t := c.team
+	if d := t.openDoubt(c); d != nil && h.At > c.last {
+		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
+			t.failed = s.thisMoment()
+		}
+		explained := s.closeDoubt(t, d, c.troubledSince(s.now))
+		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as
+		// short.
+		if length := s.now - c.last; !explained && length <= t.Lateness+leastGap {
+			d.horizon = min(d.horizon, (length-c.gap)*3/2)
+		}
+	}
+	for _, d := range t.doubts {
+		if d.source == c && h.Age > t.Lateness {
+			d.horizon = t.Horizon
+		}
+	}
+	c.hear(h)
+}
+
+// noteExpiredToken awaits the series of a source that stopped as the token expired.
+func (s *State) noteExpiredToken(c *source, h Heard) {
+	c.hear(h)
+	if c.verdict == unjudged && c.team.Horizon != 0 {
+		c.verdict = judgedForGood
+		s.doubtSource(c).quietTo = h.At
+	}
+}
+
+// closeDoubt starts a doubt's timer. A silence in which a failure was recorded is put down to that, and awaited no
+// longer.
+func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool) {
+	d.closed, d.lastFailure, d.quietTo = true, s.thisMoment(), s.now+second
+	if explained = !d.unexplained && s.isHindered(t, silentSince); explained {
+		d.lastFailure = latest(s.hindered, t.failed)
+	}
+	return explained
+}
+
+// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with
+// short silences between.
+func (c *source) troubledSince(now int64) int64 {
+	since := c.last
+	for _, d := range c.team.doubts {
+		if d.source == c && now-c.last <= 2*c.team.Lateness {
+			since = min(since, d.own.clock-c.gap-c.team.Lateness/5)
+		}
+	}
+	return since
+}
+
+// isHindered reports whether requests are known to have failed since a time, and so lately that their retries are
+// awaited.
+func (s *State) isHindered(t *team, since int64) bool {
+	last := latest(s.hindered, t.failed)
+	return last.at >= since && s.timer(t.Horizon).awaits(last)
+}
+
+// passTime brings a tenant's doubts up to date after a tick, of which so much time was not shut.
+func (s *State) passTime(t *team, open int64) {
+	for i, d := range t.doubts {
+		c := d.source
+		switch {
+		case d.closed:
+			if !s.isFirstRetry(d.lastFailure, d.horizon) && t.openDoubt(c) == nil {
+				d.from = d.own // Or failures in a row would add up their waits.
+			}
+			continue
+		case c == nil && !s.isCutOff(d.lost):
+			s.closeDoubt(t, d, d.began)
+		case c == nil || s.isBlocked(c):
+		case c.token != "" && s.Clock() > c.last+c.gap+t.Horizon:
+			s.closeDoubt(t, d, s.now) // Nobody uses the token any more.
+		case d.deadline != 0 && s.open >= d.deadline:
+			s.closeDoubt(t, d, s.now)
+		default:
+			d.waited += open
+			d.unexplained = d.unexplained ||
+				(s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince(s.now)))
+		}
+		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince(s.now)) {
+			continue // Its senders are only backing off.
+		}
+		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is
+		// shut time to them.
+		for _, earlier := range t.doubts[:i] {
+			if earlier.closed && earlier.source == c {
+				earlier.lastFailure.at = s.now
+				if s.now-d.began > t.Horizon || (c != nil && s.isBlocked(c)) {
+					earlier.lastFailure.open += open
+				}
+			}
+		}
+	}
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		return d.closed && !s.timer(d.horizon).awaits(d.lastFailure)
+	})
+}
+
+// noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
+func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
+	for _, t := range s.teams {
+		for _, d := range t.doubts {
+			c := d.source
+			if d.closed || c == nil || c.token != "" || c.verdict != judgedForGood || !wasBlocked(c) {
+				continue
+			}
+			t.failed, d.deadline = s.thisMoment(), 0
+			if c.verdict = judgedOverdue; !c.hasSeveralHosts() {
+				s.closeDoubt(t, d, s.now)
+			}
+		}
+	}
+}
+
+// countSeries closes the doubts that have no series left to wait for: all have ended, or have come from another source.
+// A silence that has none from the start was never a doubt.
+func (s *State) countSeries(teams []*team, shard Shard, all bool) {
+	var selections []Selection
+	var doubts []*doubt
+	for _, t := range teams {
+		for _, d := range t.doubts {
+			if d.closed || !(all || (d.began == s.now && d.source != nil)) {
+				continue
+			}
+			selections = append(selections, Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo})
+			doubts = append(doubts, d)
+		}
+	}
+	if len(doubts) == 0 {
+		return
+	}
+	for i, running := range shard.CountRunning(selections) {
+		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
+		case !s.hasMoved(d.source, running) || (d.lost != nil && s.Clock() <= d.quietTo):
+		case d.began == s.now:
+			t.doubts = slices.DeleteFunc(t.doubts, func(other *doubt) bool { return other == d })
+		default:
+			s.closeDoubt(t, d, d.began-recountEvery)
+		}
+	}
+}
+
+// hasMoved reports whether the senders get through, given how many of their series are still silent. c may be nil.
+// A source that has a new name or address leaves behind the series that had just ended without a stale marker.
+func (s *State) hasMoved(c *source, silent int) bool {
+	return silent == 0 || (c != nil && !s.isBlocked(c) && 4*silent <= max(c.series[0], c.series[1]))
+}
+
+// sizeSources counts the series of each named source that is heard.
+func (s *State) sizeSources(shard Shard) {
+	var selections []Selection
+	var sources []*source
+	for _, c := range s.sources {
+		if c.name != "" && c.token == "" && c.verdict == unjudged {
+			selections = append(
+				selections,
+				Selection{Tenant: c.team.Tenant, Via: c.via(), From: c.runningSince(), To: never},
+			)
+			sources = append(sources, c)
+		}
+	}
+	for i, running := range shard.CountRunning(selections) {
+		sources[i].series = [2]int{running, sources[i].series[0]}
+	}
+}
+
+func (d *doubt) via() uint32 {
+	if d.source == nil {
+		return 0
+	}
+	return d.source.via()
+}
+
+// trouble says which series a doubt holds. Silent senders may have gained series meanwhile, which have never been seen.
+func (d *doubt) trouble(t Terms, clock int64) Trouble {
+	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
+	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
+	partial := !d.closed && d.quietTo != never
+	own := d.closed && d.source != nil && d.quietFrom == 0 // Its way in was known to be broken.
+	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: own}
+}
+
+// addDoubts lowers an outlook by the tenant's doubts.
+func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
+	t := s.teams[terms.Tenant]
+	if t == nil || len(t.doubts)+len(t.givenUp) == 0 {
+		return o
+	}
+	own := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit, GivenUp: t.givenUp}
+	for _, d := range t.doubts {
+		awaited := d.trouble(terms, s.Clock())
+		mark := awaited.From - 1
+		own.Tenant = min(own.Tenant, mark)
+		own.Troubles = append(own.Troubles, awaited)
+		// Senders that are back deliver in no order. And while no sender at all is heard, no alert has anything to go
+		// by.
+		isBack := t.openDoubt(d.source) == nil &&
+			(s.isFirstRetry(d.lastFailure, d.horizon) || d.quietTo-d.began > 2*minOutage)
+		if isBack || d.source == t.whole() {
+			own.Unseen = min(own.Unseen, mark)
+		}
+		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
+	}
+	own.Waits = s.waitsOf(t, func(*doubt) bool { return true })
+	return o.Merge(own)
+}
