@@ -204,3 +204,11 @@ func TestAnOldDiskWithTheOnlyReplicasIsKeptAndGivesNoShortAnswer(t *testing.T) {
 		}
 	}
 }
+
+// forgetfulDisks are the two ways for the first node to forget that its cluster has grown.
+func forgetfulDisks() map[string]func(grownCluster) error {
+	return map[string]func(grownCluster) error{
+		"wiped":    func(c grownCluster) error { return c.first.Wipe() },
+		"old disk": func(c grownCluster) error { return c.first.RestoreDisk(c.oldDisk) },
+	}
+}

@@ -104,14 +104,6 @@ func awaitNoMoves(t *testing.T, nodes ...*localcluster.Node) {
 	})
 }
 
-// forgetfulDisks are the two ways for the first node to forget that its cluster has grown.
-func forgetfulDisks() map[string]func(grownCluster) error {
-	return map[string]func(grownCluster) error{
-		"wiped":    func(c grownCluster) error { return c.first.Wipe() },
-		"old disk": func(c grownCluster) error { return c.first.RestoreDisk(c.oldDisk) },
-	}
-}
-
 func awaitLog(t *testing.T, n *localcluster.Node, text string) {
 	t.Helper()
 	eventually(t, func(t *assert.CollectT) {
