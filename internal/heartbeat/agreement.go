@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -15,8 +16,6 @@ type voice struct {
 	node    rpc.NodeID
 	time    int64
 	senders testimony
-	// kept is for how long the node has gone by this time without a break.
-	kept int64
 }
 
 // A verdict is what a node makes of the voices that it hears.
@@ -42,11 +41,12 @@ type agreement struct {
 	behindSince int64
 }
 
-// decide finds the time. recorded is the latest of the partitions' clocks, and proven the time that the node has run through.
+// decide finds the time. line is the timeline that the node's partitions have recorded.
 //
 // A majority decides. Without one, the voices that carry on an earlier agreement do, and then those that are not behind
 // what has been recorded. If that leaves several times, the earliest is taken, since it expires nothing and pages nobody.
-func (a *agreement) decide(voices []voice, mono, recorded, proven int64) verdict {
+func (a *agreement) decide(voices []voice, mono int64, line timeline.Timeline) verdict {
+	recorded := line.Now
 	slices.SortFunc(voices, func(x, y voice) int { return cmp.Compare(x.time, y.time) })
 	possible := slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return v.time < recorded-tolerance })
 	now, settled := majority(voices)
@@ -66,9 +66,8 @@ func (a *agreement) decide(voices []voice, mono, recorded, proven int64) verdict
 	if !behind || !a.behind {
 		a.behind, a.behindSince = behind, mono
 	}
-	// A time that only takes back a leap which was never proven need not wait for senders.
-	undoesLeap := recorded-proven > maxLeap && abs(now-proven) <= maxLeap
-	plausible := undoesLeap || mono-a.behindSince >= stepTrialAlone
+	// A time that only takes back a leap need not wait for senders.
+	plausible := line.IsUndoneBy(now) || mono-a.behindSince >= stepTrialAlone
 	return verdict{now: now, disputed: !settled, setBack: behind && !(settled && isVouchedFor(voices, now, plausible))}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -17,8 +18,8 @@ const timeTimeout = 500 * time.Millisecond
 // A toldTime is the answer to methodTime.
 type toldTime struct {
 	Now int64 `json:"now"`
-	// Proven says that the node destroys by this time.
-	Proven bool `json:"proven"`
+	// Recorded is the timeline of the node's partitions.
+	Recorded timeline.Timeline `json:"recorded,omitzero"`
 	// WallAhead is how far the machine's clock is ahead of Now.
 	WallAhead int64 `json:"wall_ahead,omitempty"`
 	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
@@ -30,7 +31,7 @@ type toldTime struct {
 
 func (t *NodeTime) tell() toldTime {
 	now, mono := t.Now().UnixMilli(), t.mono()
-	told := toldTime{Now: now, Proven: t.isProven(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
+	told := toldTime{Now: now, Recorded: t.timelineOfReplicas(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
 	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
 	if at := t.steppedAt.Load(); at != 0 {
 		told.Tried = mono - at
@@ -48,18 +49,17 @@ func (p *Proposer) tellTime(context.Context, rpc.NodeID, struct{}) (toldTime, er
 	return p.cfg.Time.tell(), p.cfg.Time.Doubt()
 }
 
-// borrowTime asks one other node for the time in each round. An intake learns the time from its acks, so it asks only after
-// a leap, to hear when that has been proven. A node of release 0.1.0 refuses the call, so it is made at every cluster version.
+// borrowTime asks one other node for the time in each round. An intake learns the time from its acks, but one without
+// replicas must still ask for the timeline.
 func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	t := p.cfg.Time
 	hasIntake := t.hasIntake.Load()
-	p.toldSure = false
 	if !hasIntake && len(p.voices) > 0 {
 		t.objection.Store(nil)
 		p.toldAt = p.mono()
 	}
 	others := p.lenders(hasReplicas)
-	if len(others) == 0 || (hasIntake && t.isProven()) {
+	if len(others) == 0 {
 		return
 	}
 	p.asked++
@@ -72,7 +72,9 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 		return // The last answer stands.
 	}
 	p.toldAt = p.mono()
-	p.toldSure = told.Proven && (!hasIntake || abs(told.Now-t.Now().UnixMilli()) <= tolerance)
+	if !hasReplicas && told.Recorded.Now != 0 {
+		t.recorded.Store(&told.Recorded)
+	}
 	if !hasIntake {
 		t.objection.Store(&objection{offset: told.Now - p.mono(), outvotes: true})
 		t.answered.Store(true)
@@ -88,7 +90,7 @@ func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
 		return slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())
 	case p.cfg.Time.hasIntake.Load() || len(p.voices) > 0 || len(p.leaders) > 0:
 		return nil // A leader that hears nobody would be answered by nobody, and its ticks would wait for the call.
-	case p.compared && p.cfg.Time.isProven() && p.mono()-p.toldAt < minute:
+	case p.compared && p.mono()-p.toldAt < minute:
 		return nil // Followers are spared heartbeats because they are many, so they ask seldom.
 	}
 	// Such nodes do not ask each other, or two of them could swap their times for ever.

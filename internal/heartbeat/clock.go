@@ -15,12 +15,12 @@ const (
 	slewDivisor = 100
 	// senderTolerance is how far a request's newest timestamp may be from a time and still agree with it.
 	senderTolerance = 30 * second
-	// A node for whose clock no other intake's senders vouch doubts it once it has rejected manyRejections requests in a row as too new, over a stepTrial.
-	manyRejections = 10
+	// longBacklog is how far behind a request must be to count against the senders that agree with a time.
+	longBacklog = 15 * minute
 )
 
 // A testimony is what an intake's senders say of its time, by their timestamps. Those that are behind do not
-// contradict it, since they may have a backlog. But a few that agree do not speak for many that are a whole leap behind.
+// contradict it, since they may have a backlog. But a few that agree do not speak for many that are far behind.
 type testimony uint32
 
 const (
@@ -42,10 +42,6 @@ type steadyClock struct {
 	forWall, forSteady int   // senders' timestamps that were nearer to each
 
 	agreeing, ahead, farBehind int // senders' timestamps, since the clock was last set or stepped
-	tooNew                     int // those among ahead that could not be stored
-
-	rejections    int   // requests that were too new, since the last that was not
-	rejectedSince int64 // monotonic
 }
 
 func (s *steadyClock) at(mono int64) int64 { return mono + s.offset }
@@ -55,13 +51,12 @@ func (s *steadyClock) adopt(wall, mono int64) { *s = steadyClock{offset: wall - 
 // vote takes the newest timestamp of a request as a vote on what time it is.
 func (s *steadyClock) vote(timestamp, mono int64) {
 	ahead := timestamp - s.at(mono)
-	s.rejections = 0
 	switch {
 	case ahead > senderTolerance:
 		s.ahead++
 	case ahead >= -senderTolerance:
 		s.agreeing++
-	case ahead < -maxLeap:
+	case ahead < -longBacklog:
 		s.farBehind++
 	}
 	switch {
@@ -71,28 +66,6 @@ func (s *steadyClock) vote(timestamp, mono int64) {
 	default:
 		s.forSteady++
 	}
-}
-
-// voteTooNew is vote for a request whose points are too far ahead to be stored. It reports whether nothing else has come for a long time.
-func (s *steadyClock) voteTooNew(mono int64) (unanimous bool) {
-	s.ahead++
-	s.tooNew++
-	if s.rejections == 0 {
-		s.rejectedSince = mono
-	}
-	s.rejections++
-	return s.allAhead(mono)
-}
-
-func (s *steadyClock) allAhead(mono int64) bool {
-	return s.rejections > manyRejections && mono-s.rejectedSince >= stepTrial
-}
-
-// isOutrun reports whether many of the requests that could be stored were ahead of the time, and no fewer than agreed with it. That is
-// what a clock sees that stood still while the node was off: each sender's backlog begins at just the time that it shows, and runs on.
-func (s *steadyClock) isOutrun() bool {
-	stored := s.ahead - s.tooNew
-	return stored > manyRejections && stored >= s.agreeing
 }
 
 func (s *steadyClock) testimony() testimony {
@@ -127,7 +100,7 @@ func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 		s.trialAt = mono
 		s.forWall = 0
 		s.forSteady = 0
-		s.agreeing, s.ahead, s.farBehind, s.tooNew = 0, 0, 0, 0
+		s.agreeing, s.ahead, s.farBehind = 0, 0, 0
 	}
 	s.step = ahead
 	believed, confirmed := outvoted, false

@@ -1,6 +1,7 @@
 package heartbeat_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -56,7 +58,6 @@ type node struct {
 	unread   atomic.Bool  // requests lie in its sockets
 	skew     atomic.Int64 // of the wall clock
 	slept    atomic.Int64 // what monotonic time has missed
-	proven   int64        // the time that its disk keeps
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
 
@@ -80,6 +81,7 @@ type partition struct {
 	state   *watermark.State
 	unaware *watermark.State // the same without a census, and so without a roll call
 	series  []*stored
+	line    atomic.Pointer[timeline.Timeline]
 }
 
 type stored struct {
@@ -212,7 +214,7 @@ func (n *node) start() {
 	n.handlers = map[rpc.Method]rpc.Handler{}
 	n.down = false
 	n.draining = false
-	n.time = heartbeat.NewNodeTime(n, n.proven)
+	n.time = heartbeat.NewNodeTime(n)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
 	})
@@ -258,9 +260,6 @@ func (n *node) pause() {
 
 func (n *node) kill() {
 	n.pause()
-	if n.time != nil && !n.down {
-		n.proven = n.time.Proven()
-	}
 	n.down, n.paused = true, false
 }
 
@@ -325,6 +324,8 @@ type replica struct {
 func (r replica) ID() model.Partition         { return r.id }
 func (r replica) Watermark() *watermark.State { return r.state }
 
+func (r replica) Timeline() timeline.Timeline { return *cmp.Or(r.line.Load(), &timeline.Timeline{}) }
+
 func (r replica) Status() multiraft.Status {
 	r.on.mu.Lock()
 	defer r.on.mu.Unlock()
@@ -344,7 +345,9 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 		}
 		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
 		r.unaware.Apply(entry, shard(nil))
-		done(r.state.Apply(entry, shard(r.series)), nil)
+		result := r.state.Apply(entry, shard(r.series))
+		r.line.Store(new(r.Timeline().Then(r.state.Clock())))
+		done(result, nil)
 	}
 	if r.available() {
 		commit()

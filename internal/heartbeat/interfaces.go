@@ -3,6 +3,7 @@ package heartbeat
 import (
 	"context"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -19,6 +20,7 @@ type Replica interface {
 	ID() model.Partition
 	Status() multiraft.Status
 	Watermark() *watermark.State
+	Timeline() timeline.Timeline
 	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
 	DeletedAt(tenant string) uint64
 	ProposeWatermark(entry []byte, done func(result any, err error))

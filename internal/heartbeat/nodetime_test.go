@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
@@ -18,6 +19,12 @@ func (n *node) suspend(d time.Duration) {
 	n.run(d)
 	n.slept.Add(int64(d))
 	n.resume()
+}
+
+// sureTime is the time by which a node expires points that have the default retention.
+func (n *node) sureTime() time.Time {
+	const retention = 15 * 24 * time.Hour
+	return time.UnixMilli(n.time.Ago(retention)).Add(retention)
 }
 
 // sendToAll has some nodes accept a point each second, from senders whose clocks are right.
@@ -70,7 +77,7 @@ func TestSmallLeapsAddUp(t *testing.T) {
 			n.restart(time.Duration(i) * 14 * time.Minute)
 			n.run(10 * sec)
 		}
-		require.WithinDuration(t, time.Now(), n.time.Earliest(), 15*time.Minute)
+		require.WithinDuration(t, time.Now(), n.sureTime(), 15*time.Minute)
 	})
 }
 
@@ -88,7 +95,7 @@ func TestANodeWithoutReplicasGoesByTheClustersTime(t *testing.T) {
 					})
 					c.run(15 * sec)
 					require.WithinDuration(t, time.Now(), c.nodes[3].time.Now(), sec)
-					require.WithinDuration(t, time.Now(), c.nodes[3].time.Earliest(), sec)
+					require.WithinDuration(t, time.Now(), c.nodes[3].sureTime(), sec)
 					require.NoError(t, c.nodes[3].time.Doubt())
 				})
 			})
@@ -142,81 +149,8 @@ func TestAStorageNodeThatLeadsNothingInALargeClusterLearnsTheTime(t *testing.T) 
 			c.run(15 * sec)
 			require.NoError(t, follower.time.Doubt(), ahead)
 			require.WithinDuration(t, time.Now(), follower.time.Now(), sec)
-			require.WithinDuration(t, time.Now(), follower.time.Earliest(), 2*sec)
+			require.WithinDuration(t, time.Now(), follower.sureTime(), 2*sec)
 		})
-	}
-}
-
-// An agent on the node's own machine has vouched for the old date before the other senders are back.
-func TestANodeThatHasRunWithALaterDateRejectsNoPointAsTooNew(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := newCluster(t, 1, 1).nodes[0]
-		n.send(0, 10*sec)
-		n.restart(-2 * time.Hour)
-		n.send(-2*time.Hour, time.Minute)
-		require.NoError(t, n.time.Doubt())
-		require.Error(t, n.sender.CheckRejection(true))
-	})
-}
-
-func TestANodeAloneStopsRejectingOnceEverySenderHasBeenAheadForAWhile(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := newCluster(t, 1, 1).nodes[0]
-		n.run(10 * sec)
-		for range 30 {
-			require.NoError(t, n.sender.CheckRejection(true))
-			n.run(sec)
-		}
-		require.ErrorContains(t, n.sender.CheckRejection(true), "clock")
-		n.accept(0)
-		require.NoError(t, n.sender.CheckRejection(true))
-	})
-}
-
-func TestAClusterStopsRejectingOnlyIfNoIntakeHasSendersThatAgree(t *testing.T) {
-	for _, vouched := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			c := newCluster(t, 3, 4)
-			c.run(10 * sec)
-			if vouched {
-				c.nodes[1].send(0, 5*sec)
-			}
-			for range 30 {
-				require.NoError(t, c.nodes[0].sender.CheckRejection(true))
-				c.run(sec)
-			}
-			require.Equal(t, vouched, c.nodes[0].sender.CheckRejection(true) == nil)
-		})
-	}
-}
-
-func TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint(t *testing.T) {
-	const off = 20 * time.Minute
-	for _, nodes := range []int{1, 3} {
-		for _, stood := range []time.Duration{0, off} {
-			bubble.Test(t, func(t *testing.T) {
-				c := newCluster(t, nodes, 4)
-				c.sendToAll(c.nodes, 10*sec)
-				for _, n := range c.nodes {
-					n.kill()
-				}
-				c.run(off)
-				for _, n := range c.nodes {
-					n.skew.Store(int64(-stood))
-					n.start()
-				}
-				c.run(10 * sec)
-				n := c.nodes[0]
-				require.NoError(t, n.sender.CheckRejection(true), "nothing speaks against the clock yet")
-
-				// A sender catches up, as far as its points can be stored.
-				for age := off; age >= max(stood-10*time.Minute, 0); age -= 10 * sec {
-					n.accept(-age)
-				}
-				c.run(2 * sec)
-				require.Equal(t, stood == 0, n.sender.CheckRejection(true) == nil, "%d nodes, stood for %v", nodes, stood)
-			})
-		}
 	}
 }
 
@@ -269,4 +203,23 @@ func TestAPlannedSilenceDoesNotBeginAtOnceAtAMachineThatAloneIsAhead(t *testing.
 		require.WithinDuration(t, time.Now(), n.time.Now(), 5*sec, "the node has followed its machine")
 		require.False(t, n.time.SteppedTo(time.Now().Add(time.Hour).UnixMilli()), "the silence mutes an hour early")
 	})
+}
+
+func TestANodeWithoutReplicasLearnsOfALeap(t *testing.T) {
+	const leap = 31 * 24 * time.Hour
+	for _, intake := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 2, 1, func(c *cluster) {
+				c.partitions[0].replicas = c.nodes[:1]
+				c.nodes[1].intake = intake
+			})
+			c.run(15 * sec)
+			for _, n := range c.nodes {
+				n.restart(leap)
+			}
+			c.run(15 * sec)
+			require.WithinDuration(t, time.Now().Add(leap), c.nodes[1].time.Now(), sec)
+			require.WithinDuration(t, time.Now().Add(timeline.Grace), c.nodes[1].sureTime(), 15*sec)
+		})
+	}
 }

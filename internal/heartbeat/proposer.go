@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -74,7 +75,6 @@ type Proposer struct {
 	ledRounds int         // in which it led any partition
 	asked     int         // how often it has asked for the time
 	toldAt    int64       // monotonic, when it was last told the time, by an answer or a heartbeat
-	toldSure  bool        // the node that last told it the time has proven that time
 }
 
 // A clockOffset is an intake's time less this node's monotonic time. Within an epoch
@@ -102,8 +102,9 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
 	p.fates = map[rpc.NodeID]*inquiry{}
 	if cfg.Time == nil {
-		p.cfg.Time = NewNodeTime(cfg.Clock, 0)
+		p.cfg.Time = NewNodeTime(cfg.Clock)
 	}
+	p.cfg.Time.replicas.Store(&cfg.Replicas)
 	p.own.adopt(cfg.Clock.Now().UnixMilli(), p.mono())
 	p.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
@@ -178,11 +179,11 @@ func (p *Proposer) Run(ctx context.Context) error {
 func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
 	replicas := p.cfg.Replicas.All()
-	p.borrowTime(ctx, len(replicas) > 0)
-	var recorded int64
-	for _, replica := range replicas {
-		recorded = max(recorded, replica.Watermark().Clock())
+	recorded := p.cfg.Time.timelineOfReplicas()
+	if recorded.Now != 0 {
+		p.cfg.Time.recorded.Store(&recorded)
 	}
+	p.borrowTime(ctx, len(replicas) > 0)
 	p.mu.Lock()
 	result := p.next
 	result.began = p.mono()
@@ -309,8 +310,8 @@ func (p *Proposer) propose(replica Replica, d *leaderState, round *round, finish
 }
 
 // beginRound finds the cluster's time, and sets aside the heartbeats of the clocks that it shows to be wrong.
-// recorded is the latest of the partitions' clocks.
-func (p *Proposer) beginRound(members []rpc.NodeID, mono, recorded int64) *round {
+// recorded is the timeline of the node's partitions.
+func (p *Proposer) beginRound(members []rpc.NodeID, mono int64, recorded timeline.Timeline) *round {
 	maps.DeleteFunc(p.arrivals, func(_ rpc.NodeID, a *arrival) bool { return mono-a.received > fresh })
 	maps.DeleteFunc(p.offsets, func(id rpc.NodeID, _ clockOffset) bool { return p.arrivals[id] == nil && !slices.Contains(members, id) })
 	round := &round{verdict: p.findTime(mono, recorded), arrivals: maps.Clone(p.arrivals)}
@@ -342,13 +343,13 @@ func (p *Proposer) beginRound(members []rpc.NodeID, mono, recorded int64) *round
 }
 
 // findTime weighs the clocks that this node knows of, and brings the node's time up to date.
-func (p *Proposer) findTime(mono, recorded int64) verdict {
+func (p *Proposer) findTime(mono int64, recorded timeline.Timeline) verdict {
 	t := p.cfg.Time
 	p.voices = nil
 	for _, id := range slices.Sorted(maps.Keys(p.arrivals)) {
 		a := p.arrivals[id]
 		p.voices = append(p.voices, voice{
-			node: id, time: mono + p.offsets[id].offset, senders: cmp.Or(a.senders, sendersAgree), kept: a.heartbeat.At - a.heartbeat.Epoch,
+			node: id, time: mono + p.offsets[id].offset, senders: cmp.Or(a.senders, sendersAgree),
 		})
 	}
 	if !t.hasIntake.Load() {
@@ -356,11 +357,10 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 		t.own.Store(p.own.offset)
 	}
 	// That the intake has been answered is read first, so that an objection in the answer is not missed.
-	wasCompared := p.compared
 	p.compared = p.compared || t.answered.Load() || slices.ContainsFunc(p.voices, func(v voice) bool { return v.node != p.cfg.Network.Self() })
 	objection := t.objection.Load()
 	voices := p.allVoices(mono, objection)
-	v := p.agreement.decide(voices, mono, recorded, t.Proven())
+	v := p.agreement.decide(voices, mono, recorded)
 	if len(p.arrivals) > 0 {
 		p.offset = v.now - mono
 	}
@@ -378,12 +378,6 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 	if old := *t.doubt.Swap(&doubt); doubt != old && (v.setBack || v.disputed) {
 		p.cfg.Logger.Warn("the time is in doubt", "because", doubt)
 	}
-	t.seed(recorded, p.compared && !wasCompared)
-	agreeing := near(voices, v.now)
-	confirmed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.senders == sendersAgree })
-	t.unvouched.Store(len(p.voices) > 0 && !confirmed)
-	witnessed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.kept >= probation })
-	t.prove(p.toldSure || (confirmed && !v.disputed), p.toldSure || witnessed)
 	return v
 }
 

@@ -134,7 +134,7 @@ func NewSender(cfg SenderConfig) *Sender {
 		cfg.WritesV8 = func() bool { return false }
 	}
 	if cfg.Time == nil {
-		cfg.Time = NewNodeTime(cfg.Clock, 0)
+		cfg.Time = NewNodeTime(cfg.Clock)
 		cfg.Time.doubt.Store(new(error))
 	}
 	s := &Sender{

@@ -1,7 +1,6 @@
 package heartbeat
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,42 +10,31 @@ import (
 
 // This file is the Sender's part in keeping the node's time.
 
-// Earliest is that of the node's time.
-func (s *Sender) Earliest() time.Time { return s.cfg.Time.Earliest() }
+// Ago is that of the node's time.
+func (s *Sender) Ago(age time.Duration) int64 { return s.cfg.Time.Ago(age) }
 
-// CheckRejection is called before points are rejected for being too old, or else too new. It returns nil if the
-// intake's time is sure enough for that, and otherwise why their sender should try again.
+// CheckRejection is called before points or exemplars are rejected for being too old, or else too new. It returns why
+// their sender should try again, if the intake's time is in doubt.
 func (s *Sender) CheckRejection(tooNew bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.doubtOfRejection(tooNew, tooNew && s.time.voteTooNew(s.mono()))
-}
-
-// CheckEarlyExemplars is CheckRejection for exemplars that are too new. They have no vote on the time, or wrong ones would keep up the doubt
-// for which they are refused.
-func (s *Sender) CheckEarlyExemplars() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.doubtOfRejection(true, s.time.allAhead(s.mono()))
-}
-
-func (s *Sender) doubtOfRejection(tooNew, allAhead bool) error {
-	unvouched := s.cfg.Time.unvouched.Load() || (len(s.peers) == 1 && s.peers[s.cfg.Network.Self()] != nil)
-	switch t := s.cfg.Time; {
+	switch {
 	case s.skew != 0:
 		return s.outvoted()
 	case !s.inTouch:
 		return ErrUncompared
-	case tooNew && t.proven.Load()-t.offset() > maxLeap:
-		return errRanLater
-	case tooNew && t.Now().Before(s.cfg.NotBefore):
+	case tooNew && s.cfg.Time.Now().Before(s.cfg.NotBefore):
 		return errBeforeRelease
-	case allAhead && unvouched:
-		return errAllAhead
-	case tooNew && unvouched && t.restarted && s.time.isOutrun():
-		return cmp.Or(*t.doubt.Load(), errMayHaveStood)
 	}
 	return *s.cfg.Time.doubt.Load()
+}
+
+// NoteSenderAhead reports a request that is too far ahead to be stored. Otherwise a node that starts with an old date
+// would seem to have no senders, and would set its partitions' clocks back.
+func (s *Sender) NoteSenderAhead() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.time.ahead++
 }
 
 // CheckDating is called before points that came without a timestamp are stored under the intake's time. It

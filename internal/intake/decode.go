@@ -2,12 +2,14 @@ package intake
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // decode waits for a processor, and fills the job's builder from the body.
@@ -66,9 +68,10 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
 	// and only points that agree with the new time can show that, so points are accepted by either time.
 	wall := in.clock.Now().UnixMilli()
-	earliest := min(in.earliestNow().UnixMilli(), wall)
+	oldest := min(in.ago(s.Retention()), wall-s.Retention().Milliseconds())
+	oldest = max(oldest, now-tenant.MaxRetentionDays*24*time.Hour.Milliseconds()) // A new node has no cutoff yet.
 	return decode.Rules{
-		MinT: earliest - s.Retention().Milliseconds(), MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
+		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),

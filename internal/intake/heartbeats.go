@@ -76,8 +76,8 @@ func (r *request) noteThrottled() { r.watch.Throttled() }
 // now is the intake's time.
 func (in *Intake) now() time.Time { return in.heartbeats.Now() }
 
-// earliestNow is the earliest that the intake's time may be.
-func (in *Intake) earliestNow() time.Time { return in.heartbeats.Earliest() }
+// ago is the latest time that is surely so old.
+func (in *Intake) ago(age time.Duration) int64 { return in.heartbeats.Ago(age) }
 
 // checkTime returns why a request must be sent again, if the intake's time has rejected or dated any of its points and is
 // in doubt. Senders keep neither what is rejected nor what is acknowledged.
@@ -92,8 +92,8 @@ func (in *Intake) checkTime(b *decode.Builder, r *request) error {
 		if len(b.Series) > 0 {
 			r.watch.Vouches(b.Newest)
 		}
-		if tooNew && !b.PointTooNew() {
-			return in.heartbeats.CheckEarlyExemplars()
+		if _, _, pointTooNew := b.Dates(); pointTooNew {
+			in.heartbeats.NoteSenderAhead()
 		}
 		return in.heartbeats.CheckRejection(tooNew)
 	}
@@ -132,6 +132,8 @@ func (r *request) report(ctx context.Context, err error) error {
 	case !refused || refusal.Final:
 		r.watch.Rejected()
 		return err
+	case refusal.Reason == limits.ClockAhead:
+		r.watch.Deferred()
 	default:
 		r.watch.Refused(refusal.Reason, refusal.Detail)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -101,6 +102,7 @@ type Intake struct {
 	scheduler  *scheduler.Scheduler
 	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
+	future     *ahead.Judge
 	metadata   MetadataStore
 	exemplars  ExemplarStore
 	clock      clock.Clock

@@ -18,6 +18,9 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 	if err := in.checkTime(b, r); err != nil {
 		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 	}
+	if err := in.deferFuture(b, r); err != nil {
+		return Written{}, err
+	}
 	if cost := b.Cost() + r.newMetadata; cost > 0 {
 		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
 			return Written{}, refusal

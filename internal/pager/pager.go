@@ -49,8 +49,8 @@ type Catalog interface {
 // Clock is the node's time.
 type Clock interface {
 	clock.Clock
-	// Earliest returns a time that has surely come.
-	Earliest() time.Time
+	// Ago returns the latest time that is surely so old.
+	Ago(time.Duration) int64
 	// Doubt returns why the time is not to be gone by, or nil.
 	Doubt() error
 }

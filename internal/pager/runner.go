@@ -151,7 +151,8 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}
-	r.planner.Unproven = max(now-r.cfg.Clock.Earliest().UnixMilli(), 0)
+	const kept = plan.KeepExpiredFor
+	r.planner.Unproven = max(now-kept.Milliseconds()-max(r.cfg.Clock.Ago(kept), 0), 0)
 	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
 		p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
 		return err

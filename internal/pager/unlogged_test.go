@@ -153,8 +153,8 @@ func TestANewAlertAboutAnOutageWaitsOutAnElection(t *testing.T) {
 // A sureClock is never in doubt.
 type sureClock struct{ clock.Clock }
 
-func (c sureClock) Earliest() time.Time { return c.Now() }
-func (sureClock) Doubt() error          { return nil }
+func (c sureClock) Ago(age time.Duration) int64 { return c.Now().Add(-age).UnixMilli() }
+func (sureClock) Doubt() error                  { return nil }
 
 // The usual pager has paged for the alert, and its partition then loses its majority.
 func TestAPagerWithoutALogDoesNotPageAgainForWhatTheUsualOneHas(t *testing.T) {

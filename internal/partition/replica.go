@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -64,7 +65,7 @@ type Replica struct {
 	exemplars exemplars.Store
 	pagers    pagerstate.State
 	// timeline follows the watermark's clock. Only Apply and Capture use it.
-	timeline shard.Timeline
+	timeline timeline.Timeline
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
 	// fencedAtDeletion has what FencedShardSize was at that deletion, for a recovery.

@@ -1,9 +1,12 @@
 package partition
 
 import (
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
-	"github.com/harborlight/tidemark/internal/shard"
 )
+
+// Timeline returns the partition's clock, and the leaps that it has made. It is safe for concurrent use.
+func (r *Replica) Timeline() timeline.Timeline { return r.shard.Timeline() }
 
 // followClock passes the watermark's clock on to the shard.
 func (r *Replica) followClock() {
@@ -23,6 +26,6 @@ func (r *Replica) snapshotLeaps() (leaps []*partitionpb.Leap) {
 func (r *Replica) restoreTimeline(leaps []*partitionpb.Leap) {
 	r.timeline.Now = r.watermark.Clock()
 	for _, leap := range leaps {
-		r.timeline.Leaps = append(r.timeline.Leaps, shard.Leap{From: leap.From, To: leap.To})
+		r.timeline.Leaps = append(r.timeline.Leaps, timeline.Leap{From: leap.From, To: leap.To})
 	}
 }

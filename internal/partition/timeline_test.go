@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 )
 
 // A replica that is made from a snapshot, as on a new node, has nothing else to tell it that the date has leapt.
@@ -20,5 +20,5 @@ func TestASnapshotKeepsTheLeapsOfTheClock(t *testing.T) {
 	require.NoError(t, err)
 	restored, err := open(t, s.dir, snapshot)
 	require.NoError(t, err)
-	require.Equal(t, shard.Timeline{Now: after, Leaps: []shard.Leap{{From: before, To: after}}}, restored.timeline)
+	require.Equal(t, timeline.Timeline{Now: after, Leaps: []timeline.Leap{{From: before, To: after}}}, restored.timeline)
 }

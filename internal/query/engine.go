@@ -74,9 +74,11 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
-	// SureTime, if set, returns a time that has surely come, or 0 if the node has none. Without one, points are hidden
-	// only once their partition's clock says that they have expired, which lags and stands still in an election.
-	SureTime func(context.Context) int64
+	// SureTime, if set, returns shard.Selection's for a retention, or 0 if the node has none. Without one, points are
+	// hidden only by their partition's clock.
+	SureTime func(context.Context, time.Duration) int64
+	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
+	Ago func(time.Duration) int64
 	// Exemplars is needed only by the method of that name.
 	Exemplars ExemplarStore
 	// ClusterVersion says which formats the other nodes can read.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
@@ -40,7 +39,7 @@ func (r *read) acceptsLoss(at int64) bool {
 // the partitions that it calls missing have been read.
 func (r *read) coverRecoveries() {
 	for _, rec := range r.recoveries {
-		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.At).Add(scan.FurthestAhead)) > r.retentionInForce() {
+		if rec.At+scan.FurthestAhead.Milliseconds() < r.cutoff() {
 			continue
 		}
 		if r.options.Background || r.acceptsLoss(rec.At) {

@@ -20,7 +20,7 @@ func (r *read) confirmRetention(ctx context.Context, minT int64) {
 	}
 	r.retention = cmp.Or(r.currentRetention(ctx), keepAll)
 	if r.cfg.SureTime != nil {
-		r.sureTime = r.cfg.SureTime(ctx)
+		r.sureTime = r.cfg.SureTime(ctx, r.retention)
 	}
 }
 
@@ -57,6 +57,14 @@ func (r *read) currentRetention(ctx context.Context) time.Duration {
 // retentionInForce is the retention by which every node hides points from this read.
 func (r *read) retentionInForce() time.Duration {
 	return cmp.Or(r.retention, r.tenant.Settings.Retention())
+}
+
+// cutoff is the time before which the read's points have expired.
+func (r *read) cutoff() int64 {
+	if r.cfg.Ago == nil {
+		return r.cfg.Clock.Now().Add(-r.retentionInForce()).UnixMilli()
+	}
+	return r.cfg.Ago(r.retentionInForce())
 }
 
 // noteExpiry marks a read from minT on, if its retention cuts that short. A read without a start wants what there is.

@@ -28,8 +28,8 @@ func (s *step) inFuture(state *rulestate.Group) bool {
 
 func (s *step) rewind(ctx context.Context, state *rulestate.Group) error {
 	g, at := s.work.group, s.owner.Clock()
-	// A date that the node has not run through is the likelier to have been wrong, so the group is not to return to it.
-	mayReturn := s.cfg.Proven == nil || s.cfg.Proven()-at > farBack.Milliseconds()
+	// A date that the clock has leapt to is the likelier to have been wrong, so the group is not to return to it.
+	mayReturn := s.cfg.LeaptOver == nil || !s.cfg.LeaptOver(at)
 	return s.commit(ctx, rulestate.Rewind{
 		Group: s.lane, At: at, Expect: state.Next, Next: min(state.Next, g.WindowFrom(s.id, at)),
 		Remember: mayReturn && state.Last-at > (farBack+g.Interval).Milliseconds(),

@@ -69,9 +69,9 @@ type Config struct {
 	StateBytes int
 	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
-	// Proven returns the time that the node has run through, in Unix milliseconds. Without it, every date has been proven.
-	Proven func() int64
-	Guard  *crashguard.Guard
+	// LeaptOver is that of the cluster's timeline. Without it, the clock has made no leaps.
+	LeaptOver func(at int64) bool
+	Guard     *crashguard.Guard
 
 	Clock   clock.Clock
 	Logger  *slog.Logger

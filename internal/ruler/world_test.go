@@ -141,7 +141,7 @@ func (w *world) start(i int) {
 	n.scheduler = NewScheduler(Config{
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
-		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
+		Partitions: partitions, LeaptOver: func(at int64) bool { return time.Since(time.UnixMilli(at)) <= farBack },
 		Notifier: notify.NewClient(notify.Config{
 			URLs: []string{"http://operator"}, TenantURLs: func(string) []string { return w.destinations },
 			Pagers: &w.pager, Transport: w,

@@ -24,6 +24,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Outlooks:        watermarks.Outlooks,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,
+		Ago:             n.time.Ago,
 		Guard:           n.guard,
 		ClusterVersion:  n.clusterVersion,
 	})

@@ -40,7 +40,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, Partitions: n.catalog.Cluster().Partitions,
 		StateBytes:     int(budget.RuleState.Of(n.cfg.MemoryBytes)),
 		ClusterVersion: n.clusterVersion,
-		Clock:          n.time, Proven: n.time.Proven, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Clock:          n.time, LeaptOver: n.time.LeaptOver, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	stuck := serieslimit.Config{
 		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: n.time,

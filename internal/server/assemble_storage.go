@@ -27,7 +27,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		return nil, err
 	}
 	store := shard.New(shard.Config{
-		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Earliest: n.time.Earliest, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
+		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()

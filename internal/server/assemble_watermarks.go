@@ -19,7 +19,7 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.time,
 	})
-	n.tasks = append(n.tasks, n.proposer.Run, n.keepProvenTime)
+	n.tasks = append(n.tasks, n.proposer.Run)
 	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time, Metrics: n.metrics})...)
 	return watermarks
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,36 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 )
-
-// saveTimeEvery is well within the leap that a node takes for granted, so that a crash does not look like a wrong date.
-const saveTimeEvery = 5 * time.Minute
-
-// openTime starts the node's time from the machine's clock, and from how far it had come when it last ran.
-func (n *node) openTime() *heartbeat.NodeTime {
-	proven, err := n.dir.ProvenTime()
-	if err != nil {
-		n.cfg.Logger.Warn("the record of when this node last ran is unreadable, so nothing expires for some hours", "error", err)
-		proven = 1
-	}
-	return heartbeat.NewNodeTime(n.env.clock, proven)
-}
-
-// keepProvenTime saves the proven time whenever it has moved by saveTimeEvery, as it may at once after a first start, and
-// when the node stops. A failure only makes the next start more careful.
-func (n *node) keepProvenTime(ctx context.Context) error {
-	var saved time.Time
-	for running := true; ; running = clock.Sleep(ctx, time.Second) {
-		if proven := time.UnixMilli(n.time.Proven()); !running || proven.Sub(saved).Abs() >= saveTimeEvery {
-			saved = proven
-			if err := n.dir.SaveProvenTime(proven.UnixMilli()); err != nil {
-				n.cfg.Logger.Debug("the time could not be saved", "error", err)
-			}
-		}
-		if !running {
-			return nil
-		}
-	}
-}
 
 // awaitTime waits while the time is in doubt, as it is for a second or two after a start. It returns the reason if that lasts.
 func (n *node) awaitTime(ctx context.Context) error {
@@ -74,12 +45,16 @@ func (n *node) doubtForQuery(ctx context.Context) error {
 	return err
 }
 
-// sureTime returns a time that has surely come, or 0 while the node's is in doubt.
-func (n *node) sureTime(ctx context.Context) int64 {
+// sureTime returns the time one retention after the node's cutoff, or 0 while that is in doubt.
+func (n *node) sureTime(ctx context.Context, retention time.Duration) int64 {
 	if n.doubtForQuery(ctx) != nil {
 		return 0
 	}
-	return n.time.Earliest().UnixMilli()
+	cutoff := n.time.Ago(retention)
+	if cutoff == math.MinInt64 {
+		return 0
+	}
+	return cutoff + retention.Milliseconds()
 }
 
 // retentionConfirmer returns a function that reports whether points may be dropped by the retentions in this node's copy of the catalog.

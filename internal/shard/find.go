@@ -30,7 +30,8 @@ type Selection struct {
 	ReplicaLabel string
 	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
 	Retention time.Duration
-	// SureTime, unless it is 0, has surely come. It hides expired points even if a partition's clock has yet to get there.
+	// SureTime, unless it is 0, is one Retention after the asking node's cutoff. It hides the points that have expired
+	// by that node's timeline, even if a partition's clock has yet to get there.
 	SureTime int64
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
@@ -98,7 +99,6 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := cmp.Or(sel.Retention, s.cfg.Retention(sel.Tenant))
-	wall := s.cfg.Earliest().UnixMilli()
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {
@@ -108,7 +108,7 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 			s.release(f)
 			return nil, notOpen(p)
 		}
-		cutoff := retentionCutoff(retention, max(sh.clock.Load(), sel.SureTime), wall)
+		cutoff := sh.cutoff(retention, sel.SureTime)
 		f.shards = append(f.shards, selectedShard{
 			Shard: sh, cutoff: cutoff, minT: max(sel.MinT, cutoff),
 			tombstones: sh.tombstones().overlapping(sel.Tenant, math.MinInt64, math.MaxInt64),

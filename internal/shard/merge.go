@@ -86,7 +86,7 @@ func (c *snapshot) rewrite(kind fileKind, from, to int, merge mergeFunc) error {
 	confirmed := cfg.ConfirmRetention(c.sh.lifetime)
 	cutoffs := make([]int64, len(c.tenants))
 	for number, t := range c.tenants {
-		cutoffs[number] = c.sh.dropCutoff(cfg.Retention(t.name), c.clock)
+		cutoffs[number] = c.sh.cutoff(cfg.Retention(t.name), 0)
 	}
 	merged, err := c.create(kind, list[to-1].provenance, func(w *table.Writer) error {
 		return merge(c.sh.lifetime, w, tables, func(tenant uint32) int64 {

@@ -118,7 +118,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	confirmed := sh.store.cfg.ConfirmRetention(ctx)
 	for _, t := range c.tenants {
 		retention := sh.store.cfg.Retention(t.name)
-		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: sh.dropCutoff(retention, sh.clock.Load())})
+		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: sh.cutoff(retention, 0)})
 	}
 	if !confirmed {
 		for i := range c.retentions {

@@ -41,7 +41,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -76,8 +75,6 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Clock   clock.Clock
-	// Earliest returns a time that has surely come, by which points expire. It is the Clock's by default.
-	Earliest func() time.Time
 	// Retention says how long a tenant's points are kept. It must return 0, which
 	// keeps them, whenever it is in doubt.
 	Retention func(tenant string) time.Duration
@@ -124,9 +121,6 @@ func New(cfg Config) *Store {
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
-	}
-	if cfg.Earliest == nil {
-		cfg.Earliest = cfg.Clock.Now
 	}
 	if cfg.Retention == nil {
 		cfg.Retention = func(string) time.Duration { return 0 }
@@ -223,15 +217,6 @@ func (s *Store) ShareOfSeries(tenant string) float64 {
 		return ix.Share()
 	}
 	return 0
-}
-
-// retentionCutoff is the time before which points have expired. Both the partition's clock
-// and Config.Earliest must have got there. The first alone follows a node that starts with a wrong date.
-func retentionCutoff(retention time.Duration, partitionClock, wall int64) int64 {
-	if retention <= 0 || partitionClock <= 0 {
-		return math.MinInt64
-	}
-	return min(partitionClock, wall) - retention.Milliseconds()
 }
 
 // Stats is what a Store holds.

@@ -6,16 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// The node believes each date at once, as it does after its probation.
-func TestALeapDropsNoPointBeforeItsRetentionHasBeenRunThrough(t *testing.T) {
+// The node believes each date at once.
+func TestALeapHidesAndDropsNoPointBeforeItsRetentionHasBeenRunThrough(t *testing.T) {
 	clock := &fixedClock{now: start}
 	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
 	store := New(Config{Clock: clock, Blocks: blocks, Retention: func(string) time.Duration { return 24 * time.Hour }})
 	sh := openShard(t, store, 0, dir, nil)
-	var line Timeline
+	var line timeline.Timeline
 	step := func(d int64) {
 		clock.now += d
 		line = line.Then(clock.now)
@@ -24,8 +25,8 @@ func TestALeapDropsNoPointBeforeItsRetentionHasBeenRunThrough(t *testing.T) {
 	}
 	runHours := func(hours int) {
 		for range hours {
-			for range 6 {
-				step(10 * minute)
+			for range 60 {
+				step(minute)
 			}
 			compactNow(t, sh, clock.now)
 			snapshotNow(t, sh)
@@ -44,31 +45,14 @@ func TestALeapDropsNoPointBeforeItsRetentionHasBeenRunThrough(t *testing.T) {
 		snapshotNow(t, sh)
 	}
 	runHours(8)
-	require.Zero(t, countPoints(t, store, everything("a")), "they are hidden by the date")
+	require.Equal(t, 130, countPoints(t, store, everything("a")), "the date hides none")
 	require.Equal(t, 130, countPoints(t, store, stored))
 
 	step(-31 * day)
 	runHours(1)
-	require.Equal(t, 130, countPoints(t, store, everything("a")), "they are back once the date is right")
+	require.Equal(t, 130, countPoints(t, store, everything("a")), "nor does setting it right")
 
 	step(31 * day)
 	runHours(26)
 	require.Zero(t, countPoints(t, store, stored), "after a true stop their space comes back")
-}
-
-func TestATimelineCountsOnlyTheTimeThatItRanThrough(t *testing.T) {
-	line := Timeline{Now: start}
-	// It runs for ten minutes of every day.
-	for range 2 * maxLeaps {
-		line = line.Then(line.Now + day - 10*minute)
-		line = line.Then(line.Now + 10*minute)
-	}
-	require.Len(t, line.Leaps, maxLeaps)
-	require.Equal(t, line.Now-5*minute, line.runningAgo(5*minute))
-	require.Equal(t, line.Now-3*day-5*minute, line.runningAgo(35*minute))
-
-	back := line.Then(line.Now - day - 5*minute)
-	require.Len(t, back.Leaps, maxLeaps-1)
-	require.Equal(t, back.Now-day-minute, back.runningAgo(11*minute))
-	require.Len(t, line.Leaps, maxLeaps)
 }

@@ -114,7 +114,7 @@ func TestExemplarsThatAreTooNewKeepNoPointOutOfANodeWithARightClock(t *testing.T
 	}
 	send := func() answer { return post(m.url, remoteWrite(s), "X-Scope-OrgID", "a") }
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusNoContent, send().status) })
-	// A node doubts its clock after more than ten requests that are too new, over 30 s.
+	// However many such requests come, the node must not come to doubt its clock.
 	for sent, began := 0, time.Now(); sent < 12 || time.Since(began) < 31*time.Second; sent++ {
 		send()
 		time.Sleep(100 * time.Millisecond)

@@ -5,8 +5,6 @@ package cluster
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -77,14 +75,13 @@ func TestPagersGoOnAtOnceWhenALeapIsTakenBack(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, hook.history(), "firing Real") })
 }
 
-// A folder of release 0.1.0 has no record of when the node last ran.
+// Only the logs say when the node last ran.
 func TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime(t *testing.T) {
 	t.Parallel()
 	n, restart := startSealingAlone(t)
 	writeAged(t, n, 24*time.Hour, 0)
 	awaitSealed(t, n)
 	n.Stop()
-	require.NoError(t, os.Remove(filepath.Join(n.Data, "time")))
 	for range 2 {
 		restart(31 * 24 * time.Hour)
 		time.Sleep(10 * time.Second)

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -250,10 +249,19 @@ func TestANodeThatIsOutvotedRejectsNoGoodPoint(t *testing.T) {
 	}
 }
 
-func TestAPointFromTheFutureIsStillRejected(t *testing.T) {
+func TestAPointFromTheFutureIsRejectedOnceItsSenderShowsASecondClock(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4})
-	require.Equal(t, http.StatusBadRequest, post(c.Nodes[2].URL, upAt(time.Now().Add(time.Hour))).status)
+	n := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4}).Nodes[2]
+	send := func(at time.Time) answer { return post(n.URL, upAt(at), "X-Scope-OrgID", "a") }
+	future := time.Now().Add(time.Hour)
+	alone := send(future)
+	require.Equal(t, http.StatusServiceUnavailable, alone.status, alone.body)
+	require.Contains(t, alone.body, "clock_ahead: its points are too far in the future")
+	require.Equal(t, http.StatusBadRequest, send(time.UnixMilli(time.Now().UnixMicro())).status, "a wrong unit")
+	require.Equal(t, 2, send(time.Now()).status/100)
+	require.Equal(t, http.StatusBadRequest, send(future).status)
+	stored := team{t, n.URL, "a"}.must("GET", fmt.Sprint("/api/v1/query?query=up[2h]&time=", future.Unix()+1), "")
+	require.Equal(t, 1, strings.Count(stored.body, `,"1"]`), stored.body)
 }
 
 // With one node of three down, a wrong clock has only one other against it.
@@ -451,6 +459,8 @@ func TestAStartWithAWrongDateExpiresNothing(t *testing.T) {
 		time.Sleep(20 * time.Second)
 	}
 	assert.NotEqual(t, 4, post(n.URL, upAt(time.Now()), "X-Scope-OrgID", "a").status/100, "a point of the true time")
+	shown := m.must("GET", fmt.Sprint("/api/v1/query?query=m[14d]&time=", time.Now().Unix()), "")
+	assert.Equal(t, 300, strings.Count(shown.body, `,"1"]`), "points that are shown under the wrong date")
 	restart(0)
 	assert.Equal(t, 300, stored())
 	assert.Contains(t, m.must("GET", "/alertmanager/api/v2/silences", "").body, `"active"`)
@@ -522,9 +532,6 @@ func startAloneWithClock(t *testing.T, ahead time.Duration) *localcluster.Node {
 
 func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K10", "too far in the future") {
-		return
-	}
 	n := startAloneWithClock(t, -11*time.Minute)
 	eventually(t, func(t *assert.CollectT) {
 		require.NotEqual(t, http.StatusServiceUnavailable, post(n.URL, upAt(time.Now().Add(-time.Hour))).status)
@@ -534,7 +541,7 @@ func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
 }
 
 // The point is the first that the cluster gets after its restart.
-func TestARestartedClusterStillRejectsAPointFromTheFuture(t *testing.T) {
+func TestARestartedClusterRejectsAPointFromTheFutureOnlyBesideACurrentOne(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		c := clustertest.Start(t, localcluster.Config{Nodes: nodes, Partitions: 2})
@@ -547,7 +554,8 @@ func TestARestartedClusterStillRejectsAPointFromTheFuture(t *testing.T) {
 		for _, n := range c.Nodes {
 			eventually(t, func(t *assert.CollectT) {
 				a := post(n.URL, upAt(time.Now().Add(time.Hour)))
-				require.Equal(t, http.StatusBadRequest, a.status, a.body)
+				require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+				require.Contains(t, a.body, "clock_ahead")
 			})
 		}
 		for range 15 { // A sender has one such point in every request.
@@ -570,7 +578,7 @@ func TestARestartedNodeRejectsNoPointOfABacklogThatOutrunsItsClock(t *testing.T)
 	}
 	a := post(n.URL, upAt(time.Now()))
 	assert.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
-	assert.Contains(t, a.body, "most senders have been ahead")
+	assert.Contains(t, a.body, "clock_ahead")
 }
 
 // A machine whose clock has no battery starts with such a date.

@@ -63,9 +63,10 @@ type Authorizer struct {
 	// OnExpiry, if set, is called when a live write is turned away only because its token has expired.
 	OnExpiry func(*http.Request, catalog.Token)
 
-	// Span returns the times between which the true one lies. A token that expires between them is told
-	// to try again. Both are the clock's time unless it is replaced.
-	Span func() (earliest, latest time.Time)
+	// Latest returns the latest that the time may be, and Ago the latest time that is surely so old. A token that has
+	// expired only by Latest is told to try again. Both go by the clock's date unless they are replaced.
+	Latest func() time.Time
+	Ago    func(time.Duration) int64
 
 	adminHash []byte
 	catalog   Catalog
@@ -75,10 +76,8 @@ type Authorizer struct {
 // NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty. A node that has no cluster
 // yet passes no Catalog, and accepts adminToken alone.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
-	a := &Authorizer{catalog: c, clock: clk, Span: func() (time.Time, time.Time) {
-		now := clk.Now()
-		return now, now
-	}}
+	a := &Authorizer{catalog: c, clock: clk, Latest: clk.Now}
+	a.Ago = func(age time.Duration) int64 { return clk.Now().Add(-age).UnixMilli() }
 	if adminToken != "" {
 		a.adminHash = hash(adminToken)
 	}
@@ -206,12 +205,13 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
 	}
-	if earliest, latest := a.Span(); token.ExpiredAt(latest) {
+	if token.ExpiredAt(a.Latest()) {
 		denial := deny(http.StatusUnauthorized, "the token expired at %s; ask an administrator for a new one",
 			time.UnixMilli(token.ExpiresAt).UTC().Format(time.RFC3339))
-		if !token.ExpiredAt(earliest) {
+		// Senders drop what gets 401, so the date alone must not decide that.
+		if life := time.Duration(token.ExpiresAt-token.CreatedAt) * time.Millisecond; a.Ago(life) < token.CreatedAt {
 			denial = deny(http.StatusServiceUnavailable,
-				"the token may have expired, but this node is not sure of the date; check the node's clock, or ask for a new token")
+				"%s, or check the nodes' clocks if that time has yet to come", denial.Reason)
 		}
 		denial.expired = new(token)
 		return catalog.Token{}, denial

@@ -26,6 +26,6 @@ func TestATokenThatOnlyALeapHasExpiredIsToldToTryAgain(t *testing.T) {
 	issued := g.sign("tm_id_secret_team")
 	token.Hash = hash(issued)
 	require.Equal(t, http.StatusUnauthorized, status(t.Context(), g, issued, rest.Write))
-	g.Span = func() (time.Time, time.Time) { return time.Now().Add(-2 * time.Hour), time.Now() }
+	g.Ago = func(age time.Duration) int64 { return time.Now().Add(-2*time.Hour - age).UnixMilli() }
 	require.Equal(t, http.StatusServiceUnavailable, status(t.Context(), g, issued, rest.Write))
 }

@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,11 +101,13 @@ type Builder struct {
 	bad            int
 	tooOld, tooNew bool
 	undated        bool
-	firstBad       string
-	wasted         int   // on the labels of series that were dropped
-	granted        int   // by Reserve
-	scratch        int   // what the decoder has taken for itself, and holds until it returns
-	err            error // ends the request
+	// earliestAhead and latestAhead bound the timestamps after Rules.MaxT that a clock could have given, or are zero.
+	earliestAhead, latestAhead int64
+	firstBad                   string
+	wasted                     int   // on the labels of series that were dropped
+	granted                    int   // by Reserve
+	scratch                    int   // what the decoder has taken for itself, and holds until it returns
+	err                        error // ends the request
 }
 
 // A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
@@ -288,8 +291,21 @@ func (b *Builder) Invalidate(format string, args ...any) {
 // OutOfBounds reports whether any point or exemplar was before Rules.MinT, and whether any was after Rules.MaxT.
 func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew || b.exemplarTooNew }
 
-// PointTooNew reports whether any point was after Rules.MaxT.
-func (b *Builder) PointTooNew() bool { return b.tooNew }
+// lastDate is the start of the year 2200. No clock is so wrong as to show it, so a later timestamp has the wrong unit.
+const lastDate = 7_258_118_400_000
+
+// Dates bounds the timestamps that the sender's clocks have given to points, and says whether any is after Rules.MaxT.
+// Points before Rules.MinT are left out. If no point is left, oldest is after newest.
+func (b *Builder) Dates() (oldest, newest int64, tooNew bool) {
+	oldest, newest = math.MaxInt64, math.MinInt64
+	if datedByNode := b.undated && b.Oldest == b.rules.Now; len(b.Series) > 0 && !datedByNode {
+		oldest, newest = b.Oldest, b.Newest
+	}
+	if b.latestAhead == 0 {
+		return oldest, newest, false
+	}
+	return min(oldest, b.earliestAhead), b.latestAhead, true
+}
 
 // Undated reports whether any point came without a timestamp, and was given Rules.Now.
 func (b *Builder) Undated() bool { return b.undated }
@@ -297,6 +313,9 @@ func (b *Builder) Undated() bool { return b.undated }
 func (b *Builder) outOfBounds(t int64) {
 	b.tooOld = b.tooOld || t < b.rules.MinT
 	b.tooNew = b.tooNew || t > b.rules.MaxT
+	if t > b.rules.MaxT && t < lastDate {
+		b.earliestAhead, b.latestAhead = min(cmp.Or(b.earliestAhead, t), t), max(b.latestAhead, t)
+	}
 	b.BreaksSettings = b.BreaksSettings || t < b.rules.MinT
 	switch {
 	case b.open.invalid || b.bad > 0:

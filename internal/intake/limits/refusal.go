@@ -24,6 +24,7 @@ const (
 	Rejected          = "rejected_metrics"
 	ConflictingValues = "conflicting_values"
 	ConflictingDeltas = "conflicting_deltas"
+	ClockAhead        = "clock_ahead"
 	Overload          = "overload"
 	Memory            = "memory"
 	Unavailable       = "unavailable"

@@ -29,9 +29,9 @@ const (
 	// Only the latest maxEndedBytes are kept for that, and fewer in a pager with little room.
 	keepEndedFor  = 15 * time.Minute
 	maxEndedBytes = 256 << 10
-	// The silences that expired last are listed for keepExpiredFor, as long as Alertmanager lists them. About 75
+	// The silences that expired last are listed for KeepExpiredFor, as long as Alertmanager lists them. About 75
 	// usual ones fit in maxExpiredBytes.
-	keepExpiredFor  = 5 * 24 * time.Hour
+	KeepExpiredFor  = 5 * 24 * time.Hour
 	maxExpiredBytes = 48 << 10
 	// clockTolerance is how far in the future a stored time may be before it is put down to a wrong date.
 	clockTolerance = time.Minute
@@ -391,7 +391,7 @@ func (w *planning) forgetSilences() {
 	var keptBytes int64
 	for _, s := range expired {
 		keptBytes += pagerstate.Memory(s)
-		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+unproven+keepExpiredFor.Milliseconds()) {
+		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+unproven+KeepExpiredFor.Milliseconds()) {
 			w.change.ForgetSilences = append(w.change.ForgetSilences, s.Id)
 		}
 	}

@@ -106,7 +106,7 @@ func (n *node) start() {
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
 	l.monitor = l.newMonitor()
-	nodeTime := heartbeat.NewNodeTime(l, 0)
+	nodeTime := heartbeat.NewNodeTime(l)
 	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Ingress: l.monitor.Signs,
 		Zone: n.zone, ExternalURL: w.externalURL(), Probe: l.newProbe(), WritesV8: w.writesV8.Load,
