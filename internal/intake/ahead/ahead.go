@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// LongestWait is how long a sender is kept waiting before one of its requests is rejected, so that those behind it
-	// can show their clocks. Prometheus keeps its points for twice as long.
-	LongestWait = time.Hour
+	// LongestWait is how long a sender is kept waiting before the first flushSpan of its points is rejected, so that
+	// the requests behind those can show their clocks. Prometheus keeps its points for twice as long.
+	LongestWait, flushSpan = time.Hour, time.Minute
 	// tolerance is how far a point may be ahead of the node's time, and maxAge how far behind, and still be current.
 	tolerance, maxAge = 30 * time.Second, 5 * time.Minute
 	// witnessLasts is how long a sender's current points speak against its points from the future.
@@ -56,6 +56,8 @@ type history struct {
 	wasTooNew             bool
 	waiting               bool
 	waitingSince, lastTry time.Duration
+	// givenUpTo is the latest timestamp that is rejected for a LongestWait, as the monotonic time at which it is due.
+	givenUpTo time.Duration
 }
 
 // A Judge remembers the latest senders of one intake. It is safe for concurrent use.
@@ -82,7 +84,9 @@ func (j *Judge) MustWait(s Sender, r Request, now time.Duration) bool {
 }
 
 func (h history) after(r Request, now time.Duration) history {
-	next := history{witnessUntil: h.witnessUntil, wasTooNew: h.wasTooNew || r.TooNew, waitingSince: now, lastTry: now}
+	next := h
+	next.wasTooNew = h.wasTooNew || r.TooNew
+	next.waiting, next.waitingSince, next.lastTry = false, now, now
 	switch {
 	case r.Oldest <= tolerance:
 		if r.Newest >= -maxAge || h.wasTooNew {
@@ -95,7 +99,10 @@ func (h history) after(r Request, now time.Duration) history {
 		if h.waiting && now-h.lastTry <= longestBackoff {
 			next.waitingSince = h.waitingSince
 		}
-		next.waiting = now-next.waitingSince < LongestWait
+		if now-next.waitingSince >= LongestWait {
+			next.givenUpTo = now + r.Oldest + flushSpan
+		}
+		next.waiting = now+r.Oldest >= next.givenUpTo
 	}
 	return next
 }

@@ -89,20 +89,20 @@ func TestAFastAgentDelaysASharedQueueOnceAtMost(t *testing.T) {
 				relay.flush(j, now, now, 100)
 			}
 			if mayWait := fastFirst || backlog > 0; !mayWait || now > backlog+LongestWait+5*time.Minute {
-				require.Empty(t, relay.unsent, "seed %d, at %v", seed, now)
+				require.Zero(t, len(relay.unsent), "seed %d, at %v", seed, now)
 			}
 		}
 	}
 }
 
-func TestASenderThatIsFarAheadLosesOneRequestInEachLongestWait(t *testing.T) {
+func TestASenderThatIsFarAheadLosesOneMinuteInEachLongestWait(t *testing.T) {
 	j := NewJudge()
 	var q queue
 	for now := time.Duration(0); now < 3*LongestWait; now += interval {
 		q.unsent = append(q.unsent, now+24*time.Hour)
 		q.flush(j, now, now, 100)
-		require.EqualValues(t, (now+interval)/(LongestWait+interval), q.rejected, now)
+		require.EqualValues(t, now/LongestWait*(flushSpan/interval), q.rejected, now)
 	}
 	q.flush(j, 0, 9*LongestWait, 100)
-	require.Equal(t, 2, q.rejected, "the time that it was away does not count")
+	require.Equal(t, 8, q.rejected, "the time that it was away does not count")
 }
