@@ -93,6 +93,7 @@
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
 - [Rules that read rules](rules-that-read-rules.md)
+- [The date alone decides nothing for good](running-time.md)
 - [A sandbox for Prometheus's engine](sandbox.md)
 - [What grows with the cluster](scale.md)
 - [One scheduler and one budget for memory](scheduler.md)

@@ -102,6 +102,7 @@ type node struct {
 	paused atomic.Bool
 	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
 	confirmations atomic.Pointer[atomic.Int64]
+	time          *heartbeat.NodeTime
 	// behind, if set, is the tenant that the node's catalog has under that name.
 	behind          atomic.Pointer[tenant.Tenant]
 	delay           atomic.Int64 // of batches on their way in
@@ -136,7 +137,9 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 		for p := range c.leaders {
 			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
-		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
+		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{
+			Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock, Time: c.nodes[0].time,
+		})
 		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, &c.exemplars)
 		c.write = writeapi.Routes(c.intake)[0].Serve
 		for _, run := range append(runs, heartbeats.Run) {
@@ -164,8 +167,10 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock,
 	})
+	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),
+		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: &c.clock,
+		Time: n.time,
 	})
 	c.nodes = append(c.nodes, n)
 	return []func(context.Context) error{n.service.Run, recorder.Run}

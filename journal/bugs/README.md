@@ -421,7 +421,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K5: a step of the clock expired tokens at once](k5-step-expires-tokens.md)
 - [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](k6-busy-intake-outvoted.md)
 - [K7: one start with an old date made rules evaluate all the time since](k7-old-date-replays-rules.md)
-- [K10: a node whose clock is slow, but not behind its logs, rejects good points **(open)**](k10-slow-clock-alone.md)
+- [K10: a node whose clock is slow, but not behind its logs, rejects good points](k10-slow-clock-alone.md)
 - [K11: a rule group that was made under an old date caught up from that date](k11-group-made-under-an-old-date.md)
 - [K12: lines without timestamps confirmed an old date, and were stored under it](k12-lines-without-timestamps.md)
 - [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](k13-wrong-date-for-six-hours.md)
@@ -430,7 +430,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K16: a node with only the query role went by a wrong clock](k16-node-without-replicas.md)
 - [K17: a query that named no time was answered by a wrong clock](k17-query-by-a-wrong-clock.md)
 - [K18: a start with an old date revived expired tokens](k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end **(open)**](k19-wrong-date-that-nobody-contradicts.md)
+- [K19: a wrong date that no sender contradicts is believed in the end](k19-wrong-date-that-nobody-contradicts.md)
 - [K20: a hold after a correction of the date lost its pages](k20-hold-after-a-correction.md)
 - [K21: pagers stood still for ten minutes after a wrong date was set right](k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](k22-one-agent-vouches-for-an-old-date.md)

@@ -2,11 +2,11 @@
 
 Area: Clocks
 
-**This bug is open,** for the first requests after a start or a suspension. It is what [K2's fix](k2-good-points-rejected.md) left.
+**This bug is fixed.** The sections after the next describe the votes that its fix replaced.
 
-## Known issue
+## How it was closed
 
-A single node or whole cluster that starts, or is resumed, with a clock over 10 minutes slow answers 400 to good points for 30 s, and then 503, unless a backlog has shown the mistake first. The 400s go on if some senders share the slow clock. Set the clock before you start the node.
+A point from the future now gets 503 [until its own sender shows a second clock](../running-time.md#the-future-ask-the-senders-own-clocks). That changed promise S1, on which the argument below rested. The marked test passes unchanged. A sender that looks like a relay can still lose points, which is [a limit](../../docs/guarantees.md#limits-of-a-wrong-date) that [K19](k19-wrong-date-that-nobody-contradicts.md) argues.
 
 ## How it shows
 

@@ -2,11 +2,23 @@
 
 Area: Clocks
 
-**This bug is open,** but it no longer destroys stored points. It is what the fixes of [K13](k13-wrong-date-for-six-hours.md), [K18](k18-old-date-revives-tokens.md) and [K20](k20-hold-after-a-correction.md) left.
+**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-wrong-date). The sections after the next describe the probation that [running time](../running-time.md) replaced.
 
-## Known issue
+## How it was settled
 
-A wrong date that a single node or a whole cluster shares with most senders is believed in the end. One that is ahead hides and refuses older points after six hours, and ends silences, though it drops no stored point more than 15 minutes early. A long hold soon after its correction can skip windows. One that is behind revives expired tokens. Keep the clocks right, and correct a wrong one within six hours.
+Points are now hidden and refused by the time that the cluster has run, which fixes the marked test's case. Each remaining effect has a twin history with a right clock, the same disk and the same requests.
+
+| Effect | Its twin | What the twin demands |
+|---|---|---|
+| A date that is ahead for a whole retention expires points of the true time | A true stop | Points from before a stop must expire some day. |
+| It ends silences, and turns tokens away | A true stop | A silence that stayed would mute a real page, and the token has expired. |
+| A date that is behind revives tokens | A wrong date that is set right | Refusing them would lock out every sender. |
+| A hold after a correction skips windows | An old date that is set right | Evaluating them would page for the past. |
+| A slow node rejects a sender that also has points of the node's time | A relay with one fast agent | A 503 would stop the relay's good points. |
+
+`TestADateThatStaysForAWholeRetentionIsBelieved`, `TestATokenGoesByAWrongDateButGetsNo401ForIt` and `TestAFastAgentDoesNotStopTheQueueThatItShares` assert the limits on points and tokens. Those on silences and windows are known by reading. Ordinary use meets none, since each needs most nodes' clocks to be wrong.
+
+Second reading: pending.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Area: Clocks
 
-[K10](k10-slow-clock-alone.md)'s fix caused this.
+[K10](k10-slow-clock-alone.md)'s fix caused this. The 503 [has since become the rule](../running-time.md), but it now holds no alerts.
 
 ## How it showed
 

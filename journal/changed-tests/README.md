@@ -10,6 +10,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
+- [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [Waiting by sources](waiting-by-sources.md)

@@ -61,6 +61,23 @@ func TestAnOldDateRevivesNoToken(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, read().status)
 }
 
+// That a later date turns the token away, and an earlier one revives it, are limits that K19 leaves.
+func TestATokenGoesByAWrongDateButGetsNo401ForIt(t *testing.T) {
+	t.Parallel()
+	n := startGuarded(t, 1).Nodes[0]
+	const grant = `{"tenant": "a", "scopes": ["write"], "expires_in": "1d"}`
+	token := decode[issued](t, call("POST", n.URL+"/admin/tokens", grant, bearer(adminToken)...)).Token
+	write := func() answer { return post(n.URL, upAt(time.Now()), bearer(token)...) }
+	require.Equal(t, 2, write().status/100)
+	restartWithClock(t, n, 48*time.Hour)
+	require.NoError(t, n.WaitReady(patiently(t)))
+	refused := write()
+	require.Equal(t, http.StatusServiceUnavailable, refused.status, refused.body)
+	require.Contains(t, refused.body, "the token expired at")
+	restartWithClock(t, n, 0)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, 2, write().status/100) })
+}
+
 // The pager is the node's only client, so no sender vouches for the right date.
 func TestPagersGoOnAtOnceWhenALeapIsTakenBack(t *testing.T) {
 	t.Parallel()

@@ -151,6 +151,18 @@ def downsampled_apart(run):
 
 
 @story
+def fast_sender(run: Any) -> None:
+    """No faults. A sender is an hour ahead, at first alone, and then in a queue that has current points too."""
+    c = run.cluster()
+    c.form(3)
+    shop, node = Tenant(c, "shop"), c.nodes[0]
+    future = [[key("fast_x", host="h0"), ms() + 3600_000, 1.0]]
+    run.claim("S1", shop.write(node, [], bad=future).status == 503, "a lone point from the future is to be sent again")
+    sure(lambda: shop.write(node, [[key("right_x", host="h1"), ms(), 1.0]]))
+    run.claim("S1", shop.write(node, [], bad=future).status == 400, "a point from the future stops no shared queue")
+
+
+@story
 def expiry(run):
     """A point passes its retention every second, while nodes fail."""
     c = run.cluster("--block-duration", "20s")

@@ -1,0 +1,16 @@
+# The tests of the probation, and of the senders' votes
+
+[Both are gone](../running-time.md), and promises S1 and D8 have changed with them.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestALeapIsProvenOnlyByHoursOfRunning`, `TestALeapThatSendersDoNotShareIsNeverProven` and K19's | Became `TestALeapHidesAndRefusesNoPointWhoeverSharesIt` | The first demanded K19 itself. The cutoff is now checked every ten minutes, and must be 15 minutes early, the grace, where it had to be exact. |
+| `TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan` | Became `TestTheTimeThatOneNodeWasDownCountsIfTheOthersRan` | It has the same steps and bound. |
+| `TestALeapDropsNoPointBeforeItsRetentionHasBeenRunThrough` | Also demands that none is hidden, and ticks each minute | A tick of ten minutes is now a leap. |
+| `TestATimelineCountsOnlyTheTimeThatItRanThrough` | Replaced by the tests of `clock/timeline` | They compare with the true time. |
+| Four in `heartbeat/nodetime_test.go` that called `CheckRejection(true)` for K10 and K22 | Replaced by `TestNoWrongClockOfTheNodeCostsASenderAPoint` | Three demanded a 400 before the votes were in. The new one has restarts, clocks that stand still and an agent on the node's machine, and allows no 400. |
+| `TestAPointFromTheFutureIsStillRejected` and `TestARestartedClusterStillRejectsAPointFromTheFuture` | Renamed. A lone point must get 503 | That is the new S1. Beside a current point it must still get 400. |
+| `TestARestartedNodeRejectsNoPointOfABacklogThatOutrunsItsClock` | Expects the new message | The status is the same. |
+| `TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime` | Removes no file | There is none. |
+
+Second reading: pending.

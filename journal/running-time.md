@@ -1,0 +1,54 @@
+# The date alone decides nothing for good
+
+**Problem.** Hiding a point, and answering 400 or 401, went by the date. So nodes tried to prove the date, with a file of
+"proven" time, a probation of six hours, and three rules on their senders' votes. Two marked tests showed that no proof
+works. A date that the senders share passes the probation ([K19](bugs/k19-wrong-date-that-nobody-contradicts.md)), and a
+clock that has always been slow rejects good points until the votes are in ([K10](bugs/k10-slow-clock-alone.md)).
+
+**Invariant.** No step of the nodes' clocks hides an acknowledged point early, or makes a sender drop a current one.
+[Its limits](../docs/guarantees.md#limits-of-a-wrong-date) are in the guarantees.
+
+## The past: count running time
+
+Each partition already kept the leaps of its clock, and dropped points by the time that it had run. Now hiding, "too old",
+a token's 401, the forgetting of silences and the end of a recovery's mark go by the same count, `Timeline.Ago`.
+
+| Where a node gets the leaps | |
+|---|---|
+| A file on each node | Not built. A node that joins under the wrong date has none. |
+| A copy in the catalog, which was the plan | Not built. It is a new format, so an unfinalized cluster would still need the probation. |
+| Its own replicas, or else the node that it asks for the time | Chosen. Nothing new is stored. Any one partition's running proves that the time has passed. |
+
+Only steps of over 15 minutes were leaps, and the proven time kept shorter ones from adding up (`TestSmallLeapsAddUp`).
+Now a step of over a minute is one, and an age may include 15 minutes of all leaps together. So a short outage puts off no
+expiry, and both checkers keep their strict test of promise D8. A replica of the last release records fewer leaps, which is
+harmless, since each replica has always had its own cutoff. At 256 leaps the oldest are merged, where it was the closest:
+with so many more of them, the closest would in time be the recent ones.
+
+`TestNoStepsExpireAPointEarly` replays 200 histories of 1,000 ticks against the true time, with true stops and with steps
+of two minutes to two years.
+
+## The future: ask the sender's own clocks
+
+| Rule for a 400 | Result |
+|---|---|
+| The same request has a point near the node's time, which was the plan | Fails on paper. A relay's batch may hold one fast agent's points alone, and then stops the queue. Its other points grow old meanwhile, so no later batch is near either. |
+| The same *sender* has just had a current point, or the request has one that is not ahead | A relay that the node knows never waits. One that opens with the fast agent's batch waits for good. |
+| Also one request after an hour of waiting | The oracle's seed 4 failed: two such batches in a row each waited. |
+| Also one minute of its points after an hour | Chosen. 100 histories of a relay wait once at most, and 100 of a wrong node lose no point. |
+
+A backlog that runs past a slow clock also begins with current points. But it goes on through the ten minutes that can be
+stored, and such a request takes the evidence back.
+
+The plan had the refusal hold the watermark from its own timestamps. It needs no hold, since the request is taken before
+any of its points is due. Storing the points instead would put off a resharding until their date.
+
+## What it cost
+
+- After a true stop, expired points stay for as long again, less 15 minutes, and a token that lived through the stop gets
+  503 for that long before its 401.
+- A lone sender with a fast clock is delayed, and its points are stored when their time is near. This reverses
+  [K30](bugs/k30-future-point-after-a-restart.md).
+- A date that is ahead for a whole retention is believed, even if no sender shares it. The votes used to prevent that
+  ([K13](bugs/k13-wrong-date-for-six-hours.md)).
+- Each live request takes one more lock, for a table of at most 32,768 senders. That was not measured.
