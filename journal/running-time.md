@@ -38,7 +38,8 @@ of two minutes to two years.
 | Also one minute of its points after an hour | Chosen. 100 histories of a relay wait once at most, and 100 of a wrong node lose no point. |
 
 A backlog that runs past a slow clock also begins with current points. But it goes on through the ten minutes that can be
-stored, and such a request takes the evidence back.
+stored, and such a request takes the evidence back. That needs the same node to see one of those requests. If 38 of them
+are dealt out at random, a node misses all with a chance of 2 in 10 million among 3 nodes, 2% among 10, and 28% among 30.
 
 The plan had the refusal hold the watermark from its own timestamps. It needs no hold, since the request is taken before
 any of its points is due. Storing the points instead would put off a resharding until their date.

@@ -18,6 +18,8 @@ Points are now hidden and refused by the time that the cluster has run, which fi
 
 `TestADateThatStaysForAWholeRetentionIsBelieved`, `TestATokenGoesByAWrongDateButGetsNo401ForIt` and `TestAFastAgentDoesNotStopTheQueueThatItShares` assert the limits on points and tokens. Those on silences and windows are known by reading. Ordinary use meets none, since each needs most nodes' clocks to be wrong.
 
+Two cases have no exact twin, and are the price of having no votes. A date that no sender shares is also believed after a whole retention. And a backlog that is spread over many nodes looks like a relay to each, though not to all of them together.
+
 Second reading: pending.
 
 ## How it showed

@@ -3,7 +3,7 @@ import os, shutil, signal, subprocess, threading, time
 from cluster import now, until
 from load import DAY, Load, Tenant, encode, key, key_of
 from steps import ask, die, fill, ms, sure, together
-from stories import story
+from stories import Run, story
 
 
 @story
@@ -151,7 +151,7 @@ def downsampled_apart(run):
 
 
 @story
-def fast_sender(run: Any) -> None:
+def fast_sender(run: Run) -> None:
     """No faults. A sender is an hour ahead, at first alone, and then in a queue that has current points too."""
     c = run.cluster()
     c.form(3)

@@ -3,9 +3,9 @@
 // Such a point shows that one of two clocks is wrong, but not which. If it is the node's, a 400 would have the sender
 // drop a good point. If it is that of one agent behind a relay, a 503 would stop the queue that the others share.
 //
-// The invariant: a sender that has one clock, and sends its points in order without a gap of many minutes, has none
-// rejected, however wrong the node's clock is, unless it has had nothing stored for LongestWait. A point is rejected
-// once its own sender has shown a second clock, by points that are not ahead.
+// The invariant: a sender that has one clock, and whose points reach this node in order and without a gap of many
+// minutes, has none rejected, however wrong the node's clock is, unless it has waited for LongestWait. A point is
+// rejected once its own sender has shown a second clock, by points that are not ahead.
 package ahead
 
 import (
