@@ -59,7 +59,7 @@ func (s *State) doubtDirectSenders() {
 			func(c *source) bool { return !c.isRelayed() && s.Clock() < c.dueBy()+reachBack },
 		) {
 			d := &doubt{lost: &cutoff{}, quietFrom: never}
-			s.beginDoubt(t, d, s.Clock())
+			s.beginDoubt(t, d)
 			s.closeDoubt(t, d, s.now)
 		}
 	}
@@ -89,7 +89,7 @@ func (s *State) noteCutoff() {
 	}
 	for _, t := range s.teams {
 		if t.Horizon != 0 {
-			s.beginDoubt(t, &doubt{lost: lost, quietFrom: never, quietTo: s.now + loadBalancerDelay}, s.Clock())
+			s.beginDoubt(t, &doubt{lost: lost, quietFrom: never, quietTo: s.now + loadBalancerDelay})
 		}
 	}
 }

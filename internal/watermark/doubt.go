@@ -2,8 +2,6 @@ package watermark
 
 import (
 	"slices"
-
-	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // This file keeps the doubts: the waits for senders that may be late or dead.
@@ -50,9 +48,9 @@ func (t *team) openDoubt(c *source) *doubt {
 }
 
 // beginDoubt opens one no later than the tenant's troubles and rough spans, since its senders may have been failing
-// in those. clock is the partition's before this tick, so that nothing is placed below the watermark.
-func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
-	d.own = clockCeiling(clock)
+// in those. The clock must not have moved yet in this tick, so that nothing is placed below the watermark.
+func (s *State) beginDoubt(t *team, d *doubt) {
+	d.own = clockCeiling(s.Clock())
 	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
 	d.began, d.horizon = s.now, t.Horizon
 	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
@@ -65,7 +63,7 @@ func (s *State) beginDoubt(t *team, d *doubt, clock int64) {
 }
 
 // doubtSource begins the wait for a source that has fallen silent.
-func (s *State) doubtSource(c *source, clock int64) *doubt {
+func (s *State) doubtSource(c *source) *doubt {
 	d := c.team.openDoubt(c)
 	if d == nil {
 		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never}
@@ -81,11 +79,11 @@ func (s *State) judgeSilence(c *source, next int64, mostStopped bool) {
 	case c.token != "" || c.verdict == judgedForGood || c.team.Horizon == 0:
 	case s.isBlocked(c):
 		c.verdict = judgedForGood
-		s.doubtSource(c, s.Clock()).quietFrom = 0 // However seldom its series are written, none can be now.
+		s.doubtSource(c).quietFrom = 0 // However seldom its series are written, none can be now.
 	case c.verdict == judgedOverdue || !c.isOverdue(next):
 	case c.hasSeveralHosts() || (mostStopped && next < c.dueBy()+Recent):
 		c.verdict = judgedOverdue
-		s.doubtSource(c, s.Clock())
+		s.doubtSource(c)
 	}
 }
 
@@ -124,7 +122,7 @@ func (s *State) noteExpiredToken(c *source, h Heard) {
 	c.hear(h)
 	if c.verdict == unjudged && c.team.Horizon != 0 {
 		c.verdict = judgedForGood
-		s.doubtSource(c, s.Clock()).quietTo = h.At
+		s.doubtSource(c).quietTo = h.At
 	}
 }
 
@@ -193,10 +191,9 @@ func (s *State) passTime(t *team, open int64) {
 			}
 		}
 	}
-	t.doubts = slices.DeleteFunc(
-		t.doubts,
-		func(d *doubt) bool { return d.closed && !s.timer(d.horizon).awaits(d.lastFailure) },
-	)
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		return d.closed && !s.timer(d.horizon).awaits(d.lastFailure)
+	})
 }
 
 // noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
@@ -274,64 +271,6 @@ func (d *doubt) via() uint32 {
 	return d.source.via()
 }
 
-// giveUp ends at once those of a tenant's doubts that match.
-func (s *State) giveUp(t *team, matches func(*doubt) bool) {
-	waits := s.waitsOf(t, matches)
-	for i := range waits {
-		waits[i].Until = s.now
-		t.givenUp = slices.DeleteFunc(t.givenUp, func(old Wait) bool { return old.compareCause(waits[i]) == 0 })
-	}
-	t.givenUp = mergeWaits(t.givenUp, waits)
-	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
-		if matches(d) && !d.closed && d.source != nil {
-			d.source.verdict = judgedForGood
-		}
-		return matches(d)
-	})
-}
-
-// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited
-// either.
-func (s *State) giveUpSource(t *team, name string) {
-	named := t.source(name, "")
-	wasSilent := named != nil && t.openDoubt(named) != nil
-	s.giveUp(t, func(d *doubt) bool {
-		return d.source != nil && (d.source.name == name || (wasSilent && d.source == t.whole()))
-	})
-}
-
-// applyGivenUp takes a leader's word that sources are no longer worth waiting for.
-func (s *State) applyGivenUp(serials []uint64) {
-	for _, serial := range slices.Backward(serials) { // A tenant's named sources come first, so that they are the ones named.
-		c := s.sources[serial]
-		if c == nil || c.team.openDoubt(c) == nil {
-			continue
-		}
-		if named := c.team.source(c.name, ""); named != nil && c.team.openDoubt(named) != nil {
-			s.giveUpSource(c.team, c.name)
-		} else { // Other senders of the source get through, and this one may just have been given a new token.
-			s.closeDoubt(c.team, c.team.openDoubt(c), s.now)
-		}
-	}
-}
-
-// Hopeless returns, in order, the serial numbers of the sources that have used up their tenant's patience, or whose
-// expired token has been deleted. A leader logs them, since applying the log must not depend on the catalog.
-func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(token string) bool) (serials []uint64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, t := range s.doubting {
-		for _, d := range t.doubts {
-			c := d.source
-			if c != nil && !d.closed && (d.waited >= patienceOf(t.Tenant) || (c.token != "" && isDeleted(c.token))) {
-				serials = append(serials, c.serial)
-			}
-		}
-	}
-	slices.Sort(serials)
-	return serials
-}
-
 // trouble says which series a doubt holds. Silent senders may have gained series meanwhile, which have never been seen.
 func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
@@ -372,56 +311,4 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 	}
 	own.Waits = s.waitsOf(t, func(*doubt) bool { return true })
 	return o.Merge(own)
-}
-
-// waitsOf describes the open doubts that match.
-func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
-	for _, d := range t.doubts {
-		if !d.closed && matches(d) {
-			waits = mergeWaits(waits, []Wait{s.waitOf(d, t.Terms)})
-		}
-	}
-	return waits
-}
-
-func (s *State) waitOf(d *doubt, t Terms) Wait {
-	w := Wait{Reason: ReasonSourceSilent, Since: d.began, Trouble: d.trouble(t, s.Clock())}
-	c := d.source
-	if c == nil {
-		w.Reason = ReasonLostWithNodes
-		w.Nodes, w.Zones = s.describeCutoff(d.lost)
-		return w
-	}
-	if w.Source, w.Token = c.name, c.token; c.token != "" {
-		w.Reason = ReasonTokenExpired
-	}
-	if in := s.awayAt(c.onlyNode()); in != nil {
-		w.Nodes = []string{in.Name}
-	}
-	if !s.isBlocked(c) {
-		w.patientSince = s.now - d.waited
-	}
-	return w
-}
-
-// declareDead takes an operator's word that nodes which are away have died, and the senders that were lost with them
-// too.
-func (s *State) declareDead(nodes []rpc.NodeID) {
-	isDeclared := func(in *Intake) bool { return in != nil && slices.Contains(nodes, in.ID) }
-	for _, t := range s.teams {
-		for _, c := range t.sources {
-			if isDeclared(s.awayAt(c.onlyNode())) {
-				s.giveUpSource(t, c.name)
-			}
-		}
-		s.giveUp(t, func(d *doubt) bool {
-			return d.lost != nil && !d.closed &&
-				!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
-		})
-	}
-	for i := range s.intakes {
-		if in := &s.intakes[i]; in.Away && isDeclared(in) {
-			in.LostAt = 0
-		}
-	}
 }

@@ -102,3 +102,33 @@ func withoutWhole(waits []Wait) []Wait {
 		return isNamed && w.Reason == ReasonSourceSilent && w.Source == ""
 	})
 }
+
+// waitsOf describes the open doubts that match.
+func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
+	for _, d := range t.doubts {
+		if !d.closed && matches(d) {
+			waits = mergeWaits(waits, []Wait{s.waitOf(d, t.Terms)})
+		}
+	}
+	return waits
+}
+
+func (s *State) waitOf(d *doubt, t Terms) Wait {
+	w := Wait{Reason: ReasonSourceSilent, Since: d.began, Trouble: d.trouble(t, s.Clock())}
+	c := d.source
+	if c == nil {
+		w.Reason = ReasonLostWithNodes
+		w.Nodes, w.Zones = s.describeCutoff(d.lost)
+		return w
+	}
+	if w.Source, w.Token = c.name, c.token; c.token != "" {
+		w.Reason = ReasonTokenExpired
+	}
+	if in := s.awayAt(c.onlyNode()); in != nil {
+		w.Nodes = []string{in.Name}
+	}
+	if !s.isBlocked(c) {
+		w.patientSince = s.now - d.waited
+	}
+	return w
+}

@@ -1,0 +1,89 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// This file ends the doubts whose senders are taken for dead: by patience, by a release, or on an operator's word.
+
+// giveUp ends at once those of a tenant's doubts that match.
+func (s *State) giveUp(t *team, matches func(*doubt) bool) {
+	waits := s.waitsOf(t, matches)
+	for i := range waits {
+		waits[i].Until = s.now
+		t.givenUp = slices.DeleteFunc(t.givenUp, func(old Wait) bool { return old.compareCause(waits[i]) == 0 })
+	}
+	t.givenUp = mergeWaits(t.givenUp, waits)
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		if matches(d) && !d.closed && d.source != nil {
+			d.source.verdict = judgedForGood
+		}
+		return matches(d)
+	})
+}
+
+// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited
+// either.
+func (s *State) giveUpSource(t *team, name string) {
+	named := t.source(name, "")
+	wasSilent := named != nil && t.openDoubt(named) != nil
+	s.giveUp(t, func(d *doubt) bool {
+		return d.source != nil && (d.source.name == name || (wasSilent && d.source == t.whole()))
+	})
+}
+
+// applyGivenUp takes a leader's word that sources are no longer worth waiting for.
+func (s *State) applyGivenUp(serials []uint64) {
+	for _, serial := range slices.Backward(serials) { // A tenant's named sources come first, so that they are the ones named.
+		c := s.sources[serial]
+		if c == nil || c.team.openDoubt(c) == nil {
+			continue
+		}
+		if named := c.team.source(c.name, ""); named != nil && c.team.openDoubt(named) != nil {
+			s.giveUpSource(c.team, c.name)
+		} else { // Other senders of the source get through, and this one may just have been given a new token.
+			s.closeDoubt(c.team, c.team.openDoubt(c), s.now)
+		}
+	}
+}
+
+// Hopeless returns, in order, the serial numbers of the sources that have used up their tenant's patience, or whose
+// expired token has been deleted. A leader logs them, since applying the log must not depend on the catalog.
+func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(token string) bool) (serials []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, t := range s.doubting {
+		for _, d := range t.doubts {
+			c := d.source
+			if c != nil && !d.closed && (d.waited >= patienceOf(t.Tenant) || (c.token != "" && isDeleted(c.token))) {
+				serials = append(serials, c.serial)
+			}
+		}
+	}
+	slices.Sort(serials)
+	return serials
+}
+
+// declareDead takes an operator's word that nodes which are away have died, and the senders that were lost with them
+// too.
+func (s *State) declareDead(nodes []rpc.NodeID) {
+	isDeclared := func(in *Intake) bool { return in != nil && slices.Contains(nodes, in.ID) }
+	for _, t := range s.teams {
+		for _, c := range t.sources {
+			if isDeclared(s.awayAt(c.onlyNode())) {
+				s.giveUpSource(t, c.name)
+			}
+		}
+		s.giveUp(t, func(d *doubt) bool {
+			return d.lost != nil && !d.closed &&
+				!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
+		})
+	}
+	for i := range s.intakes {
+		if in := &s.intakes[i]; in.Away && isDeclared(in) {
+			in.LostAt = 0
+		}
+	}
+}
