@@ -15,6 +15,9 @@ import (
 // timeTimeout bounds how old an answer about the time can be.
 const timeTimeout = 500 * time.Millisecond
 
+// timelineLasts is how long an intake goes by a timeline that it was told. The time since must not pass for a leap.
+const timelineLasts = 30 * second
+
 // A toldTime is the answer to methodTime.
 type toldTime struct {
 	Now int64 `json:"now"`
@@ -85,6 +88,8 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
 	switch {
 	case p.cfg.Placement == nil:
+		return nil
+	case p.cfg.Time.hasIntake.Load() && p.cfg.Time.timeline().Now != 0 && p.mono()-p.toldAt < timelineLasts:
 		return nil
 	case !hasReplicas:
 		return slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())
