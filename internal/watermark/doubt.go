@@ -67,7 +67,7 @@ func (s *State) doubtSource(c *source) *doubt {
 	d := c.team.openDoubt(c)
 	if d == nil {
 		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never}
-		s.beginDoubt(c.team, d, clock)
+		s.beginDoubt(c.team, d)
 	}
 	return d
 }
