@@ -169,8 +169,8 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: &c.clock,
-		Time: n.time,
+		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} },
+		Network: n, Clock: &c.clock, Time: n.time,
 	})
 	c.nodes = append(c.nodes, n)
 	return []func(context.Context) error{n.service.Run, recorder.Run}

@@ -28,6 +28,7 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 		return nil
 	}
 	return limits.Refuse(limits.ClockAhead, 10*time.Second,
-		"its points are too far in the future, by up to %s: this node's time is %s; check the sender's clock and the node's",
+		"its points are too far in the future, by up to %s: this node's time is %s; "+
+			"check the sender's clock and the node's",
 		points.Newest.Round(time.Second), now.UTC().Format(time.RFC3339))
 }
