@@ -24,7 +24,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // The short retention stands for the default of 15 days, and the wait for a backup that is some weeks old.
@@ -86,6 +85,9 @@ func TestAnOldCopyOfAClusterOverwritesNothingNewerInTheBucket(t *testing.T) {
 	for _, name := range catalogs {
 		runFor(t, fresh, time.Minute, nil, "restore --from-bucket file://"+bucket+" --cluster-id "+filepath.Base(name))
 	}
+	_, complete, _ := countOnce(fresh, "a", "m[1h]")
+	require.False(t, complete, "the old disk has found that it lacks points, and the restore brings that mark")
+	acceptLoss(t, []*localcluster.Node{fresh})
 	assert.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"), "the points of the tenant that is newer than the copy")
 	a.url = fresh.URL
 	assert.Contains(t, a.call("GET", "/prometheus/config/v1/rules", "").body, "Newer")
@@ -197,10 +199,7 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	require.NoError(t, copied.RestoreDisk(disk))
 	require.NoError(t, copied.Restart(patiently(t)))
 	writeHosts(t, copied, "a", "rehearsal", 10, time.Now())
-	eventually(t, func(t *assert.CollectT) {
-		lists, _ := filepath.Glob(bucket + "/*/0000/*saved.list")
-		require.Len(t, block.LatestLists(baseNames(lists)), 2)
-	})
+	awaitObject(t, copied.Log(), "this node may be a copy")
 	copied.Kill()
 	time.Sleep(12 * time.Second)
 	markers, _ := filepath.Glob(bucket + "/*/shared")
@@ -296,7 +295,8 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 	awaitRestorable(t, s, "100 points")
 	c.Kill()
 	entries := regexp.MustCompile(`(?s)<Contents>.*?</Contents>`)
-	for name, hidden := range map[string]string{"listing": "/0000/", "list of blocks": "saved.list", "documents": "/documents/"} {
+	cases := map[string]string{"listing": "/0000/", "list of blocks": "/head", "documents": "/documents/"}
+	for name, hidden := range cases {
 		t.Run(name, func(t *testing.T) {
 			s.set(func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
 				switch {
