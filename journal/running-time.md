@@ -26,7 +26,7 @@ harmless, since each replica has always had its own cutoff. At 256 leaps the old
 with so many more of them, the closest would in time be the recent ones.
 
 `TestNoStepsExpireAPointEarly` replays 200 histories of 1,000 ticks against the true time, with true stops and with steps
-of two minutes to two years.
+of two minutes to two years. It fails with the old threshold of 15 minutes.
 
 ## The future: ask the sender's own clocks
 
@@ -52,4 +52,5 @@ any of its points is due. Storing the points instead would put off a resharding 
   [K30](bugs/k30-future-point-after-a-restart.md).
 - A date that is ahead for a whole retention is believed, even if no sender shares it. The votes used to prevent that
   ([K13](bugs/k13-wrong-date-for-six-hours.md)).
+- We expected to save 150 lines of the program, and added about 140.
 - Each live request takes one more lock, for a table of at most 32,768 senders. That was not measured.

@@ -12,5 +12,6 @@
 | `TestAPointFromTheFutureIsStillRejected` and `TestARestartedClusterStillRejectsAPointFromTheFuture` | Renamed. A lone point must get 503 | That is the new S1. Beside a current point it must still get 400. |
 | `TestARestartedNodeRejectsNoPointOfABacklogThatOutrunsItsClock` | Expects the new message | The status is the same. |
 | `TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime` | Removes no file | There is none. |
+| G16 in `test/promises/judge.py` | Allows `clock_ahead` for a write that has no good point | The new story `fast-sender` broke G16 by the very 503 that S1 now demands. |
 
 Second reading: pending.

@@ -125,7 +125,8 @@ class Judge:
             limited = w.get("error", "").startswith("max_") or w.get("limited")
             if w["tenant"] in self.caps and not w.get("new") and w["status"] > 0:
                 self.check("L1 L2", not w.get("error", "").startswith("max_series"), w, "existing series were refused for max_series", what)
-            if self.sound(w, after=0) and not limited and not self.onset(w):
+            only_future = not w["points"] and w.get("error", "").startswith("clock_ahead")
+            if self.sound(w, after=0) and not (limited or only_future) and not self.onset(w):
                 self.check("G16", done(w) or w["status"] == 400 or not self.sound(w), w, "a write was refused 10 s after a fault began, with a majority", what)
         for tenant, cap in self.caps.items():
             acked = {s for s, ts in self.points[tenant].items() if any(a for x in ts.values() for _, _, a in x)}
