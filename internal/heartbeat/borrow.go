@@ -15,7 +15,7 @@ import (
 // timeTimeout bounds how old an answer about the time can be.
 const timeTimeout = 500 * time.Millisecond
 
-// timelineLasts is how long an intake goes by a timeline that it was told. The time since must not pass for a leap.
+// timelineLasts is how far from its time an intake lets a borrowed timeline get. That must not pass for a leap.
 const timelineLasts = 30 * second
 
 // A toldTime is the answer to methodTime.
@@ -89,7 +89,7 @@ func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
 	switch {
 	case p.cfg.Placement == nil:
 		return nil
-	case p.cfg.Time.hasIntake.Load() && p.cfg.Time.timeline().Now != 0 && p.mono()-p.toldAt < timelineLasts:
+	case p.cfg.Time.hasIntake.Load() && abs(p.cfg.Time.Now().UnixMilli()-p.cfg.Time.timeline().Now) < timelineLasts:
 		return nil
 	case !hasReplicas:
 		return slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())
