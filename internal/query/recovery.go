@@ -42,6 +42,7 @@ func (r *read) coverRecoveries() {
 		if rec.At+scan.FurthestAhead.Milliseconds() < r.cutoff() {
 			continue
 		}
+		r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, rec.At)
 		if r.options.Background || r.acceptsLoss(rec.At) {
 			continue
 		}

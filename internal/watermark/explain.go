@@ -223,8 +223,12 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 
 func (s *State) explainDoubts(t Terms) (causes []Cause) {
 	for _, d := range s.doubtsOf(t.Tenant) {
+		mark := d.from.watermark(t)
+		if d.closed { // It does not end while the same senders are silent again.
+			d = cmp.Or(s.teams[t.Tenant].openDoubt(d.source), d)
+		}
 		w := s.waitOf(d, t).ForTenant()
-		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: d.from.watermark(t)}
+		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: mark}
 		switch {
 		case d.closed:
 			c.Reason = ReasonSourceBack
