@@ -13,6 +13,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
+- [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The harness of CI](the-harness-of-ci.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)

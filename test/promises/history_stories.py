@@ -3,7 +3,7 @@ import os, pathlib, shutil, signal, subprocess, threading, time
 from cluster import now, until
 from load import DAY, Load, Tenant, encode, key, key_of
 from steps import ask, die, fill, ms, sure, together
-from stories import story
+from stories import Run, story
 
 
 @story
@@ -148,6 +148,18 @@ def downsampled_apart(run):
         near = len(guesses) == len(truths) == len(turns) and all(abs(g / t - 1) < 0.01 for g, t in zip(guesses, truths))
         run.claim("O7 Q9", near, "an estimate loses no increase and counts none twice" + f": {guesses}, not {truths}" * (not near))
     moved.read(c.nodes[0], "points", {}, start, end)
+
+
+@story
+def fast_sender(run: Run) -> None:
+    """No faults. A sender is an hour ahead, at first alone, and then in a queue that has current points too."""
+    c = run.cluster()
+    c.form(3)
+    shop, node = Tenant(c, "shop"), c.nodes[0]
+    future = [[key("fast_x", host="h0"), ms() + 3600_000, 1.0]]
+    run.claim("S1", shop.write(node, [], bad=future).status == 503, "a lone point from the future is to be sent again")
+    sure(lambda: shop.write(node, [[key("right_x", host="h1"), ms(), 1.0]]))
+    run.claim("S1", shop.write(node, [], bad=future).status == 400, "a point from the future stops no shared queue")
 
 
 @story
