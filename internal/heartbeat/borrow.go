@@ -23,6 +23,8 @@ type toldTime struct {
 	Now int64 `json:"now"`
 	// Recorded is the timeline of the node's partitions.
 	Recorded timeline.Timeline `json:"recorded,omitzero"`
+	// Unvouched says that no senders agree with Now.
+	Unvouched bool `json:"unvouched,omitempty"`
 	// WallAhead is how far the machine's clock is ahead of Now.
 	WallAhead int64 `json:"wall_ahead,omitempty"`
 	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
@@ -35,6 +37,7 @@ type toldTime struct {
 func (t *NodeTime) tell() toldTime {
 	now, mono := t.Now().UnixMilli(), t.mono()
 	told := toldTime{Now: now, Recorded: t.timelineOfReplicas(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
+	told.Unvouched = !t.vouched.Load()
 	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
 	if at := t.steppedAt.Load(); at != 0 {
 		told.Tried = mono - at
@@ -75,6 +78,9 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 		return // The last answer stands.
 	}
 	p.toldAt = p.mono()
+	if len(p.voices) == 0 {
+		t.vouched.Store(!told.Unvouched)
+	}
 	if !hasReplicas && told.Recorded.Now != 0 {
 		t.recorded.Store(&told.Recorded)
 	}
@@ -86,10 +92,14 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 
 // lenders returns the nodes that may be asked for the time. There are none if heartbeats bring it.
 func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
+	line := p.cfg.Time.timeline()
+	needsSenders := len(p.voices) == 0 && p.cfg.Time.hasIntake.Load() && line.Earliest() < line.Now
 	switch {
 	case p.cfg.Placement == nil:
 		return nil
-	case p.cfg.Time.hasIntake.Load() && abs(p.cfg.Time.Now().UnixMilli()-p.cfg.Time.timeline().Now) < timelineLasts:
+	case needsSenders && p.mono()-p.toldAt >= minute:
+		return p.cfg.Placement.Replicas(0) // Acks do not say whether senders share a leap.
+	case p.cfg.Time.hasIntake.Load() && abs(p.cfg.Time.Now().UnixMilli()-line.Now) < timelineLasts:
 		return nil
 	case !hasReplicas:
 		return slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())

@@ -2,6 +2,7 @@ package heartbeat
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ type NodeTime struct {
 	// replicas are the node's, once it has a Proposer.
 	replicas atomic.Pointer[Replicas]
 	doubt    atomic.Pointer[error]
+	// vouched says that senders agree with the cluster's time.
+	vouched atomic.Bool
 	// hasIntake says that a Sender keeps own. Otherwise the Proposer does.
 	hasIntake atomic.Bool
 	// steppedAt is that of the intake's clock while a step is on trial, and otherwise zero.
@@ -80,10 +83,19 @@ func (t *NodeTime) offset() int64 {
 // destroyed or refused for its age goes by this, which counts the time that the cluster has run, and not by Now.
 func (t *NodeTime) Ago(age time.Duration) int64 {
 	line := t.timeline()
-	if line.Now != 0 {
-		line = line.Then(t.Now().UnixMilli())
+	if line.Now == 0 {
+		return math.MinInt64
 	}
-	return line.Ago(age)
+	return min(line.Then(t.Now().UnixMilli()).Ago(age), t.Earliest().Add(-age).UnixMilli())
+}
+
+// Earliest is Now if senders agree with that, and otherwise the time without its long leaps. Running alone cannot
+// protect the points of the true time under a date that stays ahead, since they seem old as they arrive.
+func (t *NodeTime) Earliest() time.Time {
+	if t.vouched.Load() {
+		return t.Now()
+	}
+	return time.UnixMilli(t.timeline().Then(t.Now().UnixMilli()).Earliest())
 }
 
 // LeaptOver is that of the cluster's timeline.

@@ -217,3 +217,35 @@ func TestANodeWithoutReplicasLearnsOfALeap(t *testing.T) {
 		})
 	}
 }
+
+// The date stays ahead for twice the retention. The last node has no replicas.
+func TestADateThatStaysAheadExpiresPointsOnlyIfSendersShareIt(t *testing.T) {
+	const leap, retention = 31 * 24 * time.Hour, 2 * time.Minute
+	for name, senders := range map[string][]time.Duration{"nobody": nil, "one of three": {leap, 0, 0}, "all": {leap}} {
+		for _, intake := range []bool{true, false} {
+			bubble.Test(t, func(t *testing.T) {
+				c := newCluster(t, 4, 1, func(c *cluster) {
+					c.partitions[0].replicas, c.nodes[3].intake = c.nodes[:3], intake
+				})
+				c.sendToAll(c.nodes[:3], 10*sec)
+				for _, n := range c.nodes {
+					n.kill()
+				}
+				for _, n := range c.nodes {
+					n.skew.Store(int64(leap))
+					n.start()
+				}
+				for range 2 * retention / (10 * sec) {
+					c.run(10 * sec)
+					for _, ahead := range senders {
+						c.nodes[0].accept(ahead)
+					}
+				}
+				for _, n := range c.nodes {
+					byDate := n.time.Ago(retention) > time.Now().Add(timeline.Grace).UnixMilli()
+					require.Equal(t, name == "all", byDate, "%s, node %d, intake: %t", name, n.id, intake)
+				}
+			})
+		}
+	}
+}

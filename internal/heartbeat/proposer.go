@@ -364,6 +364,10 @@ func (p *Proposer) findTime(mono int64, recorded timeline.Timeline) verdict {
 	if len(p.arrivals) > 0 {
 		p.offset = v.now - mono
 	}
+	if len(p.voices) > 0 { // Otherwise that is borrowed with the time.
+		hasSenders := func(v voice) bool { return v.senders == sendersAgree }
+		t.vouched.Store(slices.ContainsFunc(near(p.voices, v.now), hasSenders))
+	}
 	t.cluster.Store(v.now - mono)
 
 	var doubt error

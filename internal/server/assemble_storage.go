@@ -33,6 +33,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	}
 	store := shard.New(shard.Config{
 		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
+		Earliest: n.time.Earliest,
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()

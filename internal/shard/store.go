@@ -76,6 +76,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Clock   clock.Clock
+	// Earliest returns a time that has surely come. No point expires by a later one. The default is the Clock's.
+	Earliest func() time.Time
 	// Retention says how long a tenant's points are kept. It must return 0, which
 	// keeps them, whenever it is in doubt.
 	Retention func(tenant string) time.Duration
@@ -125,6 +127,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
+	}
+	if cfg.Earliest == nil {
+		cfg.Earliest = cfg.Clock.Now
 	}
 	if cfg.Retention == nil {
 		cfg.Retention = func(string) time.Duration { return 0 }

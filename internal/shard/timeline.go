@@ -28,5 +28,5 @@ func (sh *Shard) cutoff(retention time.Duration, sureTime int64) int64 {
 	if sureTime != 0 {
 		cutoff = max(cutoff, sureTime-retention.Milliseconds())
 	}
-	return min(cutoff, sh.store.cfg.Clock.Now().UnixMilli()-retention.Milliseconds())
+	return min(cutoff, sh.store.cfg.Earliest().UnixMilli()-retention.Milliseconds())
 }

@@ -96,6 +96,18 @@ func (l Timeline) Ago(age time.Duration) int64 {
 	return min(at, l.Now-age.Milliseconds())
 }
 
+// Earliest returns what the clock would show without its long leaps, apart from the grace.
+func (l Timeline) Earliest() int64 {
+	grace := Grace.Milliseconds()
+	earliest := l.Now + grace
+	for _, leap := range l.Leaps {
+		if length := leap.To - leap.From; length > grace {
+			earliest -= length
+		}
+	}
+	return min(earliest, l.Now)
+}
+
 // IsUndoneBy reports whether a time is about what the clock would show without its last long leap.
 func (l Timeline) IsUndoneBy(now int64) bool {
 	grace := Grace.Milliseconds()
