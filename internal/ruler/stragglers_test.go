@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -48,5 +49,31 @@ func TestAResolutionThatArrivesLateEndsALaterPageForFiveSecondsAtMost(t *testing
 			w.runTo(900)
 			assert.False(t, firing(), "seed %d: a missed resolution", seed)
 		})
+	}
+}
+
+// The leader has led for long, and has had the resolution taken at its second try, so it need not repeat that page.
+func TestANewLeaderMendsWhatItsPredecessorsResolutionEnds(t *testing.T) {
+	for arrival, moves := range map[int]bool{815: true, 825: false, 835: true, 845: false} {
+		history := func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-650=1 650-700=9 700-750=1 750-1000=9`)
+			w.load(highGroup, 0)
+			w.runTo(705)
+			w.fail("posts", true)
+			w.runTo(720)
+			w.fail("posts", false)
+			if moves {
+				w.load(`{name: new, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 1)
+				w.delete("g")
+			}
+			w.runTo(800)
+			w.elect(0, 2, false)
+			w.runTo(arrival)
+			w.arrive()
+			const mended = `High{host="a"} resolved.*\n.*High{host="a"} fires`
+			assert.Regexp(t, mended, w.runTo(arrival+5))
+		}
+		t.Run(fmt.Sprint(arrival, ", moves: ", moves), func(t *testing.T) { bubble.Test(t, history) })
 	}
 }

@@ -173,7 +173,8 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if state, ok := idle(route{tenant: tenant}); ok {
-			op, lost := d.Client.discardable(pages, destinations, now, stillRepeated)
+			isNeeded := func(page *rulestate.Page) bool { return stillRepeated(page) || d.mayStraggle(tenant, page) }
+			op, lost := d.Client.discardable(pages, destinations, now, isNeeded)
 			op.Pages = append(op.Pages, spent...)
 			if report, due := d.dueReport(tenant, &state.reportTimer, all); due {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, report) })

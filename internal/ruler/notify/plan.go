@@ -147,7 +147,9 @@ func leastShown(page *rulestate.Page, bound time.Duration) time.Duration {
 }
 
 // discardable returns the pages that can be discarded or settled, and how many of them no destination has heard of.
-func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, stillRepeated func(*rulestate.Page) bool) (d rulestate.Discard, lost int) {
+func (c *Client) discardable(
+	pages []*rulestate.Page, destinations []string, now int64, isNeeded func(*rulestate.Page) bool,
+) (d rulestate.Discard, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
@@ -165,7 +167,7 @@ func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now
 			}
 		}
 		done := page.Settled || finished == len(destinations) || (old && finished+untold == len(destinations))
-		if done && !stillRepeated(page) {
+		if done && !isNeeded(page) {
 			d.Pages = append(d.Pages, page.ID)
 			continue
 		}

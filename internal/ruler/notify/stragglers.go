@@ -55,14 +55,14 @@ func (d *Dispatcher) watchStragglers(ctx context.Context, a audience, pages []*r
 	}
 }
 
-// inheritStragglers takes the resolutions of rules that are gone to be on their way from an earlier leader.
+// inheritStragglers takes the resolution of every page that has ended to be on their way from an earlier leader.
 func (d *Dispatcher) inheritStragglers(ctx context.Context) {
 	for _, tenant := range d.State.Paging() {
 		for _, destination := range slices.DeleteFunc(slices.Clone(d.Client.Destinations(tenant)), IsPager) {
 			to := d.Client.destinationID(destination)
 			pages := slices.DeleteFunc(d.State.Pages(tenant), func(page *rulestate.Page) bool {
 				_, taken := page.Delivery(to)
-				return !taken || page.EndsAt == 0 || d.State.HasRule(page.Rule)
+				return !taken || page.EndsAt == 0
 			})
 			d.watchStragglers(ctx, audience{tenant, to}, pages)
 		}
@@ -89,6 +89,18 @@ func (d *Dispatcher) mend(ctx context.Context, a audience) {
 			})
 		})
 	}
+}
+
+// mayStraggle reports whether a page's resolution may still arrive. The page is kept for as long, since it is all that
+// tells a new leader so.
+func (d *Dispatcher) mayStraggle(tenant string, page *rulestate.Page) bool {
+	s := &d.stragglers
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(page.Deliveries, func(delivery rulestate.Delivery) bool {
+		late, ok := s.own[audience{tenant, delivery.To}][string(page.Labels)]
+		return ok && late.page.ID == page.ID && late.until > d.Clock.Mono()
+	})
 }
 
 func (s *stragglers) onTheirWay(a audience, mono time.Duration) (pages []*rulestate.Page) {
