@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestASenderWithAFastClockIsDelayedAndHoldsNothing(t *testing.T) {
@@ -30,5 +32,48 @@ func TestAFastAgentDoesNotStopTheQueueThatItShares(t *testing.T) {
 		c.post("late", backlog, early).is(t, 400, "too far in the future")
 		c.post("late", early).is(t, 400, "too far in the future")
 		c.expect("late", 5, 1)
+	})
+}
+
+// A relay has one queue, which a fast agent's batch heads as the node first hears of it.
+func TestTheHostsBehindAFastAgentsBatchGetThroughOrAreAwaited(t *testing.T) {
+	if knownbug.Open(t, "K371", "its hosts can page") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		early := hosts("early", 0, 1, time.Now().Add(24*time.Hour), 9)
+		for range 20 {
+			if c.post("team", early).Code != 503 || c.holds("team") != "" {
+				return
+			}
+		}
+		require.Fail(t, "the relay has stood for a minute, and its hosts can page")
+	})
+}
+
+// holdsAfterAJump has a tenant's only agent scrape 100 hosts, pause, and go on with a clock that is an hour ahead.
+func (c *cluster) holdsAfterAJump(pause time.Duration) string {
+	scrape := func(ahead time.Duration) {
+		for range 48 {
+			c.post("team", hosts("up", 0, 100, time.Now().Add(ahead), 1))
+			time.Sleep(5 * time.Second)
+		}
+	}
+	scrape(0)
+	time.Sleep(pause)
+	scrape(time.Hour)
+	return c.holds("team")
+}
+
+func TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) { require.Empty(t, c.holdsAfterAJump(0)) })
+}
+
+func TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent(t *testing.T) {
+	if knownbug.Open(t, "K373", "it is called silent") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		require.Regexp(t, "^$|clock", c.holdsAfterAJump(3*time.Minute), "it is called silent")
 	})
 }

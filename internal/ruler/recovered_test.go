@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
@@ -73,6 +74,25 @@ func TestAfterALossOnlyTheAbsencesThatGoOnPage(t *testing.T) {
 		assert.NotContains(t, pages, `Dead{host="a"} fires`, "a false page")
 		assert.Len(t, regexp.MustCompile(recoveredAlert+`.* (fires|resolved)`).FindAllString(pages, -1), 2)
 		assert.Len(t, w.nodes[0].replicas[0].state.Pages("acme"), 1, "only the page of host b is left")
+	})
+}
+
+// The host never missed a point, but those from 200 s to the recovery are lost.
+func TestALongRangeOverLostPointsDoesNotPage(t *testing.T) {
+	if knownbug.Open(t, "L374", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`up{host="a"} 0-200=1` + "\n" + `up{host="a"} 600-2000=1`)
+		const few = `count_over_time(up[3m]) < 2 * count_over_time(up[1m]) and count_over_time(up[1h] offset 3m)`
+		w.load(`{name: g, interval: 10s, rules: [{alert: Few, expr: '`+few+`'}]}`, 0)
+		require.NotContains(t, w.runTo(200), "Few")
+		w.elect(0, 9, false)
+		w.runTo(600)
+		w.recovered[1].Store(time.Now().UnixMilli())
+		w.elect(0, 0, false)
+		assert.NotContains(t, w.runTo(800), `Few{host="a"} fires`, "a false page")
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many histories to replay")
@@ -105,4 +107,26 @@ func TestASenderThatIsFarAheadLosesOneMinuteInEachLongestWait(t *testing.T) {
 	}
 	q.flush(j, 0, 9*LongestWait, 100)
 	require.Equal(t, 8, q.rejected, "the time that it was away does not count")
+}
+
+// Thirty nodes start an hour slow. A load balancer deals out the requests that have piled up in that hour.
+func TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint(t *testing.T) {
+	if knownbug.Open(t, "K372", "a good point is rejected") {
+		return
+	}
+	for seed := range *seeds {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var nodes [30]*Judge
+		for i := range nodes {
+			nodes[i] = NewJudge()
+		}
+		var q queue
+		for at := -maxAge; at < time.Hour; at += interval {
+			q.unsent = append(q.unsent, at)
+		}
+		for range len(q.unsent) {
+			q.flush(nodes[random.IntN(len(nodes))], 0, 0, 1)
+		}
+		require.Zero(t, q.rejected, "seed %d: a good point is rejected", seed)
+	}
 }
