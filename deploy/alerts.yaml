@@ -88,6 +88,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: Points keep arriving after their rules have been evaluated.}
 
+      - alert: TidemarkDeltasRepeated
+        expr: sum by (job) (rate(tidemark_intake_repeated_delta_requests_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Equal deltas keep being taken for retries, so some counts are probably too low."}
+
       - alert: TidemarkMemoryHigh
         expr: tidemark_memory_used_bytes / tidemark_memory_limit_bytes > 0.7
         for: 10m

@@ -42,3 +42,10 @@ Our first version then sent `[FIRING:101]` for 5,000 alerts, which is a wrong an
 ## What is left
 
 vmalert's fields of a single rule, `debug` and `update_entries_limit`, are still refused by name. An outside Alertmanager's `Retry-After` is not read.
+
+## How it was attacked
+
+- **Rule files.** We applied 33 to a real node: with byte order marks, UTF-16, anchors, empty entries and odd names, as Helm and kubectl print them, and with vmalert's fields. All that promtool takes were taken, and then showed no difference. Seven that promtool refuses were refused too. An empty `for` or `interval` is refused without its line.
+- **Templates.** Of 19, 17 expanded as in promtool. One had a malformed format. The other matched against `[\pL\pN._-]{1,253}`, which is more work than a template may do.
+- **Receivers.** A webhook and Slack followed 307 or 308. A loop and a 308 that led to a login both showed as failing. A webhook, Slack, Teams and Discord waited for `Retry-After`, the first also for a date. A fraction there is ignored. Groups of 3,000 alerts reached a webhook, Slack and PagerDuty, and both titles had the true count.
+- **A forgotten template file** is still accepted if its pattern has no folder, as `*.tmpl` has none.

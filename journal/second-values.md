@@ -63,3 +63,11 @@ They get 400 where they used to lose values in silence. A restore carries the se
 - Telegraf sends `uptime_format` in every flush. Strings now get 400 only if a request has nothing else.
 - We sent 93 variants of a file of line protocol and one of OTLP's JSON, as people might save them. None that kept the content was misread. Those that the formats forbid got 400, with a line and column or the series.
 - A Collector's default batch is 8,192 points. As histograms with 35 resource attributes that was 2.6 MB, and got 413 for decoding to over 128 MiB. That limit now rises with the node's memory. A node of 8 GiB took four such requests in 1.3 to 3.0 s each, but its memory peaked at 4.3 GiB. One of 4 GiB took the first, and gave 503 and 413 for the others. The cure would be to share a resource's labels among its series, which is not built.
+
+## How it was attacked
+
+Seven real Prometheus servers wrote to one node for about 40 s: one alone, an agent, a pair on remote write 2.0, one that federated the first, and a pair without a replica label. Their targets flapped, dropped series, repeated lines, and stamped points, one of them with a new value for an old time. Each server was killed or stopped, started again, and reloaded.
+The first five got no 400. Neither did imports of the first one's snapshot and folder, over what it had written.
+
+The pair without a label got 400 for about half of its samples, since two servers with the same configuration scrape in the same millisecond. The message told it to add any label, which would have doubled every sum. It now names the replica label.
+A Collector's large batch is still refused, which is [Y350](bugs/y350-a-collectors-full-batch-of-histograms.md). We ran no SDK, Influx client or restore.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
@@ -96,6 +97,7 @@ type node struct {
 	store     *shard.Store
 	set       *partition.Set
 	service   *intake.Service
+	metrics   *prometheus.Registry
 	memory    *budget.Budget
 	scheduler *scheduler.Scheduler
 
@@ -163,9 +165,10 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	nodeMemory := budget.New(&c.clock, memory, func() int64 { return memory - c.used.Load() })
 	n.memory = nodeMemory
 	n.scheduler = scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size)
+	n.metrics = prometheus.NewRegistry()
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock,
+		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{

@@ -122,3 +122,19 @@ func TestWhatSendersAreToldIsWhatIsStored(t *testing.T) {
 		}
 	})
 }
+
+func TestOperatorsCanCountTheWarningsAboutRepeatedDeltas(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		delta := otlpDelta{"a", 1, time.Now().UnixNano(), 30}
+		for range 3 {
+			c.export("team", delta).is(t, 200, "")
+		}
+		families, err := c.nodes[0].metrics.Gather()
+		require.NoError(t, err)
+		counts := map[string]float64{}
+		for _, family := range families {
+			counts[family.GetName()] = family.Metric[0].GetCounter().GetValue()
+		}
+		require.Equal(t, 2.0, counts["tidemark_intake_repeated_delta_requests_total"])
+	})
+}

@@ -73,7 +73,7 @@ type Request struct {
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
-	// Warning, unless empty, is for the sender's log.
+	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
 }
 

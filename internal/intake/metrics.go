@@ -15,6 +15,7 @@ type metrics struct {
 	requests       *prometheus.CounterVec
 	accepted       prometheus.Counter
 	live, backfill prometheus.Counter
+	repeatedDeltas prometheus.Counter
 	seconds        prometheus.Histogram
 }
 
@@ -33,6 +34,10 @@ func newMetrics(registerer prometheus.Registerer, queue *scheduler.Queue) *metri
 	return &metrics{
 		requests: requests, accepted: requests.WithLabelValues("accepted"),
 		live: points.WithLabelValues("live"), backfill: points.WithLabelValues("backfill"),
+		repeatedDeltas: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_intake_repeated_delta_requests_total",
+			Help: "Write requests with deltas that were taken for a retry, though no request is known to have failed.",
+		}),
 		seconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_intake_request_seconds", Help: "Time from the headers of a live write to its acknowledgement.",
 			Buckets: []float64{.005, .01, .025, .05, .075, .1, .25, .5, 1, 2.5, 5, 10},
@@ -56,6 +61,9 @@ func (m *metrics) observe(backfill bool, written Written, err error, took time.D
 		return
 	}
 	m.accepted.Inc()
+	if written.Warning != "" {
+		m.repeatedDeltas.Inc()
+	}
 	if !backfill {
 		m.seconds.Observe(took.Seconds())
 	}

@@ -32,4 +32,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader sent two resources that were alike to the byte, as those of two hosts can be once a Collector has dropped the host's name. Their deltas of 1 counted once, as they did before Y9's fix. Nothing in such a request tells them from an export and its retry, so that is among [what remains of Y9](y9-deltas-of-one-series.md#what-is-still-open).
+A second reader sent two resources that were alike to the byte, as those of two hosts can be once a Collector has dropped the host's name. Their deltas of 1 counted once, as they did before Y9's fix. Nothing in such a request tells them from an export and its retry, so that is among [what remains of Y9](y9-deltas-of-one-series.md#what-cluster-version-8-leaves-open).

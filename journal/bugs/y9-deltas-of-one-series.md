@@ -14,7 +14,9 @@ Within one request the doubt is the same, but the odds are not: a Collector that
 
 [The guarantees](../../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once) state both limits. `TestADeltaThatIsSentAgainToTheByteCountsOnce` in `test/cluster` asserts the first, and `testdata/formats/otlp` in `internal/intake/decode` the second.
 
-Second reading: pending.
+Second reading: agreed for both limits, since in each two histories send the same bytes and need different counts.
+The second limit is a step back for one case: 8159ec6b counted a Collector's export once when a second Collector batched it with its retry. More attributes cannot mend that, because a Collector gives all its clients of StatsD the same `host.name`. Nor can the scope's name, because dropping an attribute makes any scope's resources alike.
+The docs had no setting that avoids that case, and now say to batch deltas once. The warning was only in the sender's log, and now also has a metric and the alert `TidemarkDeltasRepeated`. Neither names the tenant, and answers still do not show it.
 
 ## How it showed
 
@@ -66,7 +68,7 @@ A delta that gets 400 is not counted, and its sender does not retry it. An impor
 
 Nothing.
 
-## What is still open
+## What cluster version 8 leaves open
 
 Two deltas of one series and millisecond in different requests still count once if their values, start times and nanoseconds are equal. `TestEqualDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that.
 

@@ -16,4 +16,5 @@ The promises changed. A [second value](../second-values.md) for a series and mil
 | `TestManyExemplarsAreStoredWhereCommitsAreSlow`, marked as [D37](../bugs/d37-exemplars-behind-slow-commits.md) | Two commits of 5 s in one request of 8 s | With the same times, n entries take n tries, and leave what one fast try does. |
 | The case "beside strings" of `TestSharedLabelsCannotExpandWithoutBound` | 413 | It is decoded within 1 MiB. |
 
-Second reading: pending.
+Second reading: agreed. The old tests demanded the 2xx that was the fault. `tidemark-lab verify` is now stricter, since it fails an acknowledged second value and excuses only the 400 of a conflict, and only for a rewrite. Its forged records test all three.
+For `test/promises` and the tests of `test/cluster`, the reader judged this table and did not run them.

@@ -12,4 +12,5 @@ In `internal/intake`, `unfinalized_test.go` became `later_tenant_test.go`, and r
 | `TestAWriteThatIsTriedAgainDoesNotReachALaterTenant` | Sleeps until the name is used again, and then asserts as before | The write used to be retried until then, and is now refused at once. |
 | The test of a deleted tenant in `delivery_test.go` | Lost its second, equal write | That differed only in the catalog's version, which the leader no longer reads. |
 
-Second reading: pending.
+Second reading: agreed, by the diff. The deleted tests all needed a batch without a stamp or the deleted question, and those that stay have their assertions. The added sleep keeps the check after the name is used again, where it was.
+The table misses a third deleted case of `TestALaterTenantsWritesAreStored`, in which a recovery has forgotten the deletion. That too tested a check that only batches without a stamp had.
