@@ -13,6 +13,14 @@ The bug was filed for a rule that moves. The new test showed it first with no mo
 
 The sender does that every 4 s. It posts nothing unless such a page exists, and calls another partition only while a rule moves.
 
-A new leader cannot know which requests its predecessor gave up. It assumes that of every resolution whose rule has left its group. For a rule that has stayed, the usual repeat is left to mend it, since every election would otherwise speed up all flapping alerts.
+A new leader cannot know which requests its predecessor gave up. It assumes that of every ended page that it finds.
 
 The oracle is `TestAResolutionThatArrivesLateEndsALaterPageForFiveSecondsAtMost`, in `internal/ruler`. One sender remains the simpler design, once no cluster writes version 8.
+
+## How it was attacked
+
+At first a new leader did that only for rules that had moved, so that an election would not speed up the repeats of flapping alerts. The others stayed ended for up to 80 s.
+
+So did the moved ones, it turned out. A page was discarded once a second try had resolved it, and then nothing told a new leader of the first. The oracle missed that. `TestANewLeaderMendsWhatItsPredecessorsResolutionEnds` failed in all four cases.
+
+Such a page is now kept while its resolution may arrive. The cost is that for ten minutes after an election, an alert that had lately ended and fires again is repeated every 4 s. A mark in the log would confine that to real timeouts, but version 8 could not write it. The load was not measured.

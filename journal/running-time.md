@@ -50,7 +50,22 @@ any of its points is due. Storing the points instead would put off a resharding 
   503 for that long before its 401.
 - A lone sender with a fast clock is delayed, and its points are stored when their time is near. This reverses
   [K30](bugs/k30-future-point-after-a-restart.md).
-- A date that is ahead for a whole retention is believed, even if no sender shares it. The votes used to prevent that
-  ([K13](bugs/k13-wrong-date-for-six-hours.md)).
 - We expected to save 150 lines of the program, and added about 140.
 - Each live request takes one more lock, for a table of at most 32,768 senders. That was not measured.
+
+## How it was attacked
+
+All of this ran on fake time.
+
+- **A date that stays ahead for a whole retention** was believed though no sender shared it, so
+  [K13](bugs/k13-wrong-date-for-six-hours.md) was back. Running time cannot protect a point that seems old as it arrives.
+  Now the long leaps are also taken off the date while no intake's senders agree with it, by the votes that watermarks
+  need anyway. Nothing is stored. So a restarted cluster that has no live senders keeps points longer by all its long
+  stops, even old ones. `TestADateThatStaysAheadExpiresPointsOnlyIfSendersShareIt` fails without that.
+- **Old and new replicas record different leaps** during an upgrade. That held. Only the cutoff reads them, for a query,
+  a local merge or a leader's block, and it has always gone by the node's own time too. No entry's result depends on it
+  (`TestReplicasWithDifferentLeapsApplyALogAlike`), and an old replica that is sent the extra leaps only drops points
+  later. Recording them in the old way until finalizing would let short steps add up, now that the proven time is gone.
+- **Points from the future** left three open bugs: [K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md),
+  [K372](bugs/k372-a-backlog-over-many-slow-nodes.md) and [K373](bugs/k373-a-fast-source-is-called-silent.md). They have
+  one cause: what an intake knows of a sender's clocks stays in that intake.

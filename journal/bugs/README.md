@@ -83,6 +83,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L100: a mark that a growth had left behind vouched for a restored process](l100-a-mark-that-was-left-behind.md)
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
+- [L374: a long range over the points that a recovery has lost still pages **(open)**](l374-a-long-range-over-lost-points.md)
 - [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
 - [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)
@@ -447,6 +448,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K31: many senders that stayed behind held their tenant's alerts for good](k31-many-late-senders-hold-for-good.md)
 - [K32: a steady trickle of failed requests held a tenant's alerts for as long as it lasted](k32-a-run-of-failures-holds-for-good.md)
 - [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
+- [K371: a fast agent's batch can stop a relay, whose hosts then page **(open)**](k371-a-fast-agent-heads-a-relays-queue.md)
+- [K372: slow nodes reject a backlog that is spread over many of them **(open)**](k372-a-backlog-over-many-slow-nodes.md)
+- [K373: a source that comes back with a fast clock is called silent **(open)**](k373-a-fast-source-is-called-silent.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 

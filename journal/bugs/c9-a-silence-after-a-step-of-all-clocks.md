@@ -65,4 +65,4 @@ No fix is possible for a client that names a start, as amtool does. The request 
 So the 5 s only choose which of the two is served. A longer bound would pass the marked test, and start more planned silences early by the whole step.
 Holding the pages back until the nodes follow the step, or give it up, would not do either. A machine can stay wrong for good, and the alerts would then be held for the whole step, which is what muting them does.
 
-Second reading: pending.
+Second reading: agreed. The request says nothing of the client's clock, so each pair is one history to the nodes. The UI and `tidemark silence` name no start, so ordinary use is safe.

@@ -2,6 +2,8 @@
 
 Area: Clocks
 
+**It came back with [running time](../running-time.md#how-it-was-attacked),** after a whole retention instead of six hours, and is fixed again. The sections below describe the first fix.
+
 ## How it showed
 
 On a fake clock, a single node started 31 days ahead and was left so. After six hours it took that date as proven, and so would have expired its points. That happened without senders, and also when two of three senders had the true time.

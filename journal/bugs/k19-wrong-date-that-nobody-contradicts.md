@@ -10,7 +10,7 @@ Points are now hidden and refused by the time that the cluster has run, which fi
 
 | Effect | Its twin | What the twin demands |
 |---|---|---|
-| A date that is ahead for a whole retention expires points of the true time | A true stop | Points from before a stop must expire some day. |
+| A date that is ahead for a whole retention, and that senders share, expires points of the true time | A true stop | Points from before a stop must expire some day. |
 | It ends silences, and turns tokens away | A true stop | A silence that stayed would mute a real page, and the token has expired. |
 | A date that is behind revives tokens | A wrong date that is set right | Refusing them would lock out every sender. |
 | A hold after a correction skips windows | An old date that is set right | Evaluating them would page for the past. |
@@ -18,9 +18,7 @@ Points are now hidden and refused by the time that the cluster has run, which fi
 
 `TestADateThatStaysForAWholeRetentionIsBelieved`, `TestATokenGoesByAWrongDateButGetsNo401ForIt` and `TestAFastAgentDoesNotStopTheQueueThatItShares` assert the limits on points and tokens. Those on silences and windows are known by reading. Ordinary use meets none, since each needs most nodes' clocks to be wrong.
 
-Two cases have no exact twin, and are the price of having no votes. A date that no sender shares is also believed after a whole retention. And a backlog that is spread over many nodes looks like a relay to each, though not to all of them together.
-
-Second reading: pending.
+Second reading: agreed for the five rows, whose twins hold. The rows on silences and windows have no test. Two more cases had been counted in, but have no twin, and so are no limits. A date that no sender shares was believed too, which is [fixed](k13-wrong-date-for-six-hours.md). A backlog that is spread over many nodes is [K372](k372-a-backlog-over-many-slow-nodes.md).
 
 ## How it showed
 

@@ -69,4 +69,4 @@ No design can do better. Take a breach of 20 minutes that is sent late, and a pr
 In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows, or it pages only because data was late.
 Tidemark gets the same answers in both. Only a person can tell them apart, which is what the setting is for. `TestALatePageOutlastsALongGroupIntervalIfItsStatusHasAnsweredOnce` asserts the limit.
 
-Second reading: pending.
+Second reading: agreed. The two Alertmanagers give the same answers and need opposite things. It takes both a hidden status and a longer interval than the default, and the setting covers that.

@@ -87,4 +87,4 @@ A resolution whose request has timed out can still arrive later, as from a proxy
 No fix is possible for that. In one history the request was lost, and the successor's page must be sent, or it never comes. In another the request is still on its way, and arrives just after the page, however long that waits.
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
 
-Second reading: pending.
+Second reading: agreed that the false resolution cannot be prevented. But it lasted for up to 80 s after a change of leader, which was no limit, and [is mended](../mending-a-late-resolution.md#how-it-was-attacked). Until an upgrade is finalized, it still does if the rule has moved to another partition.

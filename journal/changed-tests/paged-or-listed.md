@@ -11,4 +11,5 @@ After a recovery, a spell that is over is [listed in a report](../one-report-aft
 | Two new ones in `recovered_test.go` | A breach begins 20 s later, and a deadline is 30 s later, than when they were first written | The doubt grew by two windows. The deadline is the documented eleven minutes. |
 | The judge of `test/promises` | A spell counts as told if that destination got a report with its labels, start and end, and it began before the recovery was over | As in the first row. |
 
-Second reading: pending.
+Second reading: agreed, by reading. A listed spell must have the same labels, start and end, so none can go missing unseen, and W91's test still forbids a repeat. The judge does not ask whether a listed spell that had paged is resolved. Only the ruler's tests do.
+No test had a range of over a minute, which [still pages falsely](../bugs/l374-a-long-range-over-lost-points.md).

@@ -14,4 +14,6 @@
 | `TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime` | Removes no file | There is none. |
 | G16 in `test/promises/judge.py` | Allows `clock_ahead` for a write that has no good point | The new story `fast-sender` broke G16 by the very 503 that S1 now demands. |
 
-Second reading: pending.
+Second reading: agreed, except for the first row. `TestALeapThatSendersDoNotShareIsNeverProven` was not wrong. Its successor ends long before a retention has passed, and so missed that K13 was back. `TestADateThatStaysAheadExpiresPointsOnlyIfSendersShareIt` demands it again.
+The exception to G16 is as narrow as S1 needs: one good point in a write, or any other reason, and the 503 still counts. The story demands the 503 and then the 400. It has no queue, so it cannot see good points that wait behind such a write, which is [K371](../bugs/k371-a-fast-agent-heads-a-relays-queue.md).
+`TestNoWrongClockOfTheNodeCostsASenderAPoint` has one node, which it restarts within each hour. Many nodes are [K372](../bugs/k372-a-backlog-over-many-slow-nodes.md), and a longer wait has its own test.
