@@ -99,6 +99,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
+	s.noteExcused(pass.Excused)
 	if len(s.outlook.Waits) > 0 {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}

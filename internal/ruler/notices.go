@@ -148,9 +148,9 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []
 			}
 		}
 		if startsAt <= now {
-			ls := labels.NewBuilder(model.Labels(route).Prometheus()).Set("alertname", silentAlert).Labels()
 			alerts = append(alerts, notify.Alert{
-				Labels: model.FromPrometheus(ls), Annotations: describeSilence(o.Waits, due, all), StartsAt: startsAt,
+				Labels: noticeLabels(silentAlert, route), StartsAt: startsAt,
+				Annotations: describeSilence(o.Waits, due, all),
 			})
 		}
 	}
@@ -173,19 +173,27 @@ func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {
 	return model.FromPrometheus(b.Labels())
 }
 
-// gapNotices returns the one alert that lists those which were excused.
+// gapNotices returns one alert for each set of the excused rules' labels. A sender may really have been down just then,
+// so it must reach whoever their pages would have.
 func gapNotices(r unpagedReport, _ *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
-	if len(r.Excused) == 0 {
-		return nil, true
+	byRoute := map[string][]string{}
+	for _, u := range r.Excused {
+		byRoute[string(u.Labels)] = append(byRoute[string(u.Labels)], u.Alert)
 	}
-	names := listNames(r.Excused, ", ")
-	return []notify.Alert{{
-		Labels: model.FromStrings("alertname", gapAlert, "severity", "warning"),
-		Annotations: model.FromStrings("not_paged", names, "summary",
-			"Tidemark was out of reach, and some OpenTelemetry senders dropped their points meanwhile. "+
-				"They are back, so these alerts did not page for that gap: "+names+"."),
-		StartsAt: now,
-	}}, true
+	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
+		names := listNames(byRoute[route], ", ")
+		alerts = append(alerts, notify.Alert{
+			Labels: noticeLabels(gapAlert, route), StartsAt: now,
+			Annotations: model.FromStrings("not_paged", names, "summary",
+				"Some OpenTelemetry series have no points for a time in which Tidemark was out of reach. "+
+					"They are back, and these alerts did not page for that gap: "+names+"."),
+		})
+	}
+	return alerts, true
+}
+
+func noticeLabels(name, route string) model.Labels {
+	return model.FromPrometheus(labels.NewBuilder(model.Labels(route).Prometheus()).Set("alertname", name).Labels())
 }
 
 // listNames joins the different ones among some names, in order.

@@ -131,20 +131,21 @@ func TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged(t *testing.T) {
 			load{host="dead",otel_scope_name="s"} 0-100=1 200-2000=1
 			load{host="agent"} 0-100=1 149-2000=1`)
 		w.load(`{name: g, interval: 10s, rules: [`+hostSilent+`{}},
-			{alert: High, expr: 'last_over_time(load[10s]) > 5'}]}`, 0)
+			{alert: High, expr: load > 5, for: 2m}]}`, 0)
 		w.load(`{name: h, interval: 10s, rules: [{alert: Gone, expr: 'absent_over_time(load{host="sdk"}[30s])'}]}`, 1)
-		require.Contains(t, w.runTo(100), "High")
+		require.Empty(t, w.runTo(100))
 		w.fail("sender", true)
 		assert.Empty(t, w.runTo(170))
 		w.fail("sender", false)
 		pages := w.runTo(260)
 		assert.Regexp(t, `HostSilent{host="agent"} fires(?s:.*)HostSilent{host="dead".* fires`, pages)
-		assert.NotRegexp(t, `(Gone|High|HostSilent){host="sdk"`, pages)
+		assert.NotRegexp(t, `(Gone|HostSilent){host="sdk"`, pages)
+		assert.Regexp(t, `High{host="sdk".* fires from 1[23]\ds`, pages)
 		assert.Equal(t, 1, strings.Count(pages, gapAlert), pages)
 		assert.Contains(t, pages, `not_paged="Gone, HostSilent"`)
 		w.delete("g")
 		w.delete("h")
-		assert.Contains(t, w.runTo(1120), gapAlert+`{severity="warning"} resolved`)
+		assert.Contains(t, w.runTo(1120), gapAlert+`{} resolved`)
 	})
 }
 
@@ -202,6 +203,7 @@ func TestAnEarlyPassExcusesAnSDKsGapTooAndGoesOnBeyondIt(t *testing.T) {
 		assert.Empty(t, w.runTo(170))
 		w.fail("source", true)
 		w.fail("only silent series", true)
-		assert.Regexp(t, `^a: High{host="sdk".*\n(a: Stale{host="agent"}.*\n){2}$`, w.runTo(340))
+		pages := w.runTo(340)
+		assert.Regexp(t, `^a: High{host="sdk".*\n(a: Stale{host="agent"}.*\n){2}.*not_paged="Stale".*\n$`, pages)
 	})
 }

@@ -21,7 +21,7 @@ type unpaged struct {
 	// Withheld are the rules that wait for senders which may be dead.
 	Withheld []rules.Unpaged `json:"withheld,omitempty"`
 	// Excused are the alerts that would have started in a gap which Tidemark's own outage left.
-	Excused []string `json:"excused,omitempty"`
+	Excused []rules.Unpaged `json:"excused,omitempty"`
 	// owner is the partition of one of their groups.
 	owner model.Partition
 	// excusedAt is when the last was excused.
@@ -98,12 +98,12 @@ func (s *Scheduler) withholdNothing(j *job) {
 	s.unpaged.change(j.queue.tenant, j.lane, func(u *unpaged) { u.Withheld = nil })
 }
 
-func (s *step) noteExcused(alerts []string) {
+func (s *step) noteExcused(alerts []rules.Unpaged) {
 	if len(alerts) == 0 {
 		return
 	}
 	s.unpaged.change(s.tenantID, s.lane, func(u *unpaged) {
-		u.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(u.Excused, alerts))))
+		u.Excused = rules.Distinct(slices.Concat(u.Excused, alerts))
 		u.owner, u.excusedAt = s.owner.ID(), s.cfg.Clock.Mono()
 	})
 }

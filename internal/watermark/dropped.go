@@ -14,11 +14,15 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	interval := shortestInterval(e.Times)
 	// A point may come a quarter of an interval off its time.
 	step := interval * 5 / 4
+	// usual is the longest step so far that no outage explains.
+	usual := interval
 	for i := 1; i < len(e.Times) && interval > 0; i++ {
 		last, next := e.Times[i-1], e.Times[i]
-		isGap := next-last > interval*3/2 && !e.IsStale(i-1)
+		isGap := next-last > usual*3/2 && !e.IsStale(i-1)
 		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
-		if isGap && slices.ContainsFunc(o.Outages, explains) {
+		if !slices.ContainsFunc(o.Outages, explains) {
+			usual = max(usual, next-last)
+		} else if isGap {
 			gaps = append(gaps, Span{From: last + 1, To: next - 1})
 		}
 	}

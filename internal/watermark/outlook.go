@@ -22,7 +22,7 @@ type Trouble struct {
 	NoHoles bool
 	// FreshHoles says that a hole is awaited all the same until a horizon after it closed.
 	FreshHoles bool `json:",omitempty"`
-	// Own says that Tidemark or its load balancer has failed, and not the sender. Version 8 never says so.
+	// Own says that Tidemark was out of reach, so that no retry could help. Version 8 never says so.
 	Own bool `json:",omitempty"`
 	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
@@ -166,9 +166,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	for _, trouble := range s.troubles[t.Tenant] {
-		part := trouble.outlook(t, limit, s.lasts())
-		part.Troubles[0].Own = trouble.kind == Refused && s.version >= versionSources
-		o = o.Merge(part)
+		o = o.Merge(trouble.outlook(t, limit, s.lasts()))
 	}
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))

@@ -126,8 +126,11 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	})
 }
 
-// keepers are parts of the User-Agents of the programs that send OTLP and keep what they could not send.
-var keepers = []string{"collector", "otelcol", "alloy", "prometheus", "telegraf", "vmagent"}
+// keepers are parts of the User-Agents of the programs that send OTLP and keep what they could not send. A custom
+// build of the Collector has a name of its own, but ends with its platform.
+var keepers = []string{
+	"collector", "otelcol", "alloy", "prometheus", "telegraf", "vmagent", "(linux/", "(windows/", "(darwin/",
+}
 
 // mayDrop reports whether the sender may be an OpenTelemetry SDK. A gap in any other's series is real, and must page.
 func mayDrop(r *http.Request) bool {
@@ -135,6 +138,9 @@ func mayDrop(r *http.Request) bool {
 		return false
 	}
 	agent := strings.ToLower(r.UserAgent())
+	if agent == "" { // An SDK names itself.
+		return false
+	}
 	return !slices.ContainsFunc(keepers, func(name string) bool { return strings.Contains(agent, name) })
 }
 

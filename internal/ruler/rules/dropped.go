@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,14 +13,14 @@ import (
 )
 
 // An OpenTelemetry SDK drops what it cannot send within seconds. So an outage of Tidemark leaves a gap in the series of
-// a healthy process. An alert neither starts nor ends in a window that lies in such a gap of a series that it reads.
-// A series that does not come back with Tidemark has no such gap, and pages.
+// a healthy process. An alert that would fire in such a gap, for the lack of those points, is listed in a notice
+// instead. Whatever the stored values prove still pages, and so does a series that does not come back with Tidemark.
 
 // SetOutages tells the window when Tidemark may have failed its tenant's requests.
 func (w *Window) SetOutages(outages []watermark.Span) { w.outages = outages }
 
-// Excused returns the names of the alerts that would have started in the window, but for an outage.
-func (w *Window) Excused() []string { return w.excused }
+// Excused returns the alerts that would have fired in the window, but for an outage.
+func (w *Window) Excused() []Unpaged { return w.excused }
 
 // askForDropped returns the outlook for a query of the windows from this one to the last. It is nil in good health.
 func (w *Window) askForDropped(last int64) *watermark.Outlook {
@@ -27,7 +29,7 @@ func (w *Window) askForDropped(last int64) *watermark.Outlook {
 	}))
 }
 
-// excuseDropped takes the gaps from the batch. For another rule it asks for them, if an alert would start or end.
+// excuseDropped takes the gaps from the batch. For another rule it asks for them, if an alert would fire.
 func (w *Window) excuseDropped(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) error {
@@ -38,8 +40,8 @@ func (w *Window) excuseDropped(
 	}
 	// An alert that has paged early has been judged already.
 	pagedEarly := func(ls model.Labels) bool { return before.Early[string(ls)].Window == at }
-	changing := slices.DeleteFunc(startingOrEnding(breaches, before.Alerts), pagedEarly)
-	if len(changing) == 0 {
+	firing := slices.DeleteFunc(r.firingForLack(at, breaches, before.Alerts), pagedEarly)
+	if len(firing) == 0 {
 		return nil
 	}
 	lagging := w.batchedLagging
@@ -50,22 +52,35 @@ func (w *Window) excuseDropped(
 			return err
 		}
 	}
-	wouldStart := r.excuse(changing, droppedAt(lagging, at), breaches, before.Alerts)
-	if wouldStart && at-outlook.Outages[0].From >= r.For.Milliseconds() && !slices.Contains(w.excused, r.Name) {
-		w.excused = append(w.excused, r.Name)
-	}
+	w.excused = append(w.excused, r.excuse(firing, droppedAt(lagging, at), breaches)...)
 	return nil
 }
 
-// excuseDropped leaves it to the group's own windows to list what it excuses.
 func (e *replay) excuseDropped(window int64, breaches, before map[string]rulestate.Alert) {
 	if slices.ContainsFunc(e.outlook.Outages, func(o watermark.Span) bool { return o.MayLeaveGapAt(window) }) {
-		e.rule.excuse(startingOrEnding(breaches, before), droppedAt(e.marks.series, window), breaches, before)
+		undecided := func(ls model.Labels) bool { return !e.decided(ls, window) }
+		firing := slices.DeleteFunc(e.rule.firingForLack(window, breaches, before), undecided)
+		e.Excused = append(e.Excused, e.rule.excuse(firing, droppedAt(e.marks.series, window), breaches)...)
 	}
 }
 
-func startingOrEnding(breaches, before map[string]rulestate.Alert) []model.Labels {
-	return slices.Concat(missing(breaches, before), missing(stillFiring(before), breaches))
+// firingForLack returns the breaches that start to fire in a window, if the rule can fire for lack of points.
+func (r *Rule) firingForLack(window int64, breaches, before map[string]rulestate.Alert) (firing []model.Labels) {
+	if len(r.analysis.ofLack().influences) == 0 {
+		return nil
+	}
+	for key, a := range breaches {
+		if old := before[key]; !old.Firing() && window-cmp.Or(old.ActiveAt, window) >= r.For.Milliseconds() {
+			firing = append(firing, a.Labels)
+		}
+	}
+	return firing
+}
+
+// ofLack returns the analysis of only the selectors that fire the alert by lacking points.
+func (a analysis) ofLack() analysis {
+	a.influences = slices.DeleteFunc(slices.Clone(a.influences), func(in influence) bool { return in.trigger != byLack })
+	return a
 }
 
 // droppedAt returns, with a watermark of 0, the series that are in a gap of dropped points at a time.
@@ -78,22 +93,25 @@ func droppedAt(lagging []query.LaggingSeries, at int64) (dropped []query.Lagging
 	return dropped
 }
 
-// excuse makes the breaches agree with the alerts before them, for those of the changing ones that a dropped series
-// could change. It reports whether one of those would have started.
+// excuse takes out of the breaches those of some alerts that fire for the lack of a dropped series, and returns them.
 func (r *Rule) excuse(
-	changing []model.Labels, dropped []query.LaggingSeries, breaches, before map[string]rulestate.Alert,
-) (wouldStart bool) {
-	marks := r.analysis.watermarks(&watermark.Outlook{Unseen: 1, Limit: 1}, dropped)
-	for _, ls := range changing {
-		if marks.of(ls) > 0 {
-			continue
-		}
-		if a, firing := before[string(ls)]; firing {
-			breaches[string(ls)] = a
-		} else {
+	firing []model.Labels, dropped []query.LaggingSeries, breaches map[string]rulestate.Alert,
+) (excused []Unpaged) {
+	marks := r.analysis.ofLack().watermarks(&watermark.Outlook{Unseen: 1, Limit: 1}, dropped)
+	for _, ls := range firing {
+		if marks.of(ls) == 0 {
 			delete(breaches, string(ls))
-			wouldStart = true
+			excused = append(excused, Unpaged{Alert: r.Name, Labels: r.routeOf(ls)})
 		}
 	}
-	return wouldStart
+	return Distinct(excused)
+}
+
+// Distinct sorts a list in place, and returns each of its rules and sets of labels once.
+func Distinct(list []Unpaged) []Unpaged {
+	order := func(a, b Unpaged) int {
+		return cmp.Or(bytes.Compare(a.Labels, b.Labels), cmp.Compare(a.Alert, b.Alert))
+	}
+	slices.SortFunc(list, order)
+	return slices.CompactFunc(list, func(a, b Unpaged) bool { return order(a, b) == 0 })
 }

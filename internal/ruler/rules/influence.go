@@ -80,6 +80,7 @@ type influence struct {
 	partner bool
 	// survives are the moves of the selector's result that leave every alert standing.
 	survives moves
+	trigger  trigger
 	// below says that the result is compared in such a way that a lower value may breach.
 	below bool
 	// countsLack says that this result is a count or a sum, so that the alert can fire for the lack of a series.
@@ -160,7 +161,7 @@ func (r *Rule) replacedLabels() []string {
 func analyse(r *Rule, expr parser.Expr) analysis {
 	var a analysis
 	replaced := r.replacedLabels()
-	root := influence{kept: labelFilter{names: replaced}}
+	root := influence{kept: labelFilter{names: replaced}, trigger: byPresence}
 	// A recorded point needs its exact value, and so does an alert that may put the value in a label.
 	mayUseValue := func(f field) bool { return f.printsValue || f.program != "" }
 	if !r.Recording && !slices.ContainsFunc(r.labels, mayUseValue) {
@@ -191,7 +192,7 @@ func (a *analysis) walk(node parser.Node, in influence) {
 	case *parser.Call:
 		a.walkCall(n, in)
 	case *parser.UnaryExpr:
-		in.survives &^= yields
+		in.survives, in.trigger = in.survives&^yields, byValue
 		if n.Op == parser.SUB {
 			in.survives = in.survives.mirrored()
 		}
@@ -231,12 +232,14 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 	}
 	in.exposure = max(in.exposure, aggregated)
 	in.countsLack = in.countsLack || (in.below && (n.Op == parser.COUNT || n.Op == parser.SUM))
+	in.trigger = in.trigger.ofAggregated(n.Op)
 	in.survives = in.survives.ofAggregated(n.Op.String(), n.Expr)
 	a.walk(n.Expr, in)
 }
 
 func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	left, right := in.ofOperands(n)
+	left.trigger, right.trigger = in.trigger.ofOperands(n)
 	left.survives, right.survives = in.survives.ofOperands(n)
 	switch {
 	case n.Op.IsComparisonOperator():
@@ -296,6 +299,7 @@ func (in influence) ofOperands(n *parser.BinaryExpr) (left, right influence) {
 }
 
 func (a *analysis) walkCall(n *parser.Call, in influence) {
+	trigger := in.trigger.ofArgument(n.Func.Name)
 	switch n.Func.Name {
 	case "absent", "absent_over_time", "scalar":
 		in = everywhere()
@@ -310,6 +314,7 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 	case "info", "start", "end", "range", "step":
 		a.opaque = true
 	}
+	in.trigger = trigger
 	survives := in.survives
 	for _, arg := range n.Args {
 		in.survives = survives.ofArgument(n.Func.Name, arg)

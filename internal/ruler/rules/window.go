@@ -83,7 +83,7 @@ type Window struct {
 	expiry   Expiry
 	givenUp  []watermark.Wait
 	outages  []watermark.Span
-	excused  []string
+	excused  []Unpaged
 	// batched is the last rule that took its result from the batch, and batchedLagging has its dropped series.
 	batched        *Rule
 	batchedLagging []query.LaggingSeries

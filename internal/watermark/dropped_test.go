@@ -1,0 +1,18 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnUnevenSeriesHasDroppedPointsOnlyWhereItsStepIsUnlikeThoseBefore(t *testing.T) {
+	o := Outlook{Outages: []Span{{From: 100_000, To: 200_000}}}
+	e := Evidence{MayDrop: true, IsStale: func(int) bool { return false }}
+	for at := int64(0); at < 300_000; at += 14_001 {
+		if at < 150_000 || at > 160_000 {
+			e.Times = append(e.Times, at, at+4000, at+8000)
+		}
+	}
+	assert.Equal(t, []Span{{From: 148_011, To: 168_011}}, o.Dropped(e))
+}
