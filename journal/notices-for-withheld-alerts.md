@@ -28,13 +28,24 @@ The first version named every alert that was not yet decided. That included a su
 ## An SDK's gap
 
 An OpenTelemetry SDK drops an export after ten seconds, so Tidemark's own outage looks like the sender's. Excusing every gap within an outage would also excuse a host that really was down then,
-whose agent would have kept its points. So a series remembers, in a spare bit of its source, that it came by OTLP, and only such a gap is excused. A Collector's series have that bit too.
+whose agent would have kept its points. So a series remembers, in a spare bit of its source, that it came by OTLP, and only such a gap is excused.
 
 Only windows inside the gap are excused. Excusing all whose range covers it would mute an hour's error ratio for an hour. The gaps come with the batch that a group reads after a hold, and no point is read for a series without that bit. A query for each alert that starts or ends was tried first, and took the scenario `batches` from one query to four.
 
 At first only the group's own windows excused a gap, so an early pass paged for it if anything else still held the tenant. The nodes now list the gaps, and both judge by them.
 
-Two cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
+### Excusing every alert lost true pages
+
+The first design let no alert start or end in such a gap, and listed it in one notice with `severity="warning"`. It lost true pages three times: in the fault runs, for a host that had really paused, and for a real Collector that had dropped nothing.
+That one's gauges came 4 s and 6 s apart, each longer step passed for a gap, and a full disk never paged. The tests had covered only even series, and no alert that a value proves.
+
+Now `rules/lack.go` finds the selectors that fire an alert by lacking points, and only their gaps excuse it. An expression that it does not know pages. An alert is excused only as it would fire, so each is listed, and the notice has its rule's labels.
+`TestWhateverTheStoredValuesProvePagesDespiteAGap` demands that each spell which Prometheus finds either pages, or is listed and fires with other values too.
+The evidence is narrower as well. A gap must be unlike the series' earlier steps, and an outage is shut time or a blocked source, and no longer one lost node or one refusal.
+
+A process that really is down for just the outage still gets the notice in place of its page. Nothing that Tidemark has tells it from an SDK that dropped its points.
+
+Two more cases are left. The outages and the list are in the memory of the group's leader, so a change of leader just as the hold ends pages as before, or loses the notice.
 A gap that is read through a recording rule pages.
 
 ## On real processes
