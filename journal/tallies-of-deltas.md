@@ -61,3 +61,8 @@ A restore sent each tally as its sum. `TestARetryOfDeltasIsNeverTakenForAConflic
 - **Equal resources in one request add up, unless they name one process.** An SDK never exports the same bytes twice, so for it they are [a retry](bugs/q13-retry-in-one-batch.md).
 - **A join keeps deltas that do not count,** such as a number among histograms, and stops at the first point that is no tally. Otherwise joining only the later points, as a snapshot does, could drop a delta that had counted.
 - **The warning is OTLP's own,** a partial success that rejects nothing. It is left out if the partition has any cause to hold the tenant's watermark, or the intake has itself sent the batch twice. Answers and alerts do not show it.
+
+## How it was attacked
+
+We ran the real Collector again once alerts waited by sources, and paused and killed the node. The counts were those of the table, and the stock settings still got their warning. One tenant whose first answers were lost as well counted 30 for 360, and got no warning in its 40 s.
+[Y9](bugs/y9-deltas-of-one-series.md) has the second reading of the limits.

@@ -9,4 +9,4 @@ No test's seed, load, limit or assertion changed when [CI was made shorter](../s
 
 Second reading: agreed. By comparison with 8159ec6b, every suite still runs with its flags and its program, and the fault runs have the same seeds, loads and limits. We planted seven failures: a subtest, a panic, a race, a skip, an exit with 0, a fuzz seed and an example. The pool failed for each.
 The status of each stage reaches `.ci/run`, also that of the one in the background. The priority changes who is starved on a full machine, and not what is demanded of the nodes.
-The reader reported one hole: the tests of `lab/bench` start nodes, but were in the stage that builds their program.
+The reader reported one hole: the tests of `lab/bench` start nodes, but were in the stage that builds their program. They now run with the clusters.
