@@ -196,7 +196,8 @@ func (s *State) passTime(t *team, open int64) {
 	})
 }
 
-// noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
+// noteUnblocked closes the doubts that only a blocked way has kept open: those of single hosts, and of sources whose
+// silence had been believed before. One that stays silent now has ended.
 func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
 	for _, t := range s.teams {
 		for _, d := range t.doubts {
@@ -205,7 +206,8 @@ func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
 				continue
 			}
 			t.failed, d.deadline = s.thisMoment(), 0
-			if c.verdict = judgedOverdue; !c.hasSeveralHosts() {
+			wasBelieved := d.own.clock > c.dueBy()
+			if c.verdict = judgedOverdue; wasBelieved || !c.hasSeveralHosts() {
 				s.closeDoubt(t, d, s.now)
 			}
 		}

@@ -77,7 +77,7 @@ func (s *State) declareDead(nodes []rpc.NodeID) {
 			}
 		}
 		s.giveUp(t, func(d *doubt) bool {
-			return d.lost != nil && !d.closed &&
+			return d.lost != nil && !d.closed && !d.lost.isBalancer() &&
 				!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
 		})
 	}

@@ -59,6 +59,10 @@ func (s *State) takeOverLossesOf(terms Terms) {
 	if d.lost = lost; len(lost.nodes) > 0 {
 		add(d)
 	}
+	// No source behind the load balancer is known yet, and one direct writer ends the silence of the whole tenant.
+	if d.lost = (&cutoff{untilLast: true}); unreachable {
+		add(d)
+	}
 	for _, c := range t.sources {
 		if s.isBlocked(c) || (unreachable && c == t.whole()) {
 			c.verdict = judgedForGood

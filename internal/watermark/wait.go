@@ -45,6 +45,8 @@ func (w Wait) String() string {
 		return fmt.Sprintf("a sender of source %s is turned away because its token %s has expired", w.Source, w.Token)
 	case w.Reason == ReasonLostWithNodes && len(w.Zones) > 0:
 		return fmt.Sprintf("some series fell silent as zone %s was lost (%s)", strings.Join(w.Zones, ", "), nodes)
+	case w.Reason == ReasonLostWithNodes && nodes == "":
+		return "some series fell silent as the load balancer was lost"
 	case w.Reason == ReasonLostWithNodes:
 		return fmt.Sprintf("some series fell silent as nodes were lost (%s)", nodes)
 	case w.Source == "":

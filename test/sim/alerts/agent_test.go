@@ -30,6 +30,8 @@ type agent struct {
 	movedToFirstZone bool
 	// besideBalancer says that it does so from the load balancer's own address.
 	besideBalancer bool
+	// source is its X-Tidemark-Source, if it has one of its own.
+	source string
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration

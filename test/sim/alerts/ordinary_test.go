@@ -338,6 +338,11 @@ func TestAWaitSurvivesFinalizing(t *testing.T) {
 			w.After(outage, a.send)
 		},
 		"for the load balancer": func(w *world) { w.balancerDownUntil = w.Now + outage },
+		"for the load balancer, beside a direct writer and a host that dies": func(w *world) {
+			w.teams[0].agents[1].direct = true
+			w.Pass(2 * time.Minute)
+			w.balancerDownUntil, w.teams[0].agents[2].ended = w.Now+outage, true
+		},
 	}, func(t *testing.T, fail func(*world)) {
 		playOutageAtV8(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
 			fail(w)

@@ -86,7 +86,7 @@ func (a *agent) addressingOf(l *life) heartbeat.Addressing {
 	if a.w.pinned || (a.direct && !a.steered) {
 		headers = heartbeat.Addressing{Host: strings.TrimPrefix(l.name, "http://")}
 	}
-	if a.namesSites {
+	if headers.Name = a.source; a.namesSites {
 		headers.Name = a.zone()
 	}
 	return headers
