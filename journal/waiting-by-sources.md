@@ -61,3 +61,23 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - So the fleet `crash-loop`, with a kill in every minute, misses its target: doubtful pages take 277 s at the 99th percentile, where 120 s are allowed. Those whose data has come take 17 s.
 - One host that is cut off together with one node pages after a horizon, unless that node was the last of its zone.
 - Each replica keeps a record for every source of its tenants, by calculation about 700 bytes for a tenant with one. With 30,000 tenants that is 500 MB in the cluster. It has not been measured under load.
+
+## How it was attacked
+
+A second reader played ordinary use in the simulation, with two seeds for each story, and 150 fresh seeds each of `TestCutSources` and `TestFinalizing`. No real process was run.
+
+| Story | Result |
+|---|---|
+| A source is renamed: at once, with a restart, or host by host | No hold and no notice. A later outage brought back the wait: [F421](bugs/f421-an-outage-brought-back-a-renamed-source.md), fixed |
+| A tenant scales to nothing, with stale markers | No hold and no notice |
+| A source is retired beside another | For 50 minutes the other's pages came within 27 s, and its aggregates and absences within 150 s |
+| All nodes restart in turn while a site is cut off | The notice came in time, and no page was false or lost |
+| A whole source restarts for 30 s | A breach 10 s later paged after 75 s, and within 27 s at version 8. Its series have a gap, which is awaited |
+| It restarts twice, for 40 s each, and is then cut off | An early watermark, since the pauses had become its habit. The promise had said that this costs one point |
+| Four fifths of a source get a new name, and the rest is cut off 45 s later | An early watermark, since it counts as moved. The promise had left that out |
+| A job of five hosts, with a source of its own, runs every ten minutes | The tenant's watermark stood through its first two pauses, and through none after. With runs of 30 s those two waits joined, to 19 minutes |
+| Finalizing while a sender's only node is away, or just before it is lost | Held |
+| Finalizing while the load balancer is down, or as it stops | [F420](bugs/f420-finalizing-while-the-balancer-is-down.md), fixed, and [F423](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), open |
+| The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md), fixed, and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), open |
+
+By reading, a source of several hosts that stops every night without stale markers is forgotten before it returns. So it brings a notice and a wait of two hours every night.

@@ -58,6 +58,11 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 		if earlier.source == d.source { // Its senders may not have had a try since.
 			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
 		}
+		// Nothing says which sources the senders of a lost zone belong to, so each kind awaits the other's retries.
+		isOtherKind := (earlier.lost == nil) != (d.lost == nil)
+		if isOtherKind && earlier.closed && s.isFirstRetry(earlier.lastFailure, earlier.horizon) {
+			d.from, d.quietFrom = d.from.lower(earlier.own), min(d.quietFrom, earlier.own.clock-Recent)
+		}
 	}
 	t.doubts = append(t.doubts, d)
 }

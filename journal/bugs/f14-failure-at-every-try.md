@@ -100,4 +100,4 @@ By reading, a tenant with a horizon of a day is held for as long as different no
 A reader of version 8 found F36. They also played random histories of losses, outages, refusals and releases, for four tenants with horizons from 30 s to 4,000 s. In 90 at versions 3, 4 and 7, the code of 755861b2 and this one had the same snapshots and outlooks, and expected the same series. In 300 at version 8, no tenant's watermark went back, and a replica that was restored from a snapshot agreed.
 `tidemark-lab verify --scenario upgrade` from the program of 755861b2 kept every promise, in one run. They found no fault in the two arguments under "What is left". The run of over 896 losses, and horizons of over an hour, have still not been played on real processes.
 
-Second reading: pending.
+Second reading: agreed. The two records are the same, so some bound is needed. Three horizons is a choice, and is less than version 8 gave a known sender whose tries met different nodes' restarts. The guarantees say so. The named test reads the tenant's watermark, so it does not assert the single horizon of a series that has never been seen.

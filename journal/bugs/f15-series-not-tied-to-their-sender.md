@@ -71,4 +71,4 @@ We tried three rules that use such signs, against a sender that has been stuck f
 A second reader tried two agents on one host, and found [H22](h22-another-agent-on-the-same-host.md). The rest was read, and not played: many hosts behind one address wait as stated above, and the proof holds.
 The three weak signs stay unused. Each fits every scraped series or every dead host of the tenant, so alerts whose series have arrived would wait for as long as any sender is stuck.
 
-Second reading: pending.
+Second reading: agreed. The two cases have the record of a healthy series beside a stranger's broken upload, whose page must not wait. The test has the same cases as before, and asserts the exact watermark. They paged on 8159ec6b too.

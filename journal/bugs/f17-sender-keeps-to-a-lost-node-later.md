@@ -2,7 +2,7 @@
 
 Area: Late data
 
-**This bug is fixed.** From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
+**This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
 
 **It stayed open.** It is part of what is left of [P14](p14-sender-keeps-to-a-cut-off-node.md).
 
@@ -30,4 +30,4 @@ A load balancer that checks `/-/ready` never sends there, since a node that is c
 The proof first had the node die in the second history. A second reader showed that a process which has ended [can be told](f18-a-host-that-died-with-a-node-never-paged.md) from a node that is cut off.
 The proof holds without that, as it now stands: only the node that is cut off knows of the sender, and it can reach nobody.
 
-Second reading: pending.
+Second reading: agreed as settled, and not as fixed, which this page had said. Its test passes because all of the tenant's senders stop. One sender among others still pages, for the reason given for [P14](p14-sender-keeps-to-a-cut-off-node.md). `TestOneLostNodeDelaysNoPageForLong` asserts the limit.

@@ -57,4 +57,4 @@ A second reader ran the test that first showed it again, as it was written, and 
 
 The look back of 20 minutes came later. A second reader read it, and ran its tests again after [F18](f18-a-host-that-died-with-a-node-never-paged.md), which leaves such series awaited whether or not the node is gone. Nothing was found.
 
-Second reading: pending.
+Second reading: agreed. Any time after which a series is forgotten leaves the senders that are slower, and the prototype above only moved it. The test of a quarter of an hour is unchanged, and the new one has the old one's record up to the loss. It paged on 8159ec6b too.

@@ -11,4 +11,5 @@ No time or limit in these tests has changed.
 | `silent-delay` in `tidemark-lab verify` | Each delayed tenant must be told | The operator's alert counts for every tenant |
 | `witness_test.go` in `ruler`, `ruler/notify` and `test/e2e`, and `TestQuestionsThatHangDelayARoundOnlyOnce` | They tested the testimonies | Deleted with them. `TestQuestionsThatHangKeepNoAlertFromAConnection` stays |
 
-Second reading: pending.
+Second reading: agreed, by reading. A node that is cut off and the last node that runs see the same, so the old promise demanded a false page. The operator's alert is true in both cases.
+One check is weaker than it need be. In `tidemark-lab verify` the operator's alert counts for every tenant, so a run with a node that is cut off could hide a missing notice from the majority. The test that kept the old name still demands that notice.

@@ -13,4 +13,4 @@ The outage's notice is not demanded, because in the second test the outage lasts
 Without `--external-url` the second test then failed in five runs of six, with a lost page and in three of them a false one. The dead tenant's one pause had been taken for its usual gap.
 That was fixed in `watermark` (3adf843e).
 
-Second reading: pending.
+Second reading: agreed. The notice is true, and is allowed only once for each tenant and only after the fault. The tenants' own pages are still matched exactly. The dead tenant's page while it is dead is no longer promised before its patience, and `TestATenantThatHasDiedIsNoticedAndPagesAfterItsPatience` demands it then.

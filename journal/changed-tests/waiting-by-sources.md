@@ -31,4 +31,13 @@
 | `tidemark-lab verify` | Only `TidemarkAlertsDelayed` announces a long wait. It releases the tenant with surges from a `roll_call` | So does `TidemarkSourceSilent`, which is a false page if nothing has failed. It releases that tenant from the two reasons that replace `roll_call` |
 | `late_long_outage` and `late_always` in `test/promises` | `TidemarkAlertsDelayed`; all hosts die, and page | `TidemarkSourceSilent`; their patience is first set to 120 s. Neither has been run since |
 
-Second reading: pending.
+Second reading: agreed, with these findings.
+
+- **The five histories** are outside the promise, and [the guarantees](../../docs/guarantees.md) now name each. The second is the very history of [P14](../bugs/p14-sender-keeps-to-a-cut-off-node.md), so that and F17 are settled, and not fixed.
+- **The list lacked four.** Hosts that were given different nodes under one `X-Tidemark-Source` page when one node is lost, and so does a single host behind an unnamed load balancer that stops. Both follow from the new rule, and are now stated. The other two are not outside the promise: [F420](../bugs/f420-finalizing-while-the-balancer-is-down.md) is fixed, and [F423](../bugs/f423-an-outage-as-the-upgrade-is-finalized.md) is open.
+- **The stories that gained `--external-url`** were played without it. Seven tests then have an early watermark, and in each the load balancer loses only some nodes. Every story in which it stops altogether passes. So the change hides no more than the third history.
+- **The two stories that stay at version 8** demand what the new rule gives up. So do the tests of long runs of failures in `watermark/v8_*_test.go`, which are the second history.
+- **The stories of H27 and F35** still fail with `-v8`, so their changes have not taken the bugs out of them.
+- **`TestFaults` is looser** by two horizons in three rows. That is the new rule's bound, and `TestMaintenanceInWhichNoRequestFailsDelaysNoPage` is far stricter where there are probes.
+- **`tidemark-lab verify`** takes any fault as an excuse for `TidemarkSourceSilent`. Only the simulation forbids it after one lost node or a slow partition.
+- **The fleet `crash-loop`** keeps its target and fails. That is a miss, and no change of a test.

@@ -157,6 +157,26 @@ func TestACutIsNoticedAndItsBreachPagesAfterwards(t *testing.T) {
 	})
 }
 
+// A host of the first zone is still backing off from one cut when another kind begins.
+func TestASecondCutTakesOverTheRetriesOfTheFirst(t *testing.T) {
+	eachOf(t, map[string][2]func(*team, time.Duration){
+		"a zone, then the uplink": {splitZone, cutUplink},
+		"the uplink, then a zone": {cutUplink, splitZone},
+	}, func(t *testing.T, cuts [2]func(*team, time.Duration)) {
+		playZones(t, func(w *world, fleet *team) {
+			const first, between, second = 5 * time.Minute, 30 * sec, 6 * time.Minute
+			slow := fleet.agents[6]
+			slow.restUntil = w.Now + first + time.Minute
+			w.After(first+time.Minute, slow.send)
+			cuts[0](fleet, w.Now+first)
+			w.Pass(first + between)
+			cuts[1](fleet, w.Now+second)
+			w.trouble(second + 20*sec)
+			w.calm(w.Now + 20*time.Minute)
+		})
+	})
+}
+
 // A pod moves to a site that has long been cut off, and none of whose series belongs to its service. The service is
 // never thin.
 func TestAPodThatMovesToACutSiteIsAwaited(t *testing.T) {

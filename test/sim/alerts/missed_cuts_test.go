@@ -1,0 +1,42 @@
+//go:build slow
+
+package alerts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// These cuts come when a source's silence says too little.
+
+func TestALoadBalancerThatStopsAsTheUpgradeIsFinalizedPagesNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F423", "early watermark") {
+		return
+	}
+	playOutageAtV8(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.writesV8.Store(false)
+		stopBalancer(w.teams[0], w.Now+3*time.Minute)
+		w.Pass(3 * time.Minute)
+	})
+}
+
+// One host's first try after the outage meets the cut, and its next comes a minute after that has timed out.
+func TestAShortCutSoonAfterAnOutageIsAwaitedForAHorizon(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F424", "early watermark") {
+		return
+	}
+	playZones(t, func(w *world, fleet *team) {
+		const outage, between, cut = 30 * sec, 25 * sec, 20 * sec
+		slow := fleet.agents[1]
+		slow.restUntil = w.Now + outage + between + cut + sendTimeout + time.Minute
+		w.After(slow.restUntil-w.Now, slow.send)
+		stopBalancer(fleet, w.Now+outage)
+		w.Pass(outage + between)
+		cutUplink(fleet, w.Now+cut)
+		w.Pass(3 * time.Minute)
+	})
+}
