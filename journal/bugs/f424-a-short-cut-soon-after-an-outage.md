@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-A source that is cut off for under 30 seconds, within a retry horizon of a failure that Tidemark has recorded, gets no new horizon. A sender with a long backoff whose tries meet both can then cause a false page. Setting `retry_horizon_seconds` to twice the longest backoff avoids it.
+A source that is cut off for under 30 seconds, within a retry horizon of a failure that Tidemark has recorded, gets no new horizon. A sender with a long backoff can then cause a false page.
 
 ## How it shows
 
