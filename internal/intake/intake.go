@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -72,7 +73,7 @@ type Request struct {
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
-	// Warning, unless empty, is for the sender's log.
+	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
 }
 
@@ -101,6 +102,7 @@ type Intake struct {
 	scheduler  *scheduler.Scheduler
 	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
+	future     *ahead.Judge
 	metadata   MetadataStore
 	exemplars  ExemplarStore
 	clock      clock.Clock
