@@ -52,6 +52,7 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - **A silent source holds only the series that were running.** In the fault run `pinned-down`, a host that was down as the node was killed came back unseen, and an answer's watermark passed its points. All of the source's series now wait.
 - **A probe counts when it fails.** Its timeout must outlast a harmless pause, and by then the watermark has passed points that were 8 s old. A hanging probe now makes the time rough after 2 s, which its answer takes back.
 - **A young source's longest pause is its gap.** A tenant that was dead for 30 s in its first two minutes was then missed too late when the load balancer stopped, and paged falsely. Only a pause that begins in the first 20 s counts without repeating.
+- **A lost zone awaits only silences.** Seed 700004 of `TestCutSources` split a zone while a host was still retrying older points, and their hole paged. A series that stays silent now keeps its holes open too.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
 
 ## What gets worse

@@ -20,7 +20,8 @@ type Trouble struct {
 	// NoHoles says that only series which have been silent ever since are awaited. No request is known to
 	// have left a hole in the span, but the sender may have stopped there, with all its later points in its queue.
 	NoHoles bool
-	// FreshHoles says that a hole is awaited all the same until a horizon after it closed.
+	// FreshHoles says that a hole is awaited all the same until a horizon after it closed, and for as
+	// long as its series stays silent.
 	FreshHoles bool `json:",omitempty"`
 	// Own says that Tidemark or its load balancer has failed, and not the sender. Version 8 never says so.
 	Own bool `json:",omitempty"`

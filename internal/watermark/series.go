@@ -240,7 +240,8 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 		// A sender that has just been pointed at another node may send its newest points first.
 		fresh := !g.silent() && g.To >= o.Limit-o.Horizon
 		justMoved := t.Via != 0 && fresh
-		mayBeFilled := g.silent() || !t.NoHoles || (t.FreshHoles && fresh)
+		stopped := e.Times[len(e.Times)-1] <= t.To
+		mayBeFilled := g.silent() || !t.NoHoles || (t.FreshHoles && (fresh || stopped))
 		queued := t.Stuck && g.silent()
 		if !(t.mayConcern(e) || justMoved || queued) || !mayBeFilled {
 			continue

@@ -227,6 +227,23 @@ func TestOneSilenceDoesNotTeachAYoungSourceItsGap(t *testing.T) {
 	require.EqualValues(t, leastGap, c.gap)
 }
 
+// The host was still retrying an earlier request as its zone was lost.
+func TestAHoleIsAwaitedOnlyInASeriesThatWasLostWithTheZone(t *testing.T) {
+	lost := Trouble{Span: Span{From: 20 * second, To: 70 * second}, NoHoles: true, FreshHoles: true, Strangers: true}
+	o := Outlook{Tenant: lost.From - 1, Unseen: 9 * minute, Limit: 10 * minute, Horizon: minute}
+	o.Troubles = []Trouble{lost}
+	for until, awaited := range map[int64]bool{minute: true, o.Limit: false} {
+		e := Evidence{IsStale: func(int) bool { return false }}
+		for at := int64(0); at <= until; at += 5 * second {
+			if at != 30*second {
+				e.Times = append(e.Times, at)
+			}
+		}
+		mark, _ := o.Series(e)
+		require.Equal(t, awaited, mark < 30*second)
+	}
+}
+
 func TestASourceWithANewNameIsNotAwaitedUnderTheOld(t *testing.T) {
 	r, a := newRig(t), usual("a")
 	hosts := r.add(a, "old", 10)
