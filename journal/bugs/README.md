@@ -389,6 +389,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
+- [D330: a list of version 8 keeps a block that only a copy of the bucket has **(open)**](d330-a-list-of-version-8-keeps-a-copys-block.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -422,7 +423,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K5: a step of the clock expired tokens at once](k5-step-expires-tokens.md)
 - [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](k6-busy-intake-outvoted.md)
 - [K7: one start with an old date made rules evaluate all the time since](k7-old-date-replays-rules.md)
-- [K10: a node whose clock is slow, but not behind its logs, rejects good points **(open)**](k10-slow-clock-alone.md)
+- [K10: a node whose clock is slow, but not behind its logs, rejects good points](k10-slow-clock-alone.md)
 - [K11: a rule group that was made under an old date caught up from that date](k11-group-made-under-an-old-date.md)
 - [K12: lines without timestamps confirmed an old date, and were stored under it](k12-lines-without-timestamps.md)
 - [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](k13-wrong-date-for-six-hours.md)
@@ -431,7 +432,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K16: a node with only the query role went by a wrong clock](k16-node-without-replicas.md)
 - [K17: a query that named no time was answered by a wrong clock](k17-query-by-a-wrong-clock.md)
 - [K18: a start with an old date revived expired tokens](k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end **(open)**](k19-wrong-date-that-nobody-contradicts.md)
+- [K19: a wrong date that no sender contradicts is believed in the end](k19-wrong-date-that-nobody-contradicts.md)
 - [K20: a hold after a correction of the date lost its pages](k20-hold-after-a-correction.md)
 - [K21: pagers stood still for ten minutes after a wrong date was set right](k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](k22-one-agent-vouches-for-an-old-date.md)
@@ -577,7 +578,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
 - [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
 - [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
-- [P32: a pair's `rate` over a short range dips when one half takes over from the other](p32-a-pairs-rate-dips.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
 - [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
 - [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
 - [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
@@ -612,3 +613,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
 - [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)
+- [Q310: a short range can miss a burst as one half of a pair takes over **(open)**](q310-a-short-range-misses-a-burst-at-a-takeover.md)
+- [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
+- [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
+- [Q313: halves that scrape at nearly one moment can be joined though one is whole **(open)**](q313-halves-that-scrape-at-nearly-one-moment.md)
