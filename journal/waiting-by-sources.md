@@ -47,7 +47,7 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - **A doubt inherits from rough spans in full.** With a pause every 80 s the two waits added up to 510 s. Only a span whose first retry is still awaited is now passed on in full.
 - **Pauses are forgotten by the clock.** After five minutes away, a small source had forgotten its gap, and each ordinary pause prolonged the wait. It caught up after 200 s, where 120 are allowed. An outage now ages no pause.
 - **A source is heard only after its node is back.** Its report can come first, and its silence was then put down to an older failure: nine false pages in `TestALossBesideASlowClockStillHolds`.
-- **Any silence within a horizon of a failure is its senders' backoff.** `TestCutSources` cut a site 15 s after an outage, and found an early watermark. Once a source has been heard again, only a short silence is.
+- **Any silence within a horizon of a failure is its senders' backoff.** `TestCutSources` cut a site 15 s after an outage, and found an early watermark. Allowing only 30 s broke again, with seed 700081, so the case is deleted. Without any, two rows of `TestFaults` caught up after 142 s, where 120 are allowed. The one rule for silences shorter than the lateness now covers those.
 - **Every OTLP sender may drop its points.** The fault runs lost true pages of hosts that died during an outage. Collectors and agents are now told from SDKs by their `User-Agent`.
 - **A silent source holds only the series that were running.** In the fault run `pinned-down`, a host that was down as the node was killed came back unseen, and an answer's watermark passed its points. All of the source's series now wait.
 - **A probe counts when it fails.** Its timeout must outlast a harmless pause, and by then the watermark has passed points that were 8 s old. A hanging probe now makes the time rough after 2 s, which its answer takes back.

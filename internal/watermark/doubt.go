@@ -102,19 +102,31 @@ func (s *State) noteHeard(c *source, h Heard) {
 		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
 			t.failed = s.thisMoment()
 		}
-		explained := s.closeDoubt(t, d, c.troubledSince(s.now))
-		// Such a pause is what is left when one of a few hosts has died. If it was an outage, backoffs are still as
-		// short.
-		if length := s.now - c.last; !explained && length <= t.Lateness+leastGap {
-			d.horizon = min(d.horizon, (length-c.gap)*3/2)
+		explained := s.closeDoubt(t, d, c.last)
+		if !explained && s.isBrief(c) {
+			d.horizon = min(d.horizon, (s.now-c.last-c.gap)*3/2)
 		}
 	}
-	for _, d := range t.doubts {
-		if d.source == c && h.Age > t.Lateness {
-			d.horizon = t.Horizon
-		}
+	// Late points show that a silence was an outage, however brief. The first accounts for them.
+	if i := slices.IndexFunc(t.doubts, func(d *doubt) bool { return d.source == c }); i >= 0 && h.Age > t.Lateness {
+		t.doubts[i].horizon = t.Horizon
 	}
 	c.hear(h)
+}
+
+// isBrief reports whether a source has been silent for no longer than the lateness. Such a pause is left when only
+// some of its hosts are there. If it is an outage, backoffs are still as short.
+func (s *State) isBrief(c *source) bool {
+	return c.token == "" && s.now-c.last <= c.team.Lateness+leastGap
+}
+
+// mayHaveTried reports whether an open doubt's senders seem to have had their tries, and to be only backing off.
+func (s *State) mayHaveTried(d *doubt) bool {
+	c := d.source
+	if c == nil || s.isBlocked(c) {
+		return false
+	}
+	return s.isBrief(c) || (!d.unexplained && s.isHindered(c.team, c.last))
 }
 
 // noteExpiredToken awaits the series of a source that stopped as the token expired.
@@ -136,18 +148,6 @@ func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool
 	return explained
 }
 
-// troubledSince is when a silent source last wrote as usual. After a failure its senders return one by one, with
-// short silences between.
-func (c *source) troubledSince(now int64) int64 {
-	since := c.last
-	for _, d := range c.team.doubts {
-		if d.source == c && now-c.last <= 2*c.team.Lateness {
-			since = min(since, d.own.clock-c.gap-c.team.Lateness/5)
-		}
-	}
-	return since
-}
-
 // isHindered reports whether requests are known to have failed since a time, and so lately that their retries are
 // awaited.
 func (s *State) isHindered(t *team, since int64) bool {
@@ -157,6 +157,7 @@ func (s *State) isHindered(t *team, since int64) bool {
 
 // passTime brings a tenant's doubts up to date after a tick, of which so much time was not shut.
 func (s *State) passTime(t *team, open int64) {
+	var silent []*source
 	for i, d := range t.doubts {
 		c := d.source
 		switch {
@@ -175,10 +176,10 @@ func (s *State) passTime(t *team, open int64) {
 		default:
 			d.waited += open
 			d.unexplained = d.unexplained ||
-				(s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.troubledSince(s.now)))
+				(s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.last))
 		}
-		if c != nil && !s.isBlocked(c) && !d.unexplained && s.isHindered(t, c.troubledSince(s.now)) {
-			continue // Its senders are only backing off.
+		if silent = append(silent, c); s.mayHaveTried(d) {
+			continue
 		}
 		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is
 		// shut time to them.
@@ -192,7 +193,9 @@ func (s *State) passTime(t *team, open int64) {
 		}
 	}
 	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
-		return d.closed && !s.timer(d.horizon).awaits(d.lastFailure)
+		// A silence that is still brief may yet turn out to have failed these retries.
+		undecided := d.source != nil && s.isBrief(d.source) && slices.Contains(silent, d.source)
+		return d.closed && !undecided && !s.timer(d.horizon).awaits(d.lastFailure)
 	})
 }
 
