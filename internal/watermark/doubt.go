@@ -58,6 +58,11 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 		if earlier.source == d.source { // Its senders may not have had a try since.
 			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
 		}
+		// Nothing says which sources the senders of a lost zone belong to, so each kind awaits the other's retries.
+		isOtherKind := (earlier.lost == nil) != (d.lost == nil)
+		if isOtherKind && earlier.closed && s.isFirstRetry(earlier.lastFailure, earlier.horizon) {
+			d.from, d.quietFrom = d.from.lower(earlier.own), min(d.quietFrom, earlier.own.clock-Recent)
+		}
 	}
 	t.doubts = append(t.doubts, d)
 }
@@ -199,7 +204,8 @@ func (s *State) passTime(t *team, open int64) {
 	})
 }
 
-// noteUnblocked closes the doubts of single hosts whose way has opened again. One that stays silent now has died.
+// noteUnblocked closes the doubts that only a blocked way has kept open: those of single hosts, and of sources whose
+// silence had been believed before. One that stays silent now has ended.
 func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
 	for _, t := range s.teams {
 		for _, d := range t.doubts {
@@ -208,7 +214,8 @@ func (s *State) noteUnblocked(wasBlocked func(*source) bool) {
 				continue
 			}
 			t.failed, d.deadline = s.thisMoment(), 0
-			if c.verdict = judgedOverdue; !c.hasSeveralHosts() {
+			wasBelieved := d.own.clock > c.dueBy()
+			if c.verdict = judgedOverdue; wasBelieved || !c.hasSeveralHosts() {
 				s.closeDoubt(t, d, s.now)
 			}
 		}
