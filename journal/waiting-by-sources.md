@@ -55,6 +55,10 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - **A lost zone awaits only silences.** Seed 700004 of `TestCutSources` split a zone while a host was still retrying older points, and their hole paged. A series that stays silent now keeps its holes open too.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
 
+## What was run
+
+All 46 runs of `test/faults` passed once, before the last three fixes to sources, and seven of them were repeated since. The simulation passes CI's seeds and its twelve fleets. Fresh seeds of `TestCutSources` found four faults after CI's had passed, so more may remain. No benchmark has run with these rules.
+
 ## What gets worse
 
 - A tenant whose hosts all die gets the notice, and its own pages only after its patience.
