@@ -83,6 +83,6 @@ A second reader played ordinary use in the simulation, with two seeds for each s
 | A job of five hosts, with a source of its own, runs every ten minutes | The tenant's watermark stood through its first two pauses, and through none after. With runs of 30 s those two waits joined, to 19 minutes |
 | Finalizing while a sender's only node is away, or just before it is lost | Held |
 | Finalizing while the load balancer is down, or as it stops | [F420](bugs/f420-finalizing-while-the-balancer-is-down.md), fixed, and [F423](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), open |
-| The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md), fixed, and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), open |
+| The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md) and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), both fixed |
 
 By reading, a source of several hosts that stops every night without stale markers is forgotten before it returns. So it brings a notice and a wait of two hours every night.
