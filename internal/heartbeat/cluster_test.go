@@ -435,6 +435,12 @@ func (sh shard) CountRunning(selections []watermark.Selection) []int {
 	return running
 }
 
+func (sh shard) ForgetRoaming() {
+	for _, s := range sh {
+		s.Habits = seriestable.NewHabits(s.Habits.Sender(), 0)
+	}
+}
+
 func (sh shard) TenantsOf(source uint32) []string {
 	tenants := map[string]bool{}
 	for _, s := range sh {

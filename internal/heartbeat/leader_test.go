@@ -64,3 +64,4 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 
 func (*loneLeader) CountRunning(all []watermark.Selection) []int { return make([]int, len(all)) }
 func (*loneLeader) TenantsOf(uint32) []string                    { return nil }
+func (*loneLeader) ForgetRoaming()                               {}

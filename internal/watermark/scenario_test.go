@@ -313,3 +313,4 @@ func (s *scenario) mark() {
 // The scenarios are of version 8 and before, which ask neither of these.
 func (*scenario) CountRunning(all []Selection) []int { return make([]int, len(all)) }
 func (*scenario) TenantsOf(uint32) []string          { return nil }
+func (*scenario) ForgetRoaming()                     {}

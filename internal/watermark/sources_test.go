@@ -123,6 +123,7 @@ func (r *rig) outlook(t Terms) Outlook { return r.state.Outlook(t).WithPatience(
 func (*rig) CountSeries(uint32, int64) map[string]SeriesCount { return nil }
 func (*rig) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 func (*rig) TenantsOf(uint32) []string                        { return nil }
+func (*rig) ForgetRoaming()                                   {}
 
 func (r *rig) CountRunning(selections []Selection) []int {
 	counts := make([]int, len(selections))

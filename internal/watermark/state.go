@@ -37,6 +37,8 @@ type Shard interface {
 	CountRunning([]Selection) []int
 	// TenantsOf returns, in order, the tenants with a running series that keeps to a source.
 	TenantsOf(source uint32) []string
+	// ForgetRoaming has every series keep to the source that it last came from, until it is seen to change again.
+	ForgetRoaming()
 }
 
 // A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that

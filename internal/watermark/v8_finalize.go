@@ -16,6 +16,7 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 			s.adoptSources(in, shard)
 		}
 	}
+	shard.ForgetRoaming() // A series that went from node to node behind a load balancer has only one source.
 	s.listVacant()
 	for _, id := range slices.Sorted(maps.Keys(tick.LongHorizons)) {
 		terms := Terms{

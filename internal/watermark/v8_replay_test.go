@@ -26,6 +26,7 @@ type randomSeries struct {
 
 func (randomShard) CountRunning(all []Selection) []int               { return make([]int, len(all)) }
 func (randomShard) TenantsOf(uint32) []string                        { return nil }
+func (randomShard) ForgetRoaming()                                   {}
 func (randomShard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 
 func (r randomShard) CountSeries(address uint32, since int64) map[string]SeriesCount {

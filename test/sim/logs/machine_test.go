@@ -164,4 +164,5 @@ type noSeries struct{}
 func (noSeries) CountSeries(uint32, int64) map[string]watermark.SeriesCount { return nil }
 func (noSeries) CountRunning(all []watermark.Selection) []int               { return make([]int, len(all)) }
 func (noSeries) TenantsOf(uint32) []string                                  { return nil }
+func (noSeries) ForgetRoaming()                                             {}
 func (noSeries) LastWritten(string, model.SeriesID) (int64, bool)           { return 0, false }

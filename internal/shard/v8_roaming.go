@@ -1,0 +1,12 @@
+package shard
+
+import "github.com/harborlight/tidemark/internal/shard/seriestable"
+
+// ForgetRoaming clears every series' roaming score. At cluster version 8 that counted changes of node, not of source.
+func (sh *Shard) ForgetRoaming() {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, rec := range sh.table.All() {
+		rec.Habits = seriestable.NewHabits(rec.Habits.Sender(), 0)
+	}
+}
