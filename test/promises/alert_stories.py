@@ -304,9 +304,15 @@ def owing_recorder(run: Run) -> None:
     sure(lambda: shop.call(node, "POST", RULES + "n", {"name": "g", "interval": "2s", "rules": rules}))
     for kind in ("kill", "kill-all", "pause"):
         run.strike(c, kind)
+    sound_by = now() + 240
     run.claim("R12", until(lambda: told("Sound") or time.sleep(1), 240), "the rest of an owing rule's group goes on")
-    shown = ask(shop, node, "rules")["data"]["groups"][0]["rules"]
-    run.claim("R12", any("wait for room" in r.get("lastError", "") for r in shown), "an owing rule shows its error")
+
+    def shown() -> list[dict[str, str]]:
+        return ask(shop, node, "rules")["data"]["groups"][0]["rules"]
+
+    # Sound can page in an early pass, before any recording rule has tried its window.
+    until(lambda: shown()[0]["health"] != "unknown" or time.sleep(1), sound_by - now())
+    run.claim("R12", any("wait for room" in r.get("lastError", "") for r in shown()), "an owing rule shows its error")
     c.must("PUT", "/admin/tenants/shop", {"max_series": 0})
     run.claim("R12 G11", until(lambda: told("Total") or time.sleep(1), 240), "a breach in an owed window pages")
     run.claim("R12", not told("Short"), "no reader judges an owed window")

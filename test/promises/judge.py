@@ -64,8 +64,10 @@ class Judge:
             error = w.get("error", "")
             stored = done(w) or w["status"] == 400 and bool(w["bad"] or w.get("new") or "conflicting_values" in error)
             partly = w["status"] == 503 and error.startswith("max_series") and w.get("new")
+            # Only a tenant that rejects new series loses them with a 400. Any other's are valid, and so are stored.
+            keeps_new = w["status"] == 400 and error.startswith("conflicting_values") and "reject" not in w["tenant"]
             for s, t, v in w["points"]:
-                new = s in w.get("new", ())
+                new = s in w.get("new", ()) and not keeps_new
                 acked = done(w) or (stored or partly) and not new
                 if acked or doubtful(w) and not error.startswith(("max_points", "max_stored")) or w["status"] == 400 and not new:
                     self.points[w["tenant"]][s].setdefault(t, []).append((v, w, bool(acked) and not w["excused"]))
