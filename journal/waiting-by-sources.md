@@ -47,12 +47,17 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - **A doubt inherits from rough spans in full.** With a pause every 80 s the two waits added up to 510 s. Only a span whose first retry is still awaited is now passed on in full.
 - **Pauses are forgotten by the clock.** After five minutes away, a small source had forgotten its gap, and each ordinary pause prolonged the wait. It caught up after 200 s, where 120 are allowed. An outage now ages no pause.
 - **A source is heard only after its node is back.** Its report can come first, and its silence was then put down to an older failure: nine false pages in `TestALossBesideASlowClockStillHolds`.
-- **Any silence within a horizon of a failure is its senders' backoff.** `TestCutSources` cut a site 15 s after an outage, and found an early watermark. Once a source has been heard again, only a short silence is.
+- **Any silence within a horizon of a failure is its senders' backoff.** `TestCutSources` cut a site 15 s after an outage, and found an early watermark. Allowing only 30 s broke again, with seed 700081, so the case is deleted. Without any, two rows of `TestFaults` caught up after 142 s, where 120 are allowed. The one rule for silences shorter than the lateness now covers those.
 - **Every OTLP sender may drop its points.** The fault runs lost true pages of hosts that died during an outage. Collectors and agents are now told from SDKs by their `User-Agent`.
 - **A silent source holds only the series that were running.** In the fault run `pinned-down`, a host that was down as the node was killed came back unseen, and an answer's watermark passed its points. All of the source's series now wait.
 - **A probe counts when it fails.** Its timeout must outlast a harmless pause, and by then the watermark has passed points that were 8 s old. A hanging probe now makes the time rough after 2 s, which its answer takes back.
 - **A young source's longest pause is its gap.** A tenant that was dead for 30 s in its first two minutes was then missed too late when the load balancer stopped, and paged falsely. Only a pause that begins in the first 20 s counts without repeating.
+- **A lost zone awaits only silences.** Seed 700004 of `TestCutSources` split a zone while a host was still retrying older points, and their hole paged. A series that stays silent now keeps its holes open too.
 - **A source remembers 32 pauses.** One partition's share of 30,000 tenants made a snapshot of 295 KiB. It remembers five.
+
+## What was run
+
+All 46 runs of `test/faults` passed once, before the last three fixes to sources, and seven of them were repeated since. The simulation passes CI's seeds and its twelve fleets. Fresh seeds of `TestCutSources` found four faults after CI's had passed, so more may remain. No benchmark has run with these rules.
 
 ## What gets worse
 
@@ -61,3 +66,23 @@ The first version of layer 3 left out lost zones, and `TestCutSources` replaced 
 - So the fleet `crash-loop`, with a kill in every minute, misses its target: doubtful pages take 277 s at the 99th percentile, where 120 s are allowed. Those whose data has come take 17 s.
 - One host that is cut off together with one node pages after a horizon, unless that node was the last of its zone.
 - Each replica keeps a record for every source of its tenants, by calculation about 700 bytes for a tenant with one. With 30,000 tenants that is 500 MB in the cluster. It has not been measured under load.
+
+## How it was attacked
+
+A second reader played ordinary use in the simulation, with two seeds for each story, and 150 fresh seeds each of `TestCutSources` and `TestFinalizing`. No real process was run.
+
+| Story | Result |
+|---|---|
+| A source is renamed: at once, with a restart, or host by host | No hold and no notice. A later outage brought back the wait: [F421](bugs/f421-an-outage-brought-back-a-renamed-source.md), fixed |
+| A tenant scales to nothing, with stale markers | No hold and no notice |
+| A source is retired beside another | For 50 minutes the other's pages came within 27 s, and its aggregates and absences within 150 s |
+| All nodes restart in turn while a site is cut off | The notice came in time, and no page was false or lost |
+| A whole source restarts for 30 s | A breach 10 s later paged after 75 s, and within 27 s at version 8. Its series have a gap, which is awaited |
+| It restarts twice, for 40 s each, and is then cut off | An early watermark, since the pauses had become its habit. The promise had said that this costs one point |
+| Four fifths of a source get a new name, and the rest is cut off 45 s later | An early watermark, since it counts as moved. The promise had left that out |
+| A job of five hosts, with a source of its own, runs every ten minutes | The tenant's watermark stood through its first two pauses, and through none after. With runs of 30 s those two waits joined, to 19 minutes |
+| Finalizing while a sender's only node is away, or just before it is lost | Held |
+| Finalizing while the load balancer is down, or as it stops | [F420](bugs/f420-finalizing-while-the-balancer-is-down.md), fixed, and [F423](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), open |
+| The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md), fixed, and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), open |
+
+By reading, a source of several hosts that stops every night without stale markers is forgotten before it returns. So it brings a notice and a wait of two hours every night.
