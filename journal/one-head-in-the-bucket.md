@@ -85,7 +85,7 @@ A second reader took back what the oracle had come to excuse, and used real proc
 
 | What broke | The fix |
 |---|---|
-| A lost node turns up after a recovery, and is recovered in its turn. Its shard was opened from the head, which dropped points that only it had. The oracle excused that, and without the excuse 14 of 300 histories failed | Only a head of the log's own life can cover it. Any other is set aside |
+| A lost node turns up after a recovery, and is recovered in its turn. Its shard was opened from the head, which dropped points that only it had. The oracle excused that, and without the excuse 14 of 300 histories failed | A head of a later life is always set aside. Our first fix still took its list, or opened an empty shard from it, and 9 of 2,000 histories then lacked a point or had a deleted one back |
 | A recreated container counts as moved, and sealed nothing until somebody deleted `CLUSTER/shared` | It seals once no other process has claimed its ID for 40 s |
 | A cluster whose store ignores `If-Match` could be finalized without a word. By the code, its partitions without blocks then never sealed | Finalizing tries the bucket first, and refuses. A full stop ends at version 8 |
 | With several survivors, the one that kept the catalog read only its own partitions' heads, and could miss that a name had a later tenant | It reads those of all revived partitions |

@@ -106,6 +106,7 @@ func (n *sagaNode) restart() {
 	if n.id == 2 && n.oneIn(2) {
 		n.hadCopyWithoutHead = n.hadCopyWithoutHead || n.isUpgraded && !n.shard.HasHead()
 		n.Bucket = bucket.InFolder(n.objects.Crash(nil))
+		n.copies = append(n.copies, n.Bucket)
 		n.note("used a copy of the bucket", true)
 	}
 	from := n.log.nodes[n.rng.IntN(len(n.log.nodes))]
@@ -159,6 +160,9 @@ func (n *sagaNode) propose(_ context.Context, encoded []byte) error {
 	list := decodeList(n.t, encoded)
 	n.t.Logf("log %d is offered %s", n.log.id, describe(list))
 	n.note("took over from version 8", list.HasHead() && !n.shard.HasHead() && list.ID == n.shard.logged.ID)
+	if !list.HasHead() && list.ID != n.shard.logged.ID {
+		n.idsWithoutHead++
+	}
 	for _, m := range list.Blocks {
 		n.mayDangle[m.Name] = n.mayDangle[m.Name] || n.hadCopyWithoutHead && !list.HasHead()
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -67,11 +68,13 @@ type saga struct {
 	late []func()
 	// listing is an old one.
 	listing []string
+	copies  []bucket.Bucket
 
 	// mayDangle has the blocks that a list of version 8 has named since a replica had a copy of the bucket. The
 	// bucket may lack those (bug D330), though none of their points.
 	mayDangle                      map[string]bool
 	isUpgraded, hadCopyWithoutHead bool
+	idsWithoutHead                 int
 
 	live  *sagaLog
 	nodes []*sagaNode
@@ -414,6 +417,24 @@ func (s *saga) giveUpDanglingBlocks() {
 	s.live.nodes[0].catchUp()
 }
 
+// fetchFromCopiesIfAllAreStuck is the remedy for the rare end of bug D330, in which no replica finds any block.
+func (s *saga) fetchFromCopiesIfAllAreStuck() {
+	for _, n := range s.live.nodes {
+		if _, err := n.shard.Compact(s.t.Context(), s.now.Load(), n.propose); !errors.Is(err, errWrongBucket) {
+			return
+		}
+	}
+	s.t.Log("every replica takes its bucket for the wrong one")
+	for _, m := range s.live.nodes[0].shard.logged.Blocks {
+		for _, copied := range s.copies {
+			name := path.Join(sagaFolder, m.Name)
+			if data, _, err := copied.Load(s.t.Context(), name); err == nil && s.mayDangle[m.Name] {
+				require.NoError(s.t, vfs.WriteAtomic(s.objects, name, data))
+			}
+		}
+	}
+}
+
 // heal ends the faults. Everything must then be sealed, and nothing else of the line be left in the bucket.
 func (s *saga) heal() {
 	s.calm, s.version = true, release.V9
@@ -428,6 +449,7 @@ func (s *saga) heal() {
 	}
 	if s.hadCopyWithoutHead {
 		s.giveUpDanglingBlocks()
+		s.fetchFromCopiesIfAllAreStuck()
 	}
 	leader := s.live.nodes[0]
 	for steps, progress := 0, true; progress; steps++ {
@@ -458,6 +480,7 @@ func (s *saga) heal() {
 	names, _ := s.objects.List(sagaFolder)
 	for _, name := range names {
 		mayStay := len(head.Blocks.Line.SetAside) > 0 && !strings.HasPrefix(name, fmt.Sprintf("%016x", head.Blocks.ID))
+		mayStay = mayStay || s.mayDangle[name] && s.idsWithoutHead > block.RememberedPredecessors // bug D330
 		require.True(s.t, path.Ext(name) != ".block" || head.Blocks.Names(name) || mayStay, "%s stays for good", name)
 	}
 }
@@ -486,7 +509,8 @@ func TestTheHeadKeepsEverySealedPointThroughAnyHistory(t *testing.T) {
 		for seed := range results {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				results[seed] = runSaga(t, uint64(seed))
+				// On real time, a busy machine would make reads of the bucket time out.
+				bubble.Test(t, func(t *testing.T) { results[seed] = runSaga(t, uint64(seed)) })
 			})
 		}
 	})

@@ -30,14 +30,16 @@ func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
 	if head == nil || (sh.serial > 0 && !head.Blocks.Follows(sh.logged)) {
 		return false, false
 	}
+	// A later life may have gone on from a replica that lacked some of this log's points and deletions.
+	if head.Life > sh.life {
+		return false, false
+	}
 	// A log that has run since the head was written may have points of its own, which came after the head's deletions.
 	ranSince := sh.life > head.Life || sh.clock.Load() > head.Clock
 	if ranSince && !sh.cuts.shares(head.cuts, head.cuts.last) {
 		return false, false
 	}
-	// A later life may have gone on from a replica that lacked some of this log's points.
-	mayHaveParted := sh.life < head.Life && sh.serial > 0
-	return sh.cuts.shares(head.cuts, head.Blocks.Sealed), !mayHaveParted && sh.period.number <= head.Blocks.Sealed
+	return sh.cuts.shares(head.cuts, head.Blocks.Sealed), sh.period.number <= head.Blocks.Sealed
 }
 
 // takeListOf logs a head's list, and repeats the head's deletions that the log lacks.

@@ -4,7 +4,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-Until the upgrade to cluster version 9 is finalized, one node that is given a copy of the bucket can leave a partition with a block that the real bucket lacks. Answers that need it are marked, rules wait, and a leader may stop sealing. Correct that node's `--bucket`, restart a leader that does not seal, and [give the block up](../../docs/storage.md#giving-up-a-lost-block). The other replicas have kept its points.
+Until the upgrade to cluster version 9 is finalized, one node that is given a copy of the bucket can leave a partition with a block that the real bucket lacks. Answers that need it are marked, rules wait, and a leader may stop sealing. Correct that node's `--bucket`, and put the copy's new blocks into the real bucket. If the copy is gone, restart a leader that does not seal, and [give the block up](../../docs/storage.md#giving-up-a-lost-block), since the other replicas have kept its points. That fails if the real bucket has no block of the partition's list at all.
 
 ## How it shows
 
@@ -31,4 +31,5 @@ A majority reads the head before the log takes its list, which is the fix, and n
 
 `TestAListOfVersion8KeepsNoBlockThatOnlyACopyOfTheBucketHas` is marked as failing. The oracle hands out copies at version 8 too. It then lets each replica lead and give up the missing blocks, and demands every point.
 
-With `-head-seeds 300 -head-v8-steps 850`, none of the 100 upgraded histories lost a point. Seed 45 fails there, as one replaced block is never deleted. Leaders with different buckets had since proposed about 50 new IDs for the list, which is only sure to remember 32.
+No history has lost a point. In one of 667 upgraded ones, seed 1083, the logged list's only block was in the copy, and all three replicas were stuck. The oracle then fetches that block, and we know no remedy without it.
+In three, a replaced block was never deleted. Leaders with different buckets keep giving the list new IDs, and it is only sure to remember 32. The oracle excuses that only beyond that number.

@@ -27,3 +27,13 @@ The marked tests of [L11](../bugs/l11-recover-brings-back-deletions.md) and [D65
 | `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne`, `TestPointsThatWereSealedAfterALossBringItsMark`, `TestARestoreFromTheBucketDoesNotSucceedWithLess` | Wait for, or hide, `head` in place of a saved list | The list is there now |
 
 Second reading: agreed. Each changed test of `test/cluster` keeps all its assertions about points, and two gain one. Only their waits changed, for objects that are no longer written. D70's new test demands less than the marked one, which wanted sealing in a bucket that refuses what is missing. Such a bucket is now unfit, and that was acceptable only once finalizing refused it, as it now does. A cluster that stays at version 8 keeps D59, D70 and D72, and no marked test shows them any more.
+
+## The oracle
+
+The second reader then changed `TestTheHeadKeepsEverySealedPointThroughAnyHistory`:
+
+- It no longer excuses the points and deletions of a disk from before a recovery.
+- It hands out copies of the bucket at version 8 too. Only those histories get the remedies and excuses of [D330](../bugs/d330-a-list-of-version-8-keeps-a-copys-block.md#the-tests), and none is excused a point.
+- It runs on fake time. **It failed first:** at idle priority on a full machine, 4 of 2,000 histories had a read of the bucket in memory time out after three real seconds.
+
+Second reading: pending.
