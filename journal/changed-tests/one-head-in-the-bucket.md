@@ -36,4 +36,9 @@ The second reader then changed `TestTheHeadKeepsEverySealedPointThroughAnyHistor
 - It hands out copies of the bucket at version 8 too. Only those histories get the remedies and excuses of [D330](../bugs/d330-a-list-of-version-8-keeps-a-copys-block.md#the-tests), and none is excused a point.
 - It runs on fake time. **It failed first:** at idle priority on a full machine, 4 of 2,000 histories had a read of the bucket in memory time out after three real seconds.
 
+## Rules after a recovery
+
+`TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead` **failed** once the watermark waited for silent sources. Its sender stopped after its last write, and `/api/v1/watermark` gave `source_silent`, as is now promised.
+The sender now keeps writing another metric while the test waits. The faults, settings, time limit and assertions are the same, and nothing is released.
+
 Second reading: pending.

@@ -155,6 +155,8 @@ func TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead(t *testing.T) {
 		`{name: g, interval: 1s, rules: [{record: hosts, expr: count(m)}]}`)
 	awaitRecorded := func(n *localcluster.Node, hosts string) {
 		eventually(t, func(t *assert.CollectT) {
+			// The sender stays alive, since rules rightly wait for a source that has fallen silent.
+			(&feed{tenant: "a"}).send(n.URL, time.Now().Truncate(time.Second).UnixMilli())
 			a := call("GET", n.URL+"/api/v1/query?query=max_over_time(hosts[1h])", "", "X-Scope-OrgID", "a")
 			require.Contains(t, a.body, `,"`+hosts+`"]`)
 		})
