@@ -26,9 +26,6 @@ func TestALoadBalancerThatStopsAsTheUpgradeIsFinalizedPagesNobody(t *testing.T) 
 // One host's first try after the outage meets the cut, and its next comes a minute after that has timed out.
 func TestAShortCutSoonAfterAnOutageIsAwaitedForAHorizon(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F424", "early watermark") {
-		return
-	}
 	playZones(t, func(w *world, fleet *team) {
 		const outage, between, cut = 30 * sec, 25 * sec, 20 * sec
 		slow := fleet.agents[1]
