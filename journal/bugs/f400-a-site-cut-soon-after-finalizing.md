@@ -1,5 +1,7 @@
 # F400: a site that was cut off soon after finalizing paged falsely
 
+Area: Late data
+
 [The promise check](../promise-check-at-version-9.md) upgraded three nodes from 8159ec6b behind HAProxy, and cut one site's vmagent off 30 s after finalizing. The tenant's two other sites went on. Nothing waited for that site, and it had eight false pages. The same cut in a new cluster had none.
 
 ## The cause
