@@ -87,6 +87,7 @@
 - [The promise check at version 6](promise-check-at-version-6.md)
 - [The promise check at version 7](promise-check-at-version-7.md)
 - [The promise check at version 8](promise-check-at-version-8.md)
+- [The promise check at version 9](promise-check-at-version-9.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)

@@ -178,6 +178,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F43: a node that restarted twice in a row ended the wait, though others went on restarting](f43-a-second-restart-ended-a-run.md)
 - [F44: one node in a crash loop held a dead host's page again](f44-a-crash-loop-held-a-dead-host-again.md)
 - [F45: a crash loop whose ends all go unseen holds a dead host's page](f45-a-crash-loop-whose-ends-go-unseen.md)
+- [F400: a site that was cut off soon after finalizing paged falsely](f400-a-site-cut-soon-after-finalizing.md)
 - [F420: finalizing while the load balancer was down ended the wait](f420-finalizing-while-the-balancer-is-down.md)
 - [F421: an outage brought back the wait for a source that had been renamed](f421-an-outage-brought-back-a-renamed-source.md)
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
