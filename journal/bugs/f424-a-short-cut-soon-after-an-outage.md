@@ -2,24 +2,20 @@
 
 Area: Late data
 
-**This bug is open.**
+**This bug is fixed.**
 
-## Known issue
-
-A source that is cut off for under 30 seconds, within a retry horizon of a failure that Tidemark has recorded, gets no new horizon. A sender with a long backoff can then cause a false page.
-
-## How it shows
+## How it showed
 
 In seed 42148 of `TestCutSources`, the load balancer was down for 32 s. After 23 s more, the tenant's uplink was cut for 23 s. One host's try met that cut, and the watermark passed its points 17 s before the next. Version 8 awaits no cut of an uplink at all.
 
 ## The cause
 
-After a failure, senders return one by one, with silences between. `troubledSince` puts every silence of up to twice the lateness down to that, so that pages are not a second horizon late after each outage.
+After a failure, senders return one by one, with silences between. `troubledSince` put every silence of up to twice the lateness down to that, so that pages are not a second horizon late after each outage.
 
-## What would mend it
+## The fix
 
-A silence is no backoff if senders that had already caught up stop again. The age of a source's last points may tell that. It has not been tried.
+That case is deleted. Only a silence of up to the lateness prolongs no earlier wait, which is assumption 5 of [the promise](../../docs/watermark.md). The cost: a source of a few hosts that write less often than that can wait for a second horizon after an outage.
 
 ## The tests
 
-`TestAShortCutSoonAfterAnOutageIsAwaitedForAHorizon` is marked as failing.
+`TestAShortCutSoonAfterAnOutageIsAwaitedForAHorizon` passes, and so do seeds 42148 and 700081.
