@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -63,12 +64,16 @@ func (r Request) Headers(address model.SenderTag, length int64) {
 	if length <= 0 {
 		return
 	}
-	// A retry comes from the same host, but another port.
-	host := r.active.sender
-	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
-		host = withoutPort
+	r.active.upload = watermark.Upload{Key: xxh3.HashString(r.active.senderHost()), Length: length}
+}
+
+// senderHost leaves out the sender's port, since a retry comes from another.
+func (f *activeRequest) senderHost() string {
+	address := strings.LastIndex(f.sender, " ") + 1 // Its source's name may come first.
+	if host, _, err := net.SplitHostPort(f.sender[address:]); err == nil {
+		return f.sender[:address] + host
 	}
-	r.active.upload = watermark.Upload{Key: xxh3.HashString(host), Length: length}
+	return f.sender
 }
 
 // Received gives the start of the body, as PrefixOf cuts it. If the rest did not arrive, and these bytes
@@ -283,9 +288,9 @@ func (r Request) Refused(reason, detail string) {
 }
 
 // Deferred reports that the request got a 503 because all its points are in the future. It will be taken before they
-// are due, so it holds nothing. Its source does not count as heard, since current points may be stuck behind it.
+// are due, so they hold nothing. But current points may be stuck behind it, so its sender counts as turned away.
 func (r Request) Deferred() {
-	r.end(func(*tracker, int64) { r.active.route = route{} })
+	r.end(func(*tracker, int64) { r.active.turnedAwayFor = watermark.ClockOf(clip(r.active.senderHost())) })
 }
 
 // Abandoned reports that the sender went away before it had an answer. That is the sender's own

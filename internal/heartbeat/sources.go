@@ -109,7 +109,7 @@ func (s *Sender) hear(f *activeRequest, now int64) {
 	if !f.relayed {
 		h.Home = s.address
 	}
-	s.tracker.heard.add(watermark.Source{Terms: f.terms, Name: f.source}, f.partitions, h)
+	s.tracker.heard.add(watermark.Source{Terms: f.terms, Name: f.source, Token: f.turnedAwayFor}, f.partitions, h)
 }
 
 // A pendingReport is sent with every heartbeat until its partitions have committed one of those.
@@ -126,7 +126,7 @@ func (p pendingReports) add(source watermark.Source, partitions []model.Partitio
 	reports := p[source.Tenant]
 	matches := func(r pendingReport) bool { return r.Name == source.Name && r.Token == source.Token }
 	i := slices.IndexFunc(reports, matches)
-	if i < 0 && len(reports) >= watermark.MaxSources {
+	if i < 0 && countAlike(reports, source) >= watermark.MaxSources {
 		if source.Token != "" {
 			return
 		}
@@ -141,6 +141,16 @@ func (p pendingReports) add(source watermark.Source, partitions []model.Partitio
 		Report:     watermark.Report{Source: source, Heard: reports[i].With(h)},
 		partitions: partitions,
 	}
+}
+
+// countAlike counts senders that are turned away apart from those that are heard, as a partition does.
+func countAlike(reports []pendingReport, source watermark.Source) (n int) {
+	for _, r := range reports {
+		if (r.Token == "") == (source.Token == "") {
+			n++
+		}
+	}
+	return n
 }
 
 // due returns what a heartbeat at this time must carry, each report with the partitions that still lack it.

@@ -58,6 +58,8 @@ type activeRequest struct {
 	throttled bool
 	// undated says that the intake has given some of its points their time.
 	undated bool
+	// turnedAwayFor is the watermark.Source.Token under which it is reported.
+	turnedAwayFor string
 
 	covered        bool // its timestamps are known
 	coveredAt      int64

@@ -70,9 +70,6 @@ func TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert(t *testing.T) {
 }
 
 func TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent(t *testing.T) {
-	if knownbug.Open(t, "K373", "it is called silent") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		require.Regexp(t, "^$|clock", c.holdsAfterAJump(3*time.Minute), "it is called silent")
 	})

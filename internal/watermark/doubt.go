@@ -55,7 +55,8 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 	d.began, d.horizon = s.now, t.Horizon
 	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
 	for _, earlier := range t.doubts {
-		if earlier.source == d.source { // Its senders may not have had a try since.
+		sameSenders := earlier.source == d.source || (d.source != nil && earlier.source == t.source(d.source.name, ""))
+		if sameSenders { // Its senders may not have had a try since.
 			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
 		}
 		// Nothing says which sources the senders of a lost zone belong to, so each kind awaits the other's retries.
@@ -134,8 +135,14 @@ func (s *State) mayHaveTried(d *doubt) bool {
 	return s.isBrief(c) || (!d.unexplained && s.isHindered(c.team, c.last))
 }
 
-// noteExpiredToken awaits the series of a source that stopped as the token expired.
-func (s *State) noteExpiredToken(c *source, h Heard) {
+// hasStoppedTrying reports whether a sender that was turned away has not been since, for longer than any backoff.
+func (c *source) hasStoppedTrying(at int64) bool { return at > c.last+c.gap+c.team.Horizon }
+
+// noteTurnedAway awaits the series of a source that stopped as one of its senders began to be turned away.
+func (s *State) noteTurnedAway(c *source, h Heard) {
+	if c.hasStoppedTrying(h.At) {
+		c.verdict = unjudged
+	}
 	c.hear(h)
 	if c.verdict == unjudged && c.team.Horizon != 0 {
 		c.verdict = judgedForGood
@@ -174,8 +181,8 @@ func (s *State) passTime(t *team, open int64) {
 		case c == nil && !s.isCutOff(d.lost):
 			s.closeDoubt(t, d, d.began)
 		case c == nil || s.isBlocked(c):
-		case c.token != "" && s.Clock() > c.last+c.gap+t.Horizon:
-			s.closeDoubt(t, d, s.now) // Nobody uses the token any more.
+		case c.token != "" && c.hasStoppedTrying(s.Clock()):
+			s.closeDoubt(t, d, s.now)
 		case d.deadline != 0 && s.open >= d.deadline:
 			s.closeDoubt(t, d, s.now)
 		default:

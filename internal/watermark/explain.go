@@ -69,6 +69,8 @@ func (c Cause) Remedy() string {
 		return "Bring the source's senders back, or restore their way to Tidemark. If they are gone, release the source."
 	case ReasonTokenExpired:
 		return "Give the sender a new token. If its data is not wanted, delete the expired token."
+	case ReasonClockAhead:
+		return "Set right the clock of the named sender, of the agents behind it, or of the nodes."
 	case ReasonLostWithNodes:
 		return "Bring the nodes back. If the hosts have died with them, declare the nodes dead, or release the wait."
 	case ReasonSourceBack:
@@ -229,6 +231,9 @@ func (s *State) explainDoubts(t Terms) (causes []Cause) {
 		}
 		w := s.waitOf(d, t).ForTenant()
 		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: mark}
+		if w.Reason == ReasonClockAhead {
+			c.Sender, _ = d.source.fastSender()
+		}
 		switch {
 		case d.closed:
 			c.Reason = ReasonSourceBack

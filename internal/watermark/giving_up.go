@@ -57,7 +57,11 @@ func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(to
 	for _, t := range s.doubting {
 		for _, d := range t.doubts {
 			c := d.source
-			if c != nil && !d.closed && (d.waited >= patienceOf(t.Tenant) || (c.token != "" && isDeleted(c.token))) {
+			if c == nil || d.closed {
+				continue
+			}
+			_, isFast := c.fastSender()
+			if d.waited >= patienceOf(t.Tenant) || (c.token != "" && !isFast && isDeleted(c.token)) {
 				serials = append(serials, c.serial)
 			}
 		}

@@ -3,6 +3,7 @@ package watermark
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // This file takes what the intakes have heard into the log, where a source costs a few bytes a second.
@@ -46,8 +47,19 @@ type Source struct {
 	Terms
 	// Name is empty if the tenant has more sources than can be told apart.
 	Name string
-	// Token is set for the requests that were turned away because that token had expired.
+	// Token is set for requests that were turned away, and says for what: a token that has expired, or a ClockOf.
 	Token string
+}
+
+// clockPrefix is not the start of any token's ID.
+const clockPrefix = "clock of "
+
+// ClockOf returns the Source.Token of a sender that is turned away because its points are from the future.
+func ClockOf(sender string) string { return clockPrefix + sender }
+
+// fastSender returns the sender, if the record follows a ClockOf.
+func (c *source) fastSender() (sender string, ok bool) {
+	return strings.CutPrefix(c.token, clockPrefix)
 }
 
 // A Report is an intake's word that it has heard a source.
@@ -92,7 +104,7 @@ func (s *State) knownAs(named Source) *source {
 		return nil
 	}
 	c := t.source(named.Name, named.Token)
-	if c == nil && len(t.sources) > MaxSources {
+	if c == nil && t.isFull(named.Token) {
 		return t.whole()
 	}
 	return c
@@ -110,7 +122,7 @@ func (s *State) applyReports(tick *Tick) {
 	slices.SortStableFunc(tick.SerialReports, func(a, b SerialReport) int { return cmp.Compare(a.At, b.At) })
 	for _, r := range tick.SerialReports {
 		if c := s.sources[r.Serial]; c != nil && c.token != "" {
-			s.noteExpiredToken(c, r.Heard)
+			s.noteTurnedAway(c, r.Heard)
 		} else if c != nil {
 			s.noteHeard(c, r.Heard)
 			s.noteHeard(c.team.whole(), r.Heard)

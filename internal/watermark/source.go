@@ -46,12 +46,24 @@ func (t *team) source(name, token string) *source {
 	return nil
 }
 
+// isFull reports whether there is no room for a record with the token. Senders that are turned away have room of their
+// own, so that they crowd out no source.
+func (t *team) isFull(token string) bool {
+	alike := 0
+	for _, c := range t.sources {
+		if (c.token == "") == (token == "") {
+			alike++
+		}
+	}
+	return alike > MaxSources
+}
+
 type source struct {
 	team *team
 	// serial stands for it in the log.
 	serial uint64
 	name   string
-	// token is set if the record follows only the source's requests with that token, which has expired.
+	// token is set if the record follows only the source's requests that are turned away, as in Source.Token.
 	token string
 
 	first, last int64
@@ -198,7 +210,7 @@ func (s *State) teamOf(terms Terms) *team {
 // sourceOf returns a source's record. It adds one if need be, unless the tenant has too many, and then returns nil.
 func (s *State) sourceOf(t *team, name, token string) *source {
 	c := t.source(name, token)
-	if c == nil && len(t.sources) <= MaxSources {
+	if c == nil && !t.isFull(token) {
 		s.lastSerial++
 		c = &source{team: t, serial: s.lastSerial, name: name, token: token}
 		t.sources = append(t.sources, c)

@@ -7,7 +7,8 @@ import (
 
 // IsSilence reports whether a cause is a Wait's.
 func (c Cause) IsSilence() bool {
-	return c.Reason == ReasonSourceSilent || c.Reason == ReasonLostWithNodes || c.Reason == ReasonTokenExpired
+	isTurnedAway := c.Reason == ReasonTokenExpired || c.Reason == ReasonClockAhead
+	return c.Reason == ReasonSourceSilent || c.Reason == ReasonLostWithNodes || isTurnedAway
 }
 
 // IsSilence reports whether one of the outlook's troubles is a Wait's.
@@ -33,6 +34,8 @@ func (w Wait) Remedy() string {
 	switch w.Reason {
 	case ReasonTokenExpired:
 		return "Give the sender a new token, and its alerts catch up. If it is not wanted, delete the old token."
+	case ReasonClockAhead:
+		return "Find the sender whose log has clock_ahead, and set its clock right, or those of its agents." + release
 	case ReasonLostWithNodes:
 		return "Check whether the silent hosts are up. Once they get through, the alerts catch up." + release
 	}

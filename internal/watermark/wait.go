@@ -15,6 +15,8 @@ const (
 	ReasonLostWithNodes = "lost_with_nodes"
 	// ReasonTokenExpired says that a sender is being turned away because its token has expired.
 	ReasonTokenExpired = "token_expired"
+	// ReasonClockAhead says that a sender is being turned away because its points are from the future.
+	ReasonClockAhead = "clock_ahead"
 )
 
 // A Wait tells people of senders that are awaited although they may be dead.
@@ -43,6 +45,8 @@ func (w Wait) String() string {
 	switch {
 	case w.Reason == ReasonTokenExpired:
 		return fmt.Sprintf("a sender of source %s is turned away because its token %s has expired", w.Source, w.Token)
+	case w.Reason == ReasonClockAhead:
+		return fmt.Sprintf("a sender of source %s is turned away for points from a clock that is ahead", w.Source)
 	case w.Reason == ReasonLostWithNodes && len(w.Zones) > 0:
 		return fmt.Sprintf("some series fell silent as zone %s was lost (%s)", strings.Join(w.Zones, ", "), nodes)
 	case w.Reason == ReasonLostWithNodes && nodes == "":
@@ -123,8 +127,11 @@ func (s *State) waitOf(d *doubt, t Terms) Wait {
 		w.Nodes, w.Zones = s.describeCutoff(d.lost)
 		return w
 	}
-	if w.Source, w.Token = c.name, c.token; c.token != "" {
-		w.Reason = ReasonTokenExpired
+	w.Source = c.name
+	if _, isFast := c.fastSender(); isFast {
+		w.Reason = ReasonClockAhead
+	} else if c.token != "" {
+		w.Reason, w.Token = ReasonTokenExpired, c.token
 	}
 	if in := s.awayAt(c.onlyNode()); in != nil {
 		w.Nodes = []string{in.Name}

@@ -35,6 +35,8 @@ func summarize(c heartbeat.Cause) string {
 		return "some of your hosts fell silent as several nodes were lost"
 	case watermark.ReasonTokenExpired:
 		return "an agent's token has expired"
+	case watermark.ReasonClockAhead:
+		return "an agent's points are from the future"
 	case watermark.ReasonPartition:
 		return "part of your data is out of reach"
 	}
