@@ -38,6 +38,18 @@ func Double[S ~[]E, E any](s S, n int) S {
 	return append(make(S, 0, max(2*cap(s), len(s)+n)), s...)
 }
 
+// chunkBytes is the size beyond which the chunks of an arena stop doubling.
+const chunkBytes = 4 << 20
+
+// Chunk returns arena if it has room for n more bytes, and otherwise a new, empty chunk. It is for an arena that other
+// slices point into. Those keep each outgrown array alive, so with Double it would hold up to four times its contents.
+func Chunk[S ~[]byte](arena S, n int) S {
+	if n <= cap(arena)-len(arena) {
+		return arena
+	}
+	return make(S, 0, max(n, min(2*cap(arena), chunkBytes)))
+}
+
 // AppendBytes appends b behind its length.
 func AppendBytes(dst, b []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)

@@ -22,6 +22,9 @@ import (
 // maxBatchBytes splits a huge request into several batches, to keep Raft entries small. A series that exceeds it is a batch by itself.
 const maxBatchBytes = 1 << 20
 
+// maxHeaderBytes is room for what a batch has besides its stamp, its tenant's name and its series.
+const maxHeaderBytes = 64
+
 var errStale = errors.New("the tenant is being resharded")
 
 // Catalog is what the write path needs to know of the cluster.
@@ -290,15 +293,17 @@ type encoder func(dst []byte, tenant string, shardSize int, sender model.SenderT
 
 // send gives an item its batch, and adds it to outgoing.
 func (job *write) send(item *forward.Item, series []model.Series, encode encoder) {
-	start := len(job.encoded)
-	size := 0
+	size := len(job.stamp) + len(job.tenant.ID) + maxHeaderBytes
 	for i := range series {
 		size += maxEncodedSize(&series[i])
 	}
+	job.encoded = codec.Chunk(job.encoded, size)
+	start := len(job.encoded)
 	if len(job.origins) > 0 {
 		job.encoded = forward.AppendOrigins(job.encoded, job.originsOf(item))
 	}
-	job.encoded = encode(append(codec.Double(job.encoded, len(job.stamp)+size), job.stamp...), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
+	job.encoded = append(job.encoded, job.stamp...)
+	job.encoded = encode(job.encoded, job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]
 	job.outgoing = append(job.outgoing, item)
 }

@@ -90,6 +90,8 @@ type Builder struct {
 	points     []model.Point
 	histograms []model.Histogram
 	data       []byte // of histograms and exemplars
+	// earlierLabels and earlierCapacity are the length and the capacity of all chunks of labels before the current one.
+	earlierLabels, earlierCapacity int
 
 	deltas []pendingDelta
 
@@ -181,7 +183,7 @@ func (b *Builder) mostBytes() int { return min(max(b.rules.Room, maxBatchBytes),
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return len(b.labels) + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
+	return b.earlierLabels + len(b.labels) + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
 		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
@@ -193,7 +195,7 @@ func (b *Builder) Size() int {
 
 // Capacity is the memory that b's largest buffers take, in bytes. It is far more than Size if large series were dropped.
 func (b *Builder) Capacity() int {
-	return cap(b.labels) + cap(b.data) +
+	return b.earlierCapacity + cap(b.labels) + cap(b.data) +
 		cap(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		cap(b.histograms)*int(unsafe.Sizeof(model.Histogram{})) +
 		cap(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{}))
@@ -361,13 +363,23 @@ func (b *Builder) End() {
 		b.Drop("there is no room for it")
 		return
 	}
+	const lengthsPerLabel = 2 * binary.MaxVarintLen32
+	b.growLabels(b.open.size + lengthsPerLabel*len(b.open.pairs))
 	start := len(b.labels)
-	b.labels = codec.Double(b.labels, b.open.size+2*len(b.open.pairs))
 	if !b.encodeLabels() {
 		b.labels = b.labels[:start]
 		return
 	}
 	b.keep(start)
+}
+
+// growLabels makes room for n more bytes in b.labels, which may then be a new chunk.
+func (b *Builder) growLabels(n int) {
+	if n > cap(b.labels)-len(b.labels) && len(b.labels) > 0 {
+		b.earlierLabels += len(b.labels)
+		b.earlierCapacity += cap(b.labels)
+	}
+	b.labels = codec.Chunk(b.labels, n)
 }
 
 // keep closes the open series, whose labels are valid and lie in the arena from start on.

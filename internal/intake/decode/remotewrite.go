@@ -67,7 +67,8 @@ func plainSeries1(message []byte, b *Builder) bool {
 	if len(message) > maxPlainSeriesBytes || !b.fits(len(message)) {
 		return false
 	}
-	labels := codec.Double(b.labels, len(message))
+	b.growLabels(len(message))
+	labels := b.labels
 	var previous []byte
 	count := 0
 	named := false
