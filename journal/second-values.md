@@ -70,7 +70,7 @@ Seven real Prometheus servers wrote to one node for about 40 s: one alone, an ag
 The first five got no 400. Neither did imports of the first one's snapshot and folder, over what it had written.
 
 The pair without a label got 400 for about half of its samples, since two servers with the same configuration scrape in the same millisecond. The message told it to add any label, which would have doubled every sum. It now names the replica label.
-A Collector's large batch is still refused, which is [Y350](bugs/y350-a-collectors-full-batch-of-histograms.md).
+A Collector's large batch is still refused by the smallest nodes, which is [Y350](bugs/y350-a-collectors-full-batch-of-histograms.md).
 
 An import of 60,000 points with one conflict stored the rest, named the series and exited with 3. The Python SDK, with two libraries and 50 flushes, counted a true 5,050 in both temporalities.
 InfluxDB's Python client lost only undated lines, each time with a 400: one of 300 written in a tight loop, and 19 of 20 that it had put into one batch. We ran no restore.

@@ -49,10 +49,12 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.tenant, metadata)
 	}
-	// Sorting and encoding take about as much memory again as the decoded series. The buffers may be larger still, after
-	// dropped series or an earlier request. That is no reason to call this one too large.
+	// Sorting and encoding take about as much memory again as the decoded series, but only for one wave of labels.
+	toStore := 2*j.builder.Size() - max(0, j.builder.LabelBytes()-waveBytes)
+	// The buffers may be larger still, after dropped series or an earlier request. That is no reason to call this one
+	// too large.
 	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
-	needed := requestOverhead + max(2*j.builder.Size(), buffers)
+	needed := requestOverhead + max(toStore, buffers)
 	if len(j.builder.Exemplars) > 0 {
 		// The messages that will carry them must not keep the request out for good, so they count for no more than half of
 		// what it leaves of a share. It then holds half a share, and so only a few requests at a time are counted short.
@@ -75,6 +77,6 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
-		Room: int(in.memory.Writes.Most() / 2), // Sorting and encoding take as much again.
+		Room: int(in.memory.Writes.Most()) - decode.MaxBodyBytes, // The body is held while it is decoded.
 	}
 }

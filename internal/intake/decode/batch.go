@@ -183,7 +183,7 @@ func (b *Builder) mostBytes() int { return min(max(b.rules.Room, maxBatchBytes),
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return b.earlierLabels + len(b.labels) + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
+	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
 		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
@@ -192,6 +192,9 @@ func (b *Builder) Size() int {
 		len(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		len(b.histograms)*int(unsafe.Sizeof(model.Histogram{}))
 }
+
+// LabelBytes is the part of Size that the series' labels take.
+func (b *Builder) LabelBytes() int { return b.earlierLabels + len(b.labels) }
 
 // Capacity is the memory that b's largest buffers take, in bytes. It is far more than Size if large series were dropped.
 func (b *Builder) Capacity() int {

@@ -46,15 +46,15 @@ func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 
 // keepExemplars tells the open series' exemplars whose they are.
 func (b *Builder) keepExemplars(series model.Labels) {
-	start := len(b.data)
-	b.data = codec.Double(b.data, len(series))
+	b.growLabels(len(series))
+	start := len(b.labels)
 	for name, value := range series.All() {
 		if string(name) != b.rules.ReplicaLabel {
-			b.data = model.AppendLabel(b.data, name, value)
+			b.labels = model.AppendLabel(b.labels, name, value)
 		}
 	}
 	for i := b.open.exemplars; i < len(b.Exemplars); i++ {
-		b.Exemplars[i].Series = slices.Clip(b.data[start:])
+		b.Exemplars[i].Series = slices.Clip(b.labels[start:])
 	}
 }
 

@@ -49,3 +49,19 @@ func TestASeriesWithTooManyLabelsLeavesNoMemoryBehind(t *testing.T) {
 		assert.Less(t, live, b.Capacity()+64<<10)
 	}
 }
+
+func TestManyLabelsHoldLittleMoreThanTheyAreChargedFor(t *testing.T) {
+	const series, nameBytes = 10_000, 4000
+	name := bytes.Repeat([]byte("m"), nameBytes)
+	var b Builder
+	_, live := heapAfter(func() {
+		for range series {
+			b.Label(metricName, name)
+			b.Point(0, 1)
+			b.End()
+		}
+	})
+	require.Len(t, b.Series, series)
+	assert.Greater(t, b.LabelBytes(), series*nameBytes)
+	assert.Less(t, live, b.Size()*5/4)
+}
