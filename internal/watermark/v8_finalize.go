@@ -16,6 +16,7 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 			s.adoptSources(in, shard)
 		}
 	}
+	shard.ForgetRoaming() // A series that went from node to node behind a load balancer has only one source.
 	s.listVacant()
 	for _, id := range slices.Sorted(maps.Keys(tick.LongHorizons)) {
 		terms := Terms{
@@ -57,6 +58,10 @@ func (s *State) takeOverLossesOf(terms Terms) {
 	t.failed = freeze.lastFailure
 	add(freeze)
 	if d.lost = lost; len(lost.nodes) > 0 {
+		add(d)
+	}
+	// No source behind the load balancer is known yet, and one direct writer ends the silence of the whole tenant.
+	if d.lost = (&cutoff{untilLast: true}); unreachable {
 		add(d)
 	}
 	for _, c := range t.sources {
