@@ -1,3 +1,5 @@
+//go:build slow
+
 package intake_test
 
 import (

@@ -30,7 +30,7 @@ The table has the answers of a single node with 8 partitions to 8,192 histograms
 | 4 GiB | 120 (4.4 KB), three times | not run | not run | 413 (1.9 GiB) |
 | 2 GiB | 35 | 413 | not run | 200 (0.8 GiB) |
 
-With waves, a batch of new series took 2.3 to 5.1 s, and one of known series 0.7 to 1.7 s.
+With waves, a batch of new series took 2.3 to 5.1 s, and one of known series 0.7 to 1.7 s. The larger room also let the exemplars' copies of the labels grow, in an arena that still doubled, and refused requests took a node to 3.2 GiB. Those copies are now in chunks too.
 
 We had written that such a batch needs 8 GiB. That was wrong: an idle node of 4 GiB already took it with 1.7 KB of labels.
 
