@@ -68,4 +68,5 @@ All of this ran on fake time.
   later. Recording them in the old way until finalizing would let short steps add up, now that the proven time is gone.
 - **Points from the future** left three open bugs: [K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md),
   [K372](bugs/k372-a-backlog-over-many-slow-nodes.md) and [K373](bugs/k373-a-fast-source-is-called-silent.md). They have
-  one cause: what an intake knows of a sender's clocks stays in that intake.
+  one cause: what an intake knows of a sender's clocks stays in that intake. Reporting a deferred sender as turned away
+  has since closed K373, and [most false pages of K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md#what-is-fixed).

@@ -456,7 +456,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
 - [K371: a fast agent's batch can stop a relay, whose hosts then page **(open)**](k371-a-fast-agent-heads-a-relays-queue.md)
 - [K372: slow nodes reject a backlog that is spread over many of them **(open)**](k372-a-backlog-over-many-slow-nodes.md)
-- [K373: a source that comes back with a fast clock is called silent **(open)**](k373-a-fast-source-is-called-silent.md)
+- [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 

@@ -2,20 +2,22 @@
 
 Area: Clocks
 
-## Known issue
+**This bug is fixed.**
 
-If the only agent of a source scrapes several hosts, and comes back from a pause with a clock that is over 10 minutes fast, the source stays silent while its requests get `clock_ahead`. Its alerts are withheld for up to `patience_seconds`, and the notice does not name the clock. Look for `clock_ahead` in the agent's log.
+## How it showed
+
+If the only agent of a source scrapes several hosts, and comes back from a pause with a clock that is over 10 minutes fast, the source stays silent while its requests get `clock_ahead`. Its alerts are withheld for up to `patience_seconds`, and the notice does not name the clock.
 
 ## The cause
 
-A deferred request does not count as heard, since a relay's good points may be stuck behind it. So the wait is right. But nothing tells the partitions why the source is not getting through.
+A deferred request does not count as heard, since a relay's good points may be stuck behind it. So the wait is right. But nothing told the partitions why the source is not getting through.
 
-## Why it is not fixed
+## How it was closed
 
-It needs the same new report as [K371](k371-a-fast-agent-heads-a-relays-queue.md).
+The sender is reported as turned away, as for [K371](k371-a-fast-agent-heads-a-relays-queue.md). The notice now names the clock, beside the silence with which the wait began.
 
 ## The tests
 
-`TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent` is marked as failing.
+`TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent` passes unchanged, and fails without the fix.
 
 We expected the same of a clock that jumps while its agent runs, and were wrong (`TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert`). That agent is heard for two more minutes, with 400s, and by then none of its series counts as running.
