@@ -9,4 +9,6 @@ Both failed runs of [the promise check](../promise-check-at-version-9.md) in whi
 
 The record of 940029 was judged again, and not played again. It passes that part, and still fails for its missed pages.
 
-Second reading: pending.
+Second reading: agreed, from the code, and nothing was run. The old judge demanded the loss of valid points, and the new one demands those points. It knows a rejecting tenant only by its name, which can fail a good run but cannot pass a bad one.
+`owing-recorder` keeps its 240 s, and still looks for the error only once. But its first claim now proves less, though its text is the same: an early pass could page `max(sig_x) > 5` even if the rest of the group stood still.
+An alert that no early pass can take, such as one with a `query` in a label, would restore that. Until then it rests on `TestFaultsOfRecordersOnlyDelayPages`.

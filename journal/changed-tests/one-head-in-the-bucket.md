@@ -36,9 +36,15 @@ The second reader then changed `TestTheHeadKeepsEverySealedPointThroughAnyHistor
 - It hands out copies of the bucket at version 8 too. Only those histories get the remedies and excuses of [D330](../bugs/d330-a-list-of-version-8-keeps-a-copys-block.md#the-tests), and none is excused a point.
 - It runs on fake time. **It failed first:** at idle priority on a full machine, 4 of 2,000 histories had a read of the bucket in memory time out after three real seconds.
 
+Second reading: agreed, from the code, and nothing was run. The excuse that is left covers only a part of the old one's cases. D330's applies only to upgraded histories with a copy before the first head, which the old oracle never played, and their logs must still return every point.
+Real time was the test's mistake, since no history makes the bucket slow, and nothing is asserted about time. The new copies draw more random numbers, so an old seed may now play another history.
+
 ## Rules after a recovery
 
 `TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead` **failed** once the watermark waited for silent sources. Its sender stopped after its last write, and `/api/v1/watermark` gave `source_silent`, as is now promised.
 The sender now keeps writing another metric while the test waits. The faults, settings, time limit and assertions are the same, and nothing is released.
 
-Second reading: pending.
+Second reading: agreed, from the code, and nothing was run. **The watermark was right to stay frozen.** The sender had written for several hosts over more than 20 s, and stopped without stale markers. A site that is cut off just after one request leaves the same record, so `judgeSilence` must doubt it.
+The doubt began while the lost nodes' retries were still awaited, so `beginDoubt` kept the watermark where the loss had stopped it, before the last write. That is needed too, since one request does not show that the source's other hosts have delivered their backlog. The wait ends with the next requests, a release or `patience_seconds`.
+So the old test demanded what the promise forbids. The new one is as strict about recovery: the added metric is not one that the rule reads, every window must still be there once, and a hold that outlived the lost nodes would still fail it.
+It no longer shows what a tenant that stays silent gets after `recover`. The cost is real: such a tenant's rules can wait two hours, also for windows from before its last write.
