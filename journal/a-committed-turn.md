@@ -23,3 +23,5 @@ A status that fails is asked for every 4 s. After a hold of all 30,000 tenants t
 Version 8 cannot commit a turn. There a new leader cuts no page short for a minute, unless it has an answer.
 
 The oracle is `TestALatePageIsShownForItsLengthOrItsTurnWhateverBecomesOfTheStatus`, in `internal/ruler/notify`. It checks both sides to within 5 s. No real Alertmanager was run.
+
+The oracle restarts no Alertmanager, which only older tests do. A turn is committed for each tenant and partition, and only once that has had a late page. The costs for 30,000 tenants are reasoned, and not measured.

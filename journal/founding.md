@@ -62,3 +62,15 @@ These broke, and are fixed:
 - A finalized cluster that lacked `--external-url` showed that only in a log line and a gauge. `tidemark status` now reports it.
 
 A single node whose `--listen` is open but whose peer address is on loopback still founds itself without `--external-url`, and only raises those alerts. The chart in Kubernetes and a crash during `init` were not tried.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- `init` succeeds if all seeds are wiped and lack `--cluster-id`, even while the real cluster calls them, which K8 needs. Nothing stops the second cluster later. Argo CD, or a `helm rollback` to the first revision, can run the chart's job again.
+- A lone disk whose `--join` names another cluster serves for a moment before `CheckSeeds` ends it.
+- A rollback to 8159ec6b finds a stale peers file, and no new notes of lone writes.
+- The chart's pods have no progress file, so restoring a pod's volume meets L19. A second volume would narrow that.
+- The oracle fakes the catalog's log, and has no old disks or splits. The move to `kept/` is tested against crashes of the process, but not power cuts, since `vfstest.Memory` renames only files.
+- Not tested: serving `kept/N` with a bucket, a disk that is too full for both `kept/` and the refill, and a disk that is displaced in the middle of a growth.
+- X34's fix is tested only in the model. Returning addresses get a quarter of the turns, also in short lines.

@@ -19,3 +19,5 @@ Routes refuse these parameters unless they say that they take them, so a new rou
 A write still ignored `extra_label`, so senders that differed only in it shared their series. It now gets 400. Adding the label, as VictoriaMetrics does, would have renamed such running series at the upgrade, and differently on nodes of the two releases.
 
 On a real node, a graph that was asked for with one filter after another never showed another's series. An alternative that requires a pair's replica label gives that half as a series of its own, as any such selector does. So it can count beside the whole pair, if a later alternative passes that too.
+
+Routes outside `promapi` look for filters only in the URL, and not in a form's body. Nothing was compared with a running VictoriaMetrics.

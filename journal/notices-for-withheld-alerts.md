@@ -61,3 +61,12 @@ Six nodes in three zones stood behind HAProxy, with 30 hosts that send no stale 
 | A zone is killed | 21 | 25 | 111 | 94* | 94* |
 
 When the tenant's uplink was cut for three minutes, the notice came after 104 s, no host paged as silent, and a breach during the cut paged afterwards.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- An SDK's gap can end a firing alert. A sender without a `User-Agent` is no SDK, so no story of the second checker exercises `TidemarkOutageGap`.
+- Which counts fire for being low is a heuristic, which `TestCutSources` checks and the oracle of expressions does not.
+- `avg by (instance)` of a scraped host still waits for a failing neighbour, unless `X-Forwarded-For` tells them apart. Giving a failed request's trouble its source would end that for named sources.
+- The author did not run HAProxy in TCP mode, a cut of 30 minutes, or the notice for an expired token.

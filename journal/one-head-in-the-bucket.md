@@ -103,3 +103,16 @@ With these fixes the stricter oracle held in 2,000 of 2,000 histories.
 
 - A majority goes on from old disks that have all the head's cuts, and an operator later recovers a newer disk. The two logs part within one period and one life, so the head looks like that disk's own future, and its unsealed points go. The cluster had lost those already, when most of its disks went back at once.
 - A store gives the same wrong bytes for the head at every read, and right ones for all else. No reader can tell that from a damaged head, which the oracle has. It does not have that together with a log that has gone back, since both records of the later blocks are then lost.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- `reopenFrom` drops the survivor's own shard and keeps no files aside, though `recover` checks only that the head's blocks exist, and not their hashes. Any new field of `Shard` that follows the log must be reset there. A resharding's fences have not been tested across it.
+- Marks hash `sh.clock`, `serial` and `period.points`. If one of them ever differs between replicas, a new leader takes its own head for foreign, and marks answers.
+- An old disk is noticed only if the head has a cut that it lacks, and only once it leads and reaches the bucket.
+- Blocks that are set aside are never deleted. A lost head and a late write can set a healthy partition's head aside.
+- An upgraded partition keeps version 8's lists while its bucket is unfit or a deletion cannot be purged. Only the log says so.
+- L70 is closed for points only. Exemplars and a deleted tenant's tokens still need the record in `deletions/`.
+- The oracle also lacks retention, claims, disks from version 8, and lost blocks together with a log that has gone back. Its bugs showed in as few as 1 of 2,000 seeds, so run `-head-seeds 2000` after any change. Block names are random, so a seed does not always repeat.
+- A folder's `Swap` needs coherent listings and renames, and was not tried on NFS. Google's generation numbers are not built. Amazon's S3, roles and FIPS endpoints were never contacted.

@@ -32,3 +32,12 @@ Until an upgrade is finalized, pages go out as before.
 
 `TestAResetAmidFaultsLosesNoPage` is the oracle. The simulated Alertmanager reads the reports, and its pages and lists together must equal the pages of a run without faults.
 `TestPointsThatARecoveryLostAreNotTakenForAnAbsence` uses real nodes.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- A report is critical even if all that it lists is silenced or of low severity. It has no team's labels, and resolves after a turn. The UI does not show that a page is held.
+- An alert that fired at a reset is never resolved if its points are all lost, or its replay ends over 24 hours before the recovery.
+- A start from old disks and a restored loss hold pages too. Neither was run.
+- The oracle accepts a page or a listing, so only single tests forbid a repeat. It has no side lanes, moves or pagers. Notices and excused gaps were not tried beside held pages.

@@ -85,3 +85,12 @@ Over a minute, the rise counted for more than 136 in 82 histories. Of those, 72 
 | A third healthy server | 133 | 302 and 259 | 203 and 169 |
 
 We expected fewer false pages, and got more. What is no longer stretched is shown for one more evaluation, as [Q49's proof](bugs/q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) says it must be. With a clock 3 s ahead, the first of the three also showed a burst 74 s after it came, in a range of a minute. So we took them out, and [P32](bugs/p32-a-pairs-rate-dips.md) stays open.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- `stamps.go`, `isNew` and `counters.go` are heuristics. A server with over 2% of jitter on most scrapes, whose partner has just returned, can be read as stamped for one interval. With skewed clocks that is a false reset. `up` gets no interval from its history.
+- In a hold, two series of one scrape may have arrived up to different points, and so use different halves. That is not tested.
+- The oracle of answers has no jitter, `up`, stale markers or offsets. It runs on one node, and without the ruler. The test of sealed history compares kernels with kernels.
+- `tidemark-lab verify --pairs --varied` found a real bug with seed 301, and is not in CI.

@@ -88,3 +88,15 @@ The minute's wait lets the other groups of one `rules apply` arrive. A rule that
 
 Two doubts were only read. An alert whose `ALERTS` are read waits for room, but senders are refused at half that ceiling, so it takes a runaway recorder or a node without memory, and `TidemarkAlertsDelayed` says so.
 The cost above is paid only by tenants that owe. We left both as they are.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- A lane is easily taken for its group. Operations, `Ahead` and leaders' statuses take the lane. The graph, pages and the catalog take the group, and `Rules().Group(id)` is only the main lane.
+- A recorded series that is left out holds its window, so `intake.Writer.Write` must never report a conflict for the class `Derived`. No test of the ruler guards that.
+- The oracle lacks unaware leaders, wrong dates, groups in a cycle, negative offsets and `@`, twins, deleted alerts, skips, and a recovered catalog. With a cycle, or a negative offset on the group's own output, a late lane may see newer values than a punctual one.
+- A selector without a metric name is held by any recorder that owes. A side lane whose handover is owed waits without early passes.
+- A skip does not take back points that were recorded ahead, and a correction leaves them as the old expression gave them. A bucket that is only down cannot be skipped.
+- Lanes are bounded only by the number of rules, and a waiting one polls every 2 s. Owing took six times the processor time in the simulated world, which was not profiled.
+- `rules list` does not show a deleted group that still owes, though `TidemarkAlertsDelayed` does. The UI shows a split group by its slowest lane.

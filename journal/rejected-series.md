@@ -20,3 +20,12 @@ We reasoned about four places for the knowledge, and built the last.
 ## `ALERTS` of a full tenant
 
 They stopped at 90% of `max_series`, so that a flood of alerts could not get a sender stuck. Simply raising that would bring the stuck sender back. So a group whose `ALERTS` are at most a 20th of the limit may go over it, half as far as recorded series may, and a larger one stops as before.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- Many small groups' `ALERTS` can now take the senders' room.
+- Nobody checked that a backup or a revived catalog carries rejections.
+- A group whose flow cannot be decoded makes a rejection cover every metric. Only `Register.Note` refuses a note at version 8, and `Catalog.Apply` does not.
+- No test covers `noteRejection` beyond a tenant's share, or a rule's warning in the browser.

@@ -69,3 +69,14 @@ All of this ran on fake time.
 - **Points from the future** left three open bugs: [K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md),
   [K372](bugs/k372-a-backlog-over-many-slow-nodes.md) and [K373](bugs/k373-a-fast-source-is-called-silent.md). They have
   one cause: what an intake knows of a sender's clocks stays in that intake.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- A partition that `recover` resets under a wrong date has no leaps. A node that holds only such partitions believes the date, and its `SureTime` hides others' points.
+- Over 256 leaps within one retention keep points too long. A node without any timeline answers 204 to expired points: in its first second, or with no replicas and only old peers.
+- After an old date that was believed, a token can get 503 for its whole life again. Expired silences are kept for up to five more days, and may fill a pager's room.
+- A source of one agent whose clock jumps ahead gets 400 for two minutes, and then looks silent.
+- The warning `expired:` and the ruler's passing over of windows still go by the date.
+- `IsUndoneBy` and `LeaptOver` have no oracle. `tidemark-lab verify` gives no wrong date to all nodes, and has no agent that is over 10 minutes fast. No real Prometheus was tried as a relay.

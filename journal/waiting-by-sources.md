@@ -86,3 +86,14 @@ A second reader played ordinary use in the simulation, with two seeds for each s
 | The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md) and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), both fixed |
 
 By reading, a source of several hosts that stops every night without stale markers is forgotten before it returns. So it brings a notice and a wait of two hours every night.
+
+## What is left
+
+These are the author's doubts. They come from reasoning, unless a run is named.
+
+- Run the load of 30,000 tenants first. Each tick passes over all sources, and the table of series is read every minute and whenever a doubt opens.
+- Run more fresh seeds of `TestCutSources`. The weak place is `closeDoubt`, which puts a silence down to any recorded failure that it overlaps.
+- On real processes, `crash-loop` also delayed the pages whose data had come: 44 s at the 99th percentile, where 25 s are allowed. One idea is to hold, after one horizon, only the tenants with series that have been silent since the span.
+- In one run, one restart of six behind HAProxy failed a probe, so all tenants waited for 98 s. The author did not trace it.
+- Sources beyond 64 count only towards the tenant as a whole, and only intakes count as lost nodes.
+- `heartbeat/ingress` and `rpc/lifeline.go` stay only for version 8, though they are not named `v8_*`. Lifelines still run at version 9, unused.
