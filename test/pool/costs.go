@@ -84,7 +84,9 @@ func (table costs) coresFor(t test) float64 {
 		// Nodes work in bursts and against deadlines, so they get room to spare.
 		return max(0.5, 1.5*busy)
 	}
-	return max(0.25, busy)
+	// A test that was starved while its cost was recorded looks like one that idles. Giving it less than a core would
+	// crowd the machine more with each recording.
+	return max(1, busy)
 }
 
 // isQuick reports whether a test belongs in "make test", by what it costs under the race detector.
