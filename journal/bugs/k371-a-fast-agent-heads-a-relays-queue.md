@@ -18,3 +18,9 @@ A fix would await only the series that came from the deferred sender, as those o
 ## The tests
 
 `TestTheHostsBehindAFastAgentsBatchGetThroughOrAreAwaited` is marked as failing. It shows the 503s and the lack of a hold. The page itself follows by reading, and no real relay was run.
+
+## An unfinished fix
+
+296c665f and 80f57141 are in the history, but not in the tree. They report a sender that gets `clock_ahead` as turned away, as for an expired token, so that the series of its source which stopped just then are awaited. That needs no new kind of report after all.
+On a real node the queued host no longer paged, and a host that died later still did. It also closed K373. The relay's queue still stands for up to an hour, and series that were never seen are not awaited, so the marked test here still fails with it.
+It was left out because nobody else had read it, and seven cluster tests about clocks and the fault runs had not been played with it. To go on, cherry-pick both commits.
