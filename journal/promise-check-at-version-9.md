@@ -152,13 +152,27 @@ Each is a script that shows one fault of that release, and takes no seed. The ca
 | template percent sign before a star | c64365c6 | passed |
 | webhook behind a 308 | c64365c6 | passed |
 
+## After the last fix
+
+Seven runs of `tidemark-lab verify` on d9245bdc, side by side, at the default load and speed. Each kept all six of that checker's promises, over 6.8 million acknowledged points in all. Whoever started them had written the changes to the pager and to rule files, and none of the redesigns. The second checker and the real senders were not run again.
+
+| Seed | Flags |
+|---|---|
+| 950001 | `--duration 2m --faults wrong-date,clock-ahead,clock-behind` |
+| 950002 | `--duration 2m --nodes 5 --items` |
+| 950003 | `--duration 2m --pairs --varied` |
+| 950004 | `--duration 2m --bucket --block-duration 2s --delete` |
+| 950005 | `--scenario zone-down` |
+| 950006 | `--scenario three-failures` |
+| 950007 | `--scenario upgrade --bucket --block-duration 2s --delete`, from 8159ec6b |
+
 ## What the list lacked
 
 We added S12, Q11, Q12, R17 to R20, O15 and O16. The list still has no row for the bucket's head, a pager's redirects and `Retry-After`, or the UI. R14, O5 and most rows from X1 to X12 describe waits and limits of earlier releases. [The promise about late data](../docs/watermark.md) has today's.
 
 ## Not checked
 
-- B2, B14, G15, G20, Q5, Q9 to Q12, R15, D5, D7, D11, D19, O9, O16, A12 and L4. No run had a fault of a clock, though that code is new.
+- B2, B14, G15, G20, Q5, Q9 to Q12, R15, D5, D7, D11, D19, O9, O16, A12 and L4. No story had a fault of a clock, though that code is new.
 - An expired token, the end of `patience_seconds`, most tenants dying at once, a zone that is split off for 30 minutes, and a tenant that keeps its majority as two nodes of five lose power.
 - Harborlight's size, power cuts, real S3, `--new-machines`, and hours of load.
 - The scenarios of `verify` that the table lacks, and 34 of the 67 stories: `recover-five`, `external-labels`, `recover-choice`, `recover-reset`, `remove-race`, `removed-return`, `grow-wipe`, `grow-pause`, `reroles`, `bad-entry`, `restore-defaults`, `backup-cut`, `downsampled`, `downsampled-apart`, `fast-sender`, `expiry`, `transfer`, `purge`, `whole-requests`, `full-reshard`, `reject-room`, `crowded`, `greedy`, `overlap`, `overlap-slow`, `revoked-lag`, `revoked-paused`, `revoked-restart`, `revoked-replay`, `stale-request`, `stale-settings`, `stale-pager`, `stale-layout`, `half-deleted`.

@@ -28,3 +28,20 @@ The fault runs took 13 minutes, eleven at a time, since [they shared one process
 - We gave all tests one prebuilt program, to save eight builds. One test replaces its program's file with a script that fails, and so over 200 later tests failed. Each now gets a copy.
 - `TestTheHotPathsDoNotAllocate` is left out under the race detector, so CI had never run it. The new `make test` does, and found a new allocation in its first run.
 - We expected to have to group small tests, to save starting 2,000 processes. A start takes a few hundredths of a second, so we did not.
+- A test without nodes was first given only the share of a core that it had used, down to a quarter. We then recorded the costs on a crowded machine, where a starved test looks like an idle one. The next run put four busy tests on each core, and a query in `TestLongWorkOnFewSeriesPausesOften` passed its limit of a minute. The test is unchanged, and each such test now gets a whole core.
+
+## The result
+
+One run of d9245bdc on 32 cores, in a fresh clone with a warm build cache. The host took up to a fifth of the cores' time in the second stage, and seven more fault runs ran beside its end.
+
+| Stage | Seconds |
+|---|---|
+| `build` | 18 |
+| `lint`, `test-sim`, `test-packages` and `test-chart` | 473 |
+| `test` | 31 |
+| `test-clusters` | 294 |
+| `test-faults` | 411 |
+| In all | 1,229, where the aim was 1,200 |
+
+On four idle cores, `make test` of that commit took 3 min 16 s with an empty build cache.
+The second command of `test-sim` leaves half of the machine idle for a minute and a half. Starting it beside the first is the next thing to try. The table of costs is still the one from the crowded machine.
