@@ -24,7 +24,7 @@ run: build
 # Each test runs in a process of its own. POOL has flags for that, such as "-match internal/ruler" or "-record".
 POOL ?=
 RUN_TESTS = go run ./test/pool
-WITH_NODES := test/cluster|test/e2e|lab/bench
+WITH_NODES := test/cluster|test/e2e|lab/bench|lab/reads
 
 ## test: the tests of every package that take under five seconds, with clusters of real processes among them.
 test: with-faults

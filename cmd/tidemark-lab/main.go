@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/bench"
 	"github.com/harborlight/tidemark/lab/demo"
+	"github.com/harborlight/tidemark/lab/reads"
 	"github.com/harborlight/tidemark/lab/verify"
 )
 
@@ -20,6 +21,6 @@ func main() {
 		Use:   "tidemark-lab",
 		Short: "Simulated agents, the benchmark and the fault test for Tidemark",
 	}
-	root.AddCommand(demo.Command(), agents.Command(), bench.Command(), verify.Command())
+	root.AddCommand(demo.Command(), agents.Command(), bench.Command(), reads.Command(), verify.Command())
 	os.Exit(cli.Run(root))
 }

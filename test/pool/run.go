@@ -23,7 +23,7 @@ func (t test) String() string { return t.suite + " " + t.dir + " " + t.name }
 
 // startsNodes reports whether the test runs real processes against real time.
 func (t test) startsNodes() bool {
-	return slices.Contains([]string{"test/cluster", "test/e2e", "lab/bench"}, t.dir)
+	return slices.Contains([]string{"test/cluster", "test/e2e", "lab/bench", "lab/reads"}, t.dir)
 }
 
 type result struct {
