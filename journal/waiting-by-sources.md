@@ -82,7 +82,7 @@ A second reader played ordinary use in the simulation, with two seeds for each s
 | Four fifths of a source get a new name, and the rest is cut off 45 s later | An early watermark, since it counts as moved. The promise had left that out |
 | A job of five hosts, with a source of its own, runs every ten minutes | The tenant's watermark stood through its first two pauses, and through none after. With runs of 30 s those two waits joined, to 19 minutes |
 | Finalizing while a sender's only node is away, or just before it is lost | Held |
-| Finalizing while the load balancer is down, or as it stops | [F420](bugs/f420-finalizing-while-the-balancer-is-down.md), fixed, and [F423](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), open |
+| Finalizing while the load balancer is down, or as it stops | [F420](bugs/f420-finalizing-while-the-balancer-is-down.md), and [F423](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), both fixed |
 | The fresh seeds | None of `TestFinalizing` failed. Two of `TestCutSources` had early watermarks: [F422](bugs/f422-a-second-cut-of-another-kind.md) and [F424](bugs/f424-a-short-cut-soon-after-an-outage.md), both fixed |
 
 By reading, a source of several hosts that stops every night without stale markers is forgotten before it returns. So it brings a notice and a wait of two hours every night.

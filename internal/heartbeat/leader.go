@@ -151,9 +151,9 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark.Tick) {
 	if state.Version().WritesV8() {
 		tick.Version = release.V9
-		if r.horizons != nil && state.HasLosses() {
-			tick.LongHorizons = r.horizons()[l.partition]
-		}
+	}
+	if r.horizons != nil && state.NeedsHorizons(tick) {
+		tick.LongHorizons = r.horizons()[l.partition]
 	}
 	var reports []*watermark.Report
 	for _, id := range r.senders {

@@ -66,7 +66,7 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	// Ingress reports, while WritesV8, whether senders seem able to reach the cluster. Nil means that they always can.
+	// Ingress reports, while HeedsIngress, whether senders seem able to reach the cluster. Nil means that they always can.
 	Ingress func() watermark.Ingress
 	Network rpc.Caller
 	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
@@ -95,6 +95,7 @@ type Sender struct {
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
 	resumes            int64 // the epoch before, if only a short pause has ended it
 	probes             probeLog
+	handover           handover
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
 	goodbye            int64 // the time from which heartbeats say so, or zero
 	leaving, suspended bool
@@ -338,21 +339,12 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	s.unanswered++
 	hb := watermark.Heartbeat{
 		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
-		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
+		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0, Ingress: s.nextIngress(),
 	}
-	if s.cfg.WritesV8() {
-		hb.Ingress = s.ingress()
-	} else {
+	if !s.cfg.WritesV8() {
 		hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
 	}
 	return hb, true
-}
-
-func (s *Sender) ingress() watermark.Ingress {
-	if s.cfg.Ingress == nil {
-		return watermark.Ingress{}
-	}
-	return s.cfg.Ingress()
 }
 
 // complete returns a heartbeat's message for every node that holds a replica.

@@ -12,7 +12,10 @@ func (s *Sender) Await(t *tenant.Tenant, since int64) (prolong func()) {
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.tracker.await(f, s.now())
+		if s.HeedsIngress() {
+			s.handover.lastSign = s.mono()
+			s.tracker.await(f, s.now())
+		}
 	}
 }
 

@@ -49,22 +49,24 @@ func (n *node) assembleIngress() *ingress.Monitor {
 	keepBalancer := func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) }
 	n.tasks = append(n.tasks, n.whileV8(monitor.Run), n.whileV8(keepBalancer))
 	n.checked = func(address, userAgent string) {
-		if n.writesV8() {
+		if n.heedsIngress() {
 			monitor.Checked(address, userAgent)
 		}
 	}
 	return monitor
 }
 
-// whileV8 returns a task that does nothing more once the cluster has been finalized.
+func (n *node) heedsIngress() bool { return n.sender.HeedsIngress() }
+
+// whileV8 returns a task that does nothing more once version 9 has taken over the watch.
 func (n *node) whileV8(task func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
 		running, stop := context.WithCancel(ctx)
 		var group errgroup.Group
-		if n.writesV8() {
+		if n.heedsIngress() {
 			group.Go(func() error { return task(running) })
 		}
-		for n.writesV8() && clock.Sleep(ctx, time.Second) {
+		for n.heedsIngress() && clock.Sleep(ctx, time.Second) {
 		}
 		stop()
 		<-ctx.Done()
@@ -125,11 +127,11 @@ func probeOf(externalURL string, serving func(rpc.NodeID)) func(context.Context)
 type monitoredIntake struct {
 	writeapi.Intake
 	monitor  *ingress.Monitor
-	writesV8 func() bool
+	isHeeded func() bool
 }
 
 func (in monitoredIntake) Accept(ctx context.Context, r intake.Request) (written intake.Written, err error) {
-	if r.Backfill || !in.writesV8() {
+	if r.Backfill || !in.isHeeded() {
 		return in.Intake.Accept(ctx, r)
 	}
 	request := in.monitor.Begin(conntrack.Address(ctx), r.Tenant)

@@ -24,9 +24,6 @@ type cutoff struct {
 	untilLast bool
 }
 
-// isBalancer reports whether it stands for an outage of the load balancer that began at cluster version 8.
-func (c *cutoff) isBalancer() bool { return c.untilLast && len(c.nodes) == 0 }
-
 // noteAway takes an intake off the list of those that the clock waits for.
 func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
 	if in.Away {
@@ -109,7 +106,7 @@ func (s *State) stillAway(lost *cutoff) (away []*Intake) {
 
 func (s *State) isCutOff(lost *cutoff) bool {
 	if lost.isBalancer() {
-		return s.way == WayUnknown // Neither a probe nor a sender has got through since.
+		return s.isBalancerStillDown()
 	}
 	away := s.stillAway(lost)
 	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || s.isZoneLost(away[0].Zone)))

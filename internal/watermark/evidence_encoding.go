@@ -101,7 +101,7 @@ func momentFromProto(m *watermarkpb.Moment) moment { return moment{at: m.GetAt()
 func (e *evidence) toProto() *watermarkpb.Evidence {
 	return &watermarkpb.Evidence{
 		Open: e.open, Rough: codec.Convert(e.rough, (*roughSpan).toProto), Hindered: e.hindered.toProto(),
-		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial,
+		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial, SignAt: e.signAt,
 		Teams: codec.ConvertMap(e.teams, func(_ string, t *team) *watermarkpb.Team { return t.toProto() }),
 	}
 }
@@ -109,7 +109,7 @@ func (e *evidence) toProto() *watermarkpb.Evidence {
 func (d *decoder) evidence(m *watermarkpb.Evidence) evidence {
 	e := newEvidence(m.GetLastSerial())
 	e.open, e.hindered = m.GetOpen(), momentFromProto(m.GetHindered())
-	e.way, e.closedAt = d.way(m.GetWay()), m.GetClosedAt()
+	e.way, e.closedAt, e.signAt = d.way(m.GetWay()), m.GetClosedAt(), m.GetSignAt()
 	e.rough = codec.Convert(m.GetRough(), d.roughSpan)
 	for _, saved := range m.GetTeams() {
 		t := d.team(saved, e.sources)

@@ -118,6 +118,8 @@ type evidence struct {
 	closedAt   int64
 	teams      map[string]*team
 	lastSerial uint64
+	// signAt is when an intake last gave one of version 8's signs of an outage.
+	signAt int64
 
 	// These follow from the above.
 	sources  map[uint64]*source // by serial number

@@ -30,6 +30,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 		s.noteUnblocked((*source).isRelayed)
 	}
 	s.noteWay(t.Way)
+	s.takeOverSigns(heartbeats, t.LongHorizons)
 	s.noteSplit(heartbeats)
 	s.noteCutoff()
 	next, _ := s.nextClock(t.Now)

@@ -7,6 +7,14 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
+// NeedsHorizons reports whether a tick of version 9 must name the horizons of all the partition's tenants.
+func (s *State) NeedsHorizons(tick *Tick) bool {
+	return s.HasLosses() || slices.ContainsFunc(tick.Heartbeats, Heartbeat.beginsOutage)
+}
+
+func (hb Heartbeat) showsOutage() bool  { return hb.Unreachable && !hb.Unvisited }
+func (hb Heartbeat) beginsOutage() bool { return hb.showsOutage() && hb.SignAge < freshSign }
+
 // takeOverLosses turns the losses that hold each tenant into doubts, as the log reaches cluster version 9.
 // The tick names the horizons of all the partition's tenants.
 func (s *State) takeOverLosses(tick *Tick, shard Shard) {
@@ -19,14 +27,13 @@ func (s *State) takeOverLosses(tick *Tick, shard Shard) {
 	shard.ForgetRoaming() // A series that went from node to node behind a load balancer has only one source.
 	s.listVacant()
 	for _, id := range slices.Sorted(maps.Keys(tick.LongHorizons)) {
-		terms := Terms{
-			Tenant:   id,
-			Lateness: tenant.Defaults().Lateness().Milliseconds(),
-			Horizon:  tick.LongHorizons[id],
-		}
-		s.takeOverLossesOf(terms)
+		s.takeOverLossesOf(presumedTerms(id, tick.LongHorizons[id]))
 	}
 	s.losses, s.longHorizons, s.longestHorizon = nil, nil, 0
+}
+
+func presumedTerms(id string, horizon int64) Terms {
+	return Terms{Tenant: id, Lateness: tenant.Defaults().Lateness().Milliseconds(), Horizon: horizon}
 }
 
 func (s *State) takeOverLossesOf(terms Terms) {
@@ -70,4 +77,34 @@ func (s *State) takeOverLossesOf(terms Terms) {
 			add(doubt{source: c, from: d.from, own: d.own, quietTo: never, began: d.began, horizon: d.horizon})
 		}
 	}
+}
+
+// takeOverSigns awaits an outage of which intakes tell by version 8's signs, as they do for some minutes after
+// finalizing. It leaves the same doubts as one that began before.
+func (s *State) takeOverSigns(heartbeats []Heartbeat, horizons map[string]int64) {
+	if slices.ContainsFunc(heartbeats, Heartbeat.showsOutage) {
+		s.signAt = s.now
+	}
+	if !slices.ContainsFunc(heartbeats, Heartbeat.beginsOutage) {
+		return
+	}
+	s.noteRough(probesFailed, nil, true)
+	isBalancer := func(d *doubt) bool { return !d.closed && d.lost != nil && d.lost.isBalancer() }
+	for _, id := range slices.Sorted(maps.Keys(horizons)) {
+		t := s.teamOf(presumedTerms(id, horizons[id]))
+		if t.Horizon == 0 || slices.ContainsFunc(t.doubts, isBalancer) {
+			continue
+		}
+		s.beginDoubt(t, &doubt{lost: &cutoff{untilLast: true}, quietFrom: never, quietTo: s.now + loadBalancerDelay})
+		t.whole().verdict = judgedForGood
+		s.doubtSource(t.whole()).quietFrom = s.Clock() - lookBack
+	}
+}
+
+// isBalancer reports whether the cutoff stands for an outage of the load balancer that version 8's signs have shown.
+func (c *cutoff) isBalancer() bool { return c.untilLast && len(c.nodes) == 0 }
+
+// isBalancerStillDown goes by the probes. Without any, it goes by the signs.
+func (s *State) isBalancerStillDown() bool {
+	return s.way != WayOpen && (s.way != WayUnprobed || s.now-s.signAt <= freshSign)
 }

@@ -182,7 +182,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F420: finalizing while the load balancer was down ended the wait](f420-finalizing-while-the-balancer-is-down.md)
 - [F421: an outage brought back the wait for a source that had been renamed](f421-an-outage-brought-back-a-renamed-source.md)
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
-- [F423: an outage that begins as the upgrade is finalized is not awaited **(open)**](f423-an-outage-as-the-upgrade-is-finalized.md)
+- [F423: an outage that began as the upgrade was finalized was not awaited](f423-an-outage-as-the-upgrade-is-finalized.md)
 - [F424: a short cut soon after an outage is taken for the senders' backoff](f424-a-short-cut-soon-after-an-outage.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)

@@ -1102,14 +1102,16 @@ func (x *Snapshot) GetEvidence() *Evidence {
 }
 
 type Evidence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Open          int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
-	Rough         []*RoughSpan           `protobuf:"bytes,2,rep,name=rough,proto3" json:"rough,omitempty"`
-	Hindered      *Moment                `protobuf:"bytes,3,opt,name=hindered,proto3" json:"hindered,omitempty"`
-	Way           uint32                 `protobuf:"varint,4,opt,name=way,proto3" json:"way,omitempty"`
-	ClosedAt      int64                  `protobuf:"varint,5,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
-	Teams         []*Team                `protobuf:"bytes,6,rep,name=teams,proto3" json:"teams,omitempty"`
-	LastSerial    uint64                 `protobuf:"varint,7,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Open       int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
+	Rough      []*RoughSpan           `protobuf:"bytes,2,rep,name=rough,proto3" json:"rough,omitempty"`
+	Hindered   *Moment                `protobuf:"bytes,3,opt,name=hindered,proto3" json:"hindered,omitempty"`
+	Way        uint32                 `protobuf:"varint,4,opt,name=way,proto3" json:"way,omitempty"`
+	ClosedAt   int64                  `protobuf:"varint,5,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	Teams      []*Team                `protobuf:"bytes,6,rep,name=teams,proto3" json:"teams,omitempty"`
+	LastSerial uint64                 `protobuf:"varint,7,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	// When an intake last gave one of version 8's signs of an outage.
+	SignAt        int64 `protobuf:"varint,8,opt,name=sign_at,json=signAt,proto3" json:"sign_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1191,13 @@ func (x *Evidence) GetTeams() []*Team {
 func (x *Evidence) GetLastSerial() uint64 {
 	if x != nil {
 		return x.LastSerial
+	}
+	return 0
+}
+
+func (x *Evidence) GetSignAt() int64 {
+	if x != nil {
+		return x.SignAt
 	}
 	return 0
 }
@@ -2851,7 +2860,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\rR\aversion\x12'\n" +
 	"\x0flongest_horizon\x18\n" +
 	" \x01(\x03R\x0elongestHorizon\x128\n" +
-	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\x8b\x02\n" +
+	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\xa4\x02\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\x03R\x04open\x123\n" +
 	"\x05rough\x18\x02 \x03(\v2\x1d.tidemark.watermark.RoughSpanR\x05rough\x126\n" +
@@ -2860,7 +2869,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\tclosed_at\x18\x05 \x01(\x03R\bclosedAt\x12.\n" +
 	"\x05teams\x18\x06 \x03(\v2\x18.tidemark.watermark.TeamR\x05teams\x12\x1f\n" +
 	"\vlast_serial\x18\a \x01(\x04R\n" +
-	"lastSerial\",\n" +
+	"lastSerial\x12\x17\n" +
+	"\asign_at\x18\b \x01(\x03R\x06signAt\",\n" +
 	"\x06Moment\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\x03R\x04open\"\x92\x02\n" +
