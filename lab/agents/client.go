@@ -88,6 +88,9 @@ func (c *Client) Pick() (node int) {
 // SetOutage takes the balancer down, or brings it back. Meanwhile it passes on no request and checks no node.
 func (c *Client) SetOutage(down bool) { c.outage.Store(down) }
 
+// InOutage reports whether the balancer is down.
+func (c *Client) InOutage() bool { return c.outage.Load() }
+
 // Watch is the balancer's health check. It asks each node's URL every second until ctx ends,
 // and Pick avoids the nodes that did not answer 200 within a second.
 func (c *Client) Watch(ctx context.Context, readyURLs []string) {
@@ -130,6 +133,7 @@ type Reply struct {
 	Status       int       // 0 if no answer came
 	Message      string    // the start of a refusal's body, or why no answer came
 	RetryAfter   time.Duration
+	Queued       time.Duration // how long it waited for a turn or a connection, as a real agent would not have
 }
 
 // Acknowledged reports whether the node took the points.
@@ -139,8 +143,9 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	reply := Reply{Node: node, Began: time.Now()}
 	if c.turns != nil {
-		if err := c.pool.await(ctx, c.turns); err != nil {
-			return Reply{Node: node, Began: reply.Began, Ended: time.Now(), Message: err.Error()}
+		if err := c.pool.await(ctx, c.turns, &reply); err != nil {
+			reply.Ended, reply.Message = time.Now(), err.Error()
+			return reply
 		}
 		defer func() { <-c.turns }()
 	}

@@ -38,7 +38,7 @@ func newPool(size int) *pool {
 
 // exchange makes a request, and notes in reply what came of it.
 func (p *pool) exchange(r *http.Request, reply *Reply) (err error) {
-	if err := p.await(r.Context(), p.busy); err != nil {
+	if err := p.await(r.Context(), p.busy, reply); err != nil {
 		return err
 	}
 	defer func() { <-p.busy }()
@@ -63,13 +63,14 @@ func (p *pool) exchange(r *http.Request, reply *Reply) (err error) {
 }
 
 // await puts a token into a channel, and counts the request as queued if it has to wait for that.
-func (p *pool) await(ctx context.Context, tokens chan<- struct{}) error {
+func (p *pool) await(ctx context.Context, tokens chan<- struct{}, reply *Reply) error {
 	select {
 	case tokens <- struct{}{}:
 		return nil
 	default:
 	}
 	p.queued.Add(1)
+	defer func(began time.Time) { reply.Queued += time.Since(began) }(time.Now())
 	select {
 	case tokens <- struct{}{}:
 		return nil

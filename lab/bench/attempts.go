@@ -54,14 +54,16 @@ func (t *attemptLog) note(a agents.Attempt) {
 type finding struct {
 	Page string `json:"page"`
 	// Unseen is set only if no node could have known in time of any of the points that were missing.
-	Unseen bool     `json:"unseen"`
+	Unseen bool `json:"unseen"`
+	// Queued is set if a request that bore on those points waited a second or more inside the benchmark.
+	Queued bool     `json:"queued"`
 	Story  []string `json:"story"`
 }
 
 // A deliveryHistory is what became of one host's points of a window.
 type deliveryHistory struct {
 	acknowledged time.Time // the first of them, at the latest
-	seen         bool
+	seen, queued bool
 	story, tries []string
 }
 
@@ -93,6 +95,7 @@ func (t *attemptLog) explain(page pager.FalsePage, a *agents.Agents) finding {
 			f.Story = slices.Concat(f.Story, j.story, j.tries)
 		}
 		f.Unseen = f.Unseen && !j.seen
+		f.Queued = f.Queued || j.queued
 	}
 	return f
 }
@@ -110,6 +113,7 @@ func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts
 		if !carries && !delays {
 			continue
 		}
+		j.queued = j.queued || (a.Queued >= time.Second && a.Began.Before(paged))
 		if try := a.describe(); !slices.Contains(j.tries, try) {
 			j.tries = append(j.tries, try)
 		}
@@ -165,6 +169,9 @@ func (a attempt) describe() string {
 	if !a.Sent.IsZero() {
 		sent = "written " + a.Sent.Format(clockTime)
 	}
+	if a.Queued > 0 {
+		sent = fmt.Sprintf("queued for %.1f s, %s", a.Queued.Seconds(), sent)
+	}
 	if a.Status != 0 {
 		answer = fmt.Sprint("status ", a.Status)
 	}
@@ -179,10 +186,15 @@ func printFindings(w io.Writer, findings []finding) {
 	}
 	seen := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return f.Unseen })
 	unseen := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return !f.Unseen })
-	fmt.Fprintf(w, "\nOf %d false pages traced, %d are the system's fault, and %d are for points that reached no node in time.\n", len(findings), len(seen), len(unseen))
+	queued := slices.DeleteFunc(slices.Clone(unseen), func(f finding) bool { return !f.Queued })
+	fmt.Fprintf(w, "\nOf %d false pages traced, %d are the system's fault, and %d are for points that reached no node in time, %d of them after a wait inside the benchmark.\n",
+		len(findings), len(seen), len(unseen), len(queued))
 	for _, f := range append(seen, unseen...)[:min(len(findings), printedFindings)] {
 		blame := "the system's fault"
-		if f.Unseen {
+		switch {
+		case f.Unseen && f.Queued:
+			blame = "queued inside the benchmark"
+		case f.Unseen:
 			blame = "late in the sender"
 		}
 		fmt.Fprintf(w, "  %s: %s\n", f.Page, blame)

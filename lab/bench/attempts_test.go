@@ -85,6 +85,27 @@ func TestASenderThatStaysAwayBeyondTheHorizonIsToBlame(t *testing.T) {
 	}
 }
 
+func TestAWaitInsideTheBenchmarkIsToldApart(t *testing.T) {
+	for underWay, queued := range map[int]bool{0: false, 1: true} {
+		bubble.Test(t, func(t *testing.T) {
+			var tr attemptLog
+			began, f := time.Now(), fleet.New(fleet.Config{Hosts: 30})
+			network := outage{over: began.Add(time.Hour), connects: true}
+			a := agents.New(agents.Config{
+				Fleet: f, Styles: []agents.Style{agents.VMAgent()}, Observe: tr.note,
+				Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: network, UnderWay: underWay}),
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			require.NoError(t, a.Run(ctx))
+
+			end := began.Add(time.Minute)
+			found := tr.explain(pager.FalsePage{Hosts: f.Hosts, From: end.Add(-45 * time.Second), To: end, Heard: end.Add(20 * time.Second)}, a)
+			require.Equal(t, queued, found.Queued, found.Story)
+		})
+	}
+}
+
 func TestAFalsePageFailsTheRunWhoeverIsToBlame(t *testing.T) {
 	r := report{Pages: pager.Verdict{False: 1}, Findings: []finding{{Unseen: true}}}
 	require.ErrorContains(t, r.failure(), "1 false pages")

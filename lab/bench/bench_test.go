@@ -53,6 +53,40 @@ func TestAWholeRun(t *testing.T) {
 	require.True(t, strings.HasSuffix(table.String(), "wrong=0 false=0 missed=0\n"))
 }
 
+func TestAZoneIsLostInASurgeAndEveryNodeRestarted(t *testing.T) {
+	r, err := execute(t, "--nodes 3 --partitions 8 --fill 2m --scenario surge,rolling --scenario-duration 2s --recovery 1s"+
+		" --binary "+clustertest.Binary(t)+" --data "+t.TempDir())
+	require.NoError(t, err, r.Problems)
+	require.Len(t, r.Recoveries, 2)
+	require.Positive(t, r.Phases[2].Figures["offered_points_per_second"])
+	require.Positive(t, r.Phases[4].Figures["restart_seconds"])
+	require.Positive(t, r.Recoveries[1].Figures["query_p99"])
+}
+
+func TestRecoveryEndsWithTheLastBadStretch(t *testing.T) {
+	from, usual := time.Unix(1000, 0), latency{P99: 150}
+	requests := func(spoil func(at time.Duration, e *event)) (events []event) {
+		for at := time.Duration(0); at < time.Minute; at += 50 * time.Millisecond {
+			e := event{at: from.Add(at).UnixNano(), took: 250 * time.Millisecond}
+			spoil(at, &e)
+			events = append(events, e)
+		}
+		return events
+	}
+	require.Zero(t, lastBadStretch(requests(func(at time.Duration, e *event) {
+		if at%(5*time.Second) == 0 {
+			e.took = time.Second
+		}
+	}), from, usual), "one in a hundred is slow in health too")
+	require.Equal(t, from.Add(42*time.Second), lastBadStretch(requests(func(at time.Duration, e *event) {
+		if at < 10*time.Second {
+			e.took = time.Second
+		} else if at > 41*time.Second && at <= 42*time.Second {
+			e.outcome = refused
+		}
+	}), from, usual), "a relapse counts")
+}
+
 func TestPartsShareARunningClusterInStep(t *testing.T) {
 	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8, Replicas: 1})
 	var (
@@ -119,6 +153,7 @@ func TestBadFlagsAreExplained(t *testing.T) {
 		"--scenario quake":                 "there is no scenario",
 		"--scenario ingest":                "takes a rate",
 		"--scenario rejoin --url http://a": "starts itself",
+		"--scenario zone --zones 2":        "three --zones",
 		"--scenario pause --nodes 1":       "--victim",
 		"--part 3/2":                       "1/3, 2/3 and 3/3",
 		"--part 1/2":                       "give --url",

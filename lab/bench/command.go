@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,6 +55,8 @@ type options struct {
 	binary, data         string
 	nodes, intakes, port int
 	partitions, replicas int
+	zones                int
+	probes               bool
 	serveArgs            []string
 
 	// Or a system that is running.
@@ -84,6 +87,9 @@ false or missed.
 
 On other machines, which it cannot reach, the scenarios kill, lose, add and pause leave the harm to
 you: do it when their phase begins, and undo it when that ends.
+
+Each scenario gets a line of figures. writes_s, dashboards_s and windows_s say how long after its phase
+those were as in the steady phase again. With recovered=0 one was not, within --recovery.
 
 Scenarios, for --scenario:
 ` + describeScenarios(),
@@ -139,7 +145,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.upset, "scenario-duration", time.Minute, "length of each scenario")
 	f.DurationVar(&o.recovery, "recovery", 30*time.Second, "length of the phase after each scenario")
 	f.IntVar(&o.victim, "victim", 1, "the node that suffers faults, or its place in --pids or --url; -1 if it is in neither")
-	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7 (needs taskset)")
+	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7, or each in turn to its own, such as 0-1/2-3/4 (needs taskset)")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON, not a table")
 	f.StringVar(&o.jsonFile, "output", "", "also write the JSON to this file")
 	f.StringVar(&o.profiles, "profiles", "", "save the first node's CPU and heap profiles of each phase in this folder")
@@ -148,6 +154,8 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.nodes, "nodes", 6, "nodes to start")
 	f.IntVar(&o.intakes, "intakes", 0, "how many of the first nodes take the writes and the dashboards (default all)")
+	f.IntVar(&o.zones, "zones", 0, "divide them into so many zones, in order (default 3 if a scenario loses one)")
+	f.BoolVar(&o.probes, "probes", false, "give them the agents' load balancer as --external-url (default true with the scenario rolling)")
 	f.StringVar(&o.binary, "binary", "", "the tidemark program that they run (default: the one beside this program)")
 	f.StringVar(&o.data, "data", "", "where to keep their data during the run (default the temporary folder)")
 	f.IntVar(&o.port, "port", 0, "their first port (default any free ones)")
@@ -181,6 +189,12 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	o.token = cmp.Or(o.token, os.Getenv("TIDEMARK_TOKEN"))
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
+	}
+	if !flags.Changed("zones") && (slices.Contains(o.scenarios, "zone") || slices.Contains(o.scenarios, "surge")) {
+		o.zones = defaultZones
+	}
+	if !flags.Changed("probes") {
+		o.probes = slices.Contains(o.scenarios, "rolling")
 	}
 	if !flags.Changed("warmup") {
 		o.warmup = 10 * time.Second

@@ -33,7 +33,8 @@ func (a *scenarioRun) lose() error {
 			return err
 		}
 	}
-	a.system.lost.Store(int64(a.victim) + 1)
+	a.system.avoid(a.victim)
+	a.system.lost.Store(true)
 	dead := func(m member) bool { return m.State == "dead" }
 	givenUp, _, err := a.await(func(all []member) bool { return slices.ContainsFunc(all, dead) })
 	if err != nil {

@@ -118,6 +118,18 @@ func (m *meter) during(from, to time.Time) (res resources) {
 	return res
 }
 
+// lastBacklogOver returns when, up to a time, the backlog was last over a limit, or the zero time.
+func (m *meter) lastBacklogOver(limit time.Duration, until time.Time) (last time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.readings {
+		if r.backlog > limit && !r.at.After(until) {
+			last = r.at
+		}
+	}
+	return last
+}
+
 // benchmarkLimit says what kept the benchmark from offering its load on time during some readings, if anything did.
 func benchmarkLimit(in []reading) string {
 	const noticeable = 10 * time.Millisecond

@@ -158,15 +158,20 @@ func throughRelays() agents.Config {
 }
 
 func (a *scenarioRun) surgeOf(sending context.Context, f *fleet.Fleet, senders agents.Config) error {
-	err := forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
-		wide := ingestLimits(0)
-		wide["partitions"] = min(64, a.partitions)
-		return a.system.configure(ctx, t.ID, wide)
-	})
+	err := a.widen(f)
 	if err == nil {
 		a.pour(sending, f, senders)
 	}
 	return err
+}
+
+// widen gives a fleet's tenants many partitions, and no limits.
+func (a *scenarioRun) widen(f *fleet.Fleet) error {
+	return forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
+		wide := ingestLimits(0)
+		wide["partitions"] = min(64, a.partitions)
+		return a.system.configure(ctx, t.ID, wide)
+	})
 }
 
 // pour has senders deliver what a fleet scrapes during the scenario. If sending ends
@@ -185,6 +190,7 @@ func (a *scenarioRun) pour(sending context.Context, f *fleet.Fleet, senders agen
 	sending, stop := context.WithCancel(sending)
 	var running sync.WaitGroup
 	running.Go(func() { _ = relays.Run(sending) })
+	running.Go(func() { client.Watch(sending, a.servers.readyURLs()) })
 	<-a.during.Done()
 	a.phase.Figures["offered_points_per_second"] = round(fleet.PointsPerSecond(f.Hosts))
 	a.phase.Figures["flood_backlog_seconds"] = round(backlogOf(relays, f).Seconds())

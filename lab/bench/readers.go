@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -94,6 +95,9 @@ func (r *run) dashboard(ctx context.Context, p panel.Panel, e event, due time.Ti
 }
 
 func judge(answer panel.Answer, err error, check func() error) (outcome, error) {
+	if refusal, ok := errors.AsType[statusError](err); ok && isRetryable(refusal.status) {
+		return refused, err
+	}
 	if err != nil {
 		return failed, err
 	}

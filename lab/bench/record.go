@@ -15,7 +15,7 @@ type outcome uint8
 
 const (
 	good    outcome = iota
-	refused         // a write that got a status other than 2xx; an answer marked incomplete
+	refused         // a write that got a status other than 2xx; a query that got 429 or 503, or an answer marked incomplete
 	failed          // no answer, or an error
 	wrong
 )
@@ -29,6 +29,7 @@ type event struct {
 	node    int16
 	class   uint8
 	outcome outcome
+	final   bool // a write was refused with a status that does not ask for another try
 }
 
 // A record is the events of one kind, with examples of what went wrong.

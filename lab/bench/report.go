@@ -26,6 +26,7 @@ type report struct {
 	} `json:"load"`
 	MachineCores int              `json:"machine_cores"`
 	Phases       []*phase         `json:"phases"`
+	Recoveries   []recovery       `json:"recoveries,omitempty"`
 	History      []figure         `json:"history,omitempty"`
 	Pages        pager.Verdict    `json:"pages"`
 	Findings     []finding        `json:"false_pages,omitempty"`
@@ -56,7 +57,7 @@ type phase struct {
 	Course    []second           `json:"course,omitempty"`
 
 	from, to time.Time
-	fault    bool
+	victims  []int
 	sharing  []bool // by tenant: it has a partition in common with the noisy one
 }
 
@@ -106,6 +107,9 @@ func (r *run) report() *report {
 			r.sumUp(p)
 		}
 	}
+	for _, s := range r.played {
+		rep.Recoveries = append(rep.Recoveries, r.recoveryFrom(s.phase, s.until))
+	}
 	rep.PageDelay = pageDelays(rep.Pages, func(pager.Page) bool { return true })
 	rep.Audits = summarize(r.audits.all())
 	for _, answers := range []*record{&r.queries, &r.probes, &r.audits} {
@@ -140,8 +144,8 @@ func (r *run) sumUp(p *phase) {
 	writes := r.writes.during(p.from, p.to)
 	noise := r.noise.during(p.from, p.to)
 	p.PointsPerSecond = int(float64(pointsOf(writes)+pointsOf(noise)) / p.Seconds)
-	if p.fault && r.system.tidemark {
-		writes = filter(writes, func(e event) bool { return int(e.node) != r.victim })
+	if p.victims != nil && r.system.tidemark {
+		writes = filter(writes, func(e event) bool { return !slices.Contains(p.victims, int(e.node)) })
 		p.Figures["writable_seconds"] = untilWritable(writes, p.from)
 	}
 	if slow := filter(queries, func(e event) bool { return e.took > slowDashboard }); len(slow) > 0 {
@@ -154,7 +158,7 @@ func (r *run) sumUp(p *phase) {
 		allWrites:  summarize(writes),
 		flood:      summarize(noise),
 		visibility: summarize(r.probes.during(p.from, p.to)),
-		evaluation: spread(r.pager.EvaluationDelays(p.from.Add(-windowDue), p.to.Add(-windowDue))),
+		evaluation: spread(delaysOf(r.pager.Windows(p.from.Add(-windowDue), p.to.Add(-windowDue)))),
 	}
 	for i, class := range panel.Classes() {
 		p.Latencies[classRow(class)] = summarize(filter(queries, func(e event) bool { return int(e.class) == i }))
@@ -267,6 +271,9 @@ func (r *report) print(w io.Writer) {
 		fmt.Fprintln(w, "  ! the run did not finish:", r.Unfinished)
 	}
 	printFindings(w, r.Findings)
+	for _, recovery := range r.Recoveries {
+		fmt.Fprintf(w, "\n%s\n", recovery)
+	}
 	fmt.Fprintf(w, "\n%s\n", r.summary())
 }
 

@@ -39,6 +39,7 @@ type run struct {
 	points  atomic.Int64
 	readers atomic.Uint64
 	phases  []*phase
+	played  []played
 
 	writes, queries, probes, audits record
 	slowest                         slowest
@@ -62,11 +63,14 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	if err != nil {
 		return nil, err
 	}
-	receiver := &http.Server{Handler: r.pager, ReadHeaderTimeout: time.Minute}
+	door, routes := newFrontDoor(), http.NewServeMux()
+	routes.Handle("/", r.pager)
+	routes.Handle("/-/ready", door)
+	receiver := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	go receiver.Serve(listener)
 	defer receiver.Close()
 
-	r.servers, err = startServers(ctx, o)
+	r.servers, err = startServers(ctx, o, "http://"+listener.Addr().String())
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +79,8 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer r.system.http.CloseIdleConnections()
 	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token, UnderWay: o.writers})
 	defer r.client.Close()
+	ready := r.servers.readyURLs()
+	door.pick.Store(new(func() (string, bool) { return ready[r.client.Pick()], !r.client.InOutage() }))
 	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, queued: r.client.Queued, spent: map[int]float64{}}
 
 	stopped := r.execute(ctx, "http://"+listener.Addr().String())
@@ -120,11 +126,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	}})
 	r.live.Store(true)
 	background.Go(func() { _ = r.agents.Run(ctx) })
-	if r.system.tidemark {
-		background.Go(func() { r.client.Watch(ctx, r.servers.readyURLs()) })
-	} else {
-		background.Go(func() { r.client.Watch(ctx, r.readyURLs) })
-	}
+	background.Go(func() { r.client.Watch(ctx, r.servers.readyURLs()) })
 	if err := r.loadRules(ctx); err != nil {
 		return err
 	}
@@ -211,6 +213,7 @@ func (r *run) noteWrite(into *record, t *fleet.Tenant, points int, reply agents.
 		return
 	}
 	e.outcome = refused
+	e.final = reply.Status != 0 && !isRetryable(reply.Status)
 	if reply.Status == 0 {
 		e.outcome = failed
 	}
@@ -293,6 +296,13 @@ func (r *run) cueIncidents(length time.Duration) {
 
 // pass lets the time of a phase go by.
 func (r *run) pass(ctx context.Context, p *phase, d time.Duration) *phase {
+	timed, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	return r.passUntil(ctx, p, d, timed.Done())
+}
+
+// passUntil is pass for a phase that is only expected to take d.
+func (r *run) passUntil(ctx context.Context, p *phase, d time.Duration, over <-chan struct{}) *phase {
 	const lately = 15 * time.Second
 	p.from = time.Now()
 	defer r.profile(ctx, p.Name, d)()
@@ -304,7 +314,7 @@ func (r *run) pass(ctx context.Context, p *phase, d time.Duration) *phase {
 		return now.Sub(p.from).Seconds() / d.Seconds(), fmt.Sprintf("query p99 %.0f ms, %d wrong; lately query p99 %.0f, write p99 %.0f, %d writes failed, backlog %.0f s",
 			all.P99, all.Wrong, queries.P99, writes.P99, writes.Refused+writes.Failed, r.backlog().Seconds())
 	})()
-	agents.Sleep(ctx, d)
+	<-over
 	p.to = time.Now()
 	return p
 }
@@ -324,7 +334,7 @@ func (r *run) profile(ctx context.Context, phase string, d time.Duration) (wait 
 // conclude waits for the pages that are due, and then audits a sample of the tenants.
 func (r *run) conclude(ctx context.Context) {
 	timeout := 4 * time.Minute
-	if r.system.lost.Load() != 0 {
+	if r.system.lost.Load() {
 		// A tenant whose host died while an intake was gone waits for that intake's roll call.
 		timeout += 10 * time.Minute
 	}

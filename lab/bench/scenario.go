@@ -37,6 +37,8 @@ const (
 	rate                              // it takes one, after "="
 	backlog                           // it leaves one, and is over only when that has been sent
 	lived                             // the cluster must have a --history
+	zoned                             // it befalls the victim's zone
+	untimed                           // its phase lasts until it is done
 )
 
 func scenarios() []scenario {
@@ -46,15 +48,18 @@ func scenarios() []scenario {
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
 		{"quick-restart", "a node is killed, and started again after 5 s", fault | byCommand, (*scenarioRun).quickRestart},
 		{"crash-loop", "the same once a minute", fault | byCommand, (*scenarioRun).crashLoop},
+		{"zone", "the victim's zone is killed, and started again afterwards", fault | restarts | zoned, (*scenarioRun).loseZone},
+		{"surge", "the same, with twice the writes and four times the dashboards", fault | restarts | zoned, (*scenarioRun).surgeWithoutZone},
+		{"rolling", "each node in turn is stopped cleanly and started again, however long that takes", restarts | untimed, (*scenarioRun).roll},
 		{"balancer-down", "for a minute, no write or health check reaches any node", 0, (*scenarioRun).stopBalancer},
 		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
 		{"add", "one more node joins", byHand | ownAPI, (*scenarioRun).add},
 		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
 		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
-		{"pause", "a node is frozen", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.upset, time.Second) }},
+		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.upset, time.Second) }},
 		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
-		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *scenarioRun) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
+		{"slow", "a node runs for only 5 ms of every 50; with slow=0.2, for 10", fault, (*scenarioRun).slow},
 		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 50) }},
 		{"burst-one-host", "the same from one host, whose series all go to two partitions", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 1) }},
 		{"burst-unlimited", "a burst with no limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(0), 50) }},
@@ -95,7 +100,8 @@ func describeScenarios() string {
 // A step is a scenario as --scenario names it.
 type step struct {
 	scenario
-	rate float64
+	rate   float64
+	length time.Duration // of its phase
 	// culprit numbers its noisy tenant. Each has its own, so that none starts at its limits,
 	// except that those that need history share number 0.
 	culprit int
@@ -115,6 +121,10 @@ func planScenarios(o options) (plan []step, err error) {
 			s.culprit = len(plan) + 1
 		}
 		s.rate, _ = strconv.ParseFloat(arg, 64)
+		s.length = o.upset
+		if name == "pause" && s.rate > 0 {
+			s.length = milliseconds(1000 * s.rate)
+		}
 		victims := o.nodes
 		if o.running() {
 			victims = len(o.pids)
@@ -130,6 +140,8 @@ func planScenarios(o options) (plan []step, err error) {
 			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
 		case s.needs&byCommand != 0 && o.running() && (o.killCommand == "" || o.startCommand == ""):
 			return nil, fmt.Errorf("on a system that is running, the scenario %s needs --kill-command and --start-command", name)
+		case s.needs&zoned != 0 && o.zones < defaultZones:
+			return nil, fmt.Errorf("the scenario %s needs three --zones or more", name)
 		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
 			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
 		case s.needs&ownAPI != 0 && len(o.writeURLs) > 0:
@@ -150,24 +162,31 @@ type scenarioRun struct {
 	phase   *phase
 }
 
+// A played scenario is its phase, and the end of the last phase that followed from it.
+type played struct {
+	phase *phase
+	until time.Time
+}
+
 // scenarioOvertime is how long a scenario may take to undo its harm, after the time of its two phases.
 const scenarioOvertime = 30 * time.Minute
 
 func (r *run) play(ctx context.Context, s step) (err error) {
-	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
+	p := &phase{Name: s.name, victims: r.victimsOf(s), Figures: map[string]float64{}}
 	if s.needs&noisy != 0 {
 		p.sharing, err = r.neighbours(ctx, r.noisyTenant(s.culprit).ID)
 		if err != nil {
 			return err
 		}
 	}
-	if p.fault && r.system.tidemark {
+	if p.victims != nil && r.system.tidemark {
 		// No system can answer through a frozen node. The question is what the others do.
-		r.system.avoided.Store(int64(r.victim) + 1)
-		defer r.system.avoided.Store(0)
+		for _, node := range p.victims {
+			defer r.system.avoid(node)()
+		}
 		agents.Sleep(ctx, time.Second)
 	}
-	during, cancel := context.WithTimeout(ctx, r.upset)
+	during, cancel := context.WithTimeout(ctx, s.length)
 	defer cancel()
 	acting, done := context.WithTimeout(ctx, r.upset+r.recovery+scenarioOvertime)
 	var actor errgroup.Group
@@ -180,7 +199,12 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 		return err
 	})
 
-	r.phases = append(r.phases, r.pass(ctx, p, r.upset))
+	if s.needs&untimed != 0 {
+		r.passUntil(ctx, p, s.length, acting.Done())
+	} else {
+		r.pass(ctx, p, s.length)
+	}
+	r.phases = append(r.phases, p)
 	if s.needs&backlog != 0 {
 		catchingUp := &phase{Name: "backlog of " + s.name, from: p.to, Figures: map[string]float64{}}
 		<-acting.Done()
@@ -191,6 +215,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	err = actor.Wait()
 	after.to = time.Now()
 	r.phases = append(r.phases, after)
+	r.played = append(r.played, played{p, after.to})
 	return err
 }
 
@@ -202,10 +227,8 @@ func (a *scenarioRun) crash(down time.Duration, wipe bool) error {
 		return err
 	}
 	agents.Sleep(a.during, down)
-	ctx, cancel := context.WithTimeout(a.ctx, 5*time.Minute)
-	defer cancel()
 	began := time.Now()
-	if err := a.servers.restart(ctx, a.victim); err != nil {
+	if err := a.restart(a.victim); err != nil {
 		return err
 	}
 	a.phase.Figures["restart_seconds"] = round(time.Since(began).Seconds())

@@ -25,7 +25,7 @@ type servers struct {
 	started atomic.Pointer[[]*localcluster.Node]
 }
 
-func startServers(ctx context.Context, o options) (s *servers, err error) {
+func startServers(ctx context.Context, o options, frontDoor string) (s *servers, err error) {
 	s = &servers{options: o}
 	if o.running() {
 		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
@@ -39,6 +39,9 @@ func startServers(ctx context.Context, o options) (s *servers, err error) {
 	if slices.Contains(o.scenarios, "lose") {
 		args = append([]string{"--dead-after", deadAfter.String()}, args...)
 	}
+	if o.probes {
+		args = append([]string{"--external-url", frontDoor}, args...)
+	}
 	var env []string
 	if o.history > 0 {
 		args = slices.Concat(args, []string{"--bucket", "file://" + s.bucket()}, patientArgs())
@@ -48,7 +51,7 @@ func startServers(ctx context.Context, o options) (s *servers, err error) {
 		}
 	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
+		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Zones: o.zones, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
 		Args: func(int) []string { return args }, Env: env,
 	})
 	if err == nil {
@@ -127,26 +130,45 @@ func (s *servers) crashed() (logs []string) {
 }
 
 func (s *servers) readyURLs() (ready []string) {
+	if len(s.writeURLs) > 0 {
+		return s.options.readyURLs
+	}
 	for _, url := range s.urls() {
 		ready = append(ready, strings.TrimSuffix(url, "/")+"/-/ready")
 	}
 	return ready
 }
 
+// zoneOf returns the first nodes that are in one zone with a node.
+func (s *servers) zoneOf(node int) (zone []int) {
+	for other := range s.options.nodes {
+		if other*s.zones/s.options.nodes == node*s.zones/s.options.nodes {
+			zone = append(zone, other)
+		}
+	}
+	return zone
+}
+
 func (s *servers) copies() int { return max(1, min(s.replicas, s.options.nodes)) }
 
 // confine binds every thread of every server to --cpus. Later threads inherit that.
 func (s *servers) confine() error {
-	if s.cpus == "" {
+	for node := range s.pids() {
+		if err := s.confineNode(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *servers) confineNode(node int) error {
+	if s.cpus == "" || (s.cluster != nil && !s.nodes()[node].Running()) {
 		return nil
 	}
-	for node, pid := range s.pids() {
-		if s.cluster != nil && !s.nodes()[node].Running() {
-			continue
-		}
-		if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", s.cpus, strconv.Itoa(pid)).CombinedOutput(); err != nil {
-			return fmt.Errorf("taskset: %w: %s", err, out)
-		}
+	lists := strings.Split(s.cpus, "/")
+	command := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", lists[node%len(lists)], strconv.Itoa(s.pids()[node]))
+	if out, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, out)
 	}
 	return nil
 }
@@ -173,7 +195,7 @@ func (s *servers) restart(ctx context.Context, node int) error {
 	if err := n.Start(); err != nil {
 		return err
 	}
-	if err := s.confine(); err != nil {
+	if err := s.confineNode(node); err != nil {
 		return err
 	}
 	return n.WaitReady(ctx)

@@ -33,8 +33,9 @@ type system struct {
 	noCache              bool
 
 	turn atomic.Uint64
-	// avoided and lost are one more than the index of a node that readers should not ask, for now or for good.
-	avoided, lost atomic.Int64
+	// avoided counts, for each of queryURLs, the reasons for readers not to ask it.
+	avoided []atomic.Int32
+	lost    atomic.Bool // a node has been killed for good
 }
 
 func newSystem(o options, nodeURLs []string) *system {
@@ -47,15 +48,28 @@ func newSystem(o options, nodeURLs []string) *system {
 		s.writeURLs = agents.WriteURLs(nodeURLs)
 		s.queryURLs = nodeURLs
 	}
+	s.avoided = make([]atomic.Int32, len(s.queryURLs))
 	return s
 }
 
 func (s *system) nextURL() string {
-	i := int(s.turn.Add(1) % uint64(len(s.queryURLs)))
-	if int64(i+1) == s.avoided.Load() || int64(i+1) == s.lost.Load() {
-		i = (i + 1 + int(s.turn.Load()/uint64(len(s.queryURLs)))%max(1, len(s.queryURLs)-1)) % len(s.queryURLs)
+	var i uint64
+	for range s.queryURLs {
+		i = s.turn.Add(1) % uint64(len(s.queryURLs))
+		if s.avoided[i].Load() == 0 {
+			break
+		}
 	}
 	return strings.TrimSuffix(s.queryURLs[i], "/")
+}
+
+// avoid keeps readers from a node until undo is called.
+func (s *system) avoid(node int) (undo func()) {
+	if node < 0 || node >= len(s.avoided) {
+		return func() {}
+	}
+	s.avoided[node].Add(1)
+	return func() { s.avoided[node].Add(-1) }
 }
 
 // call returns the body of a 2xx reply.
@@ -80,9 +94,18 @@ func (s *system) call(ctx context.Context, method, url, tenant, body string) ([]
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
 	if err == nil && resp.StatusCode/100 != 2 {
-		err = fmt.Errorf("%s %s: %s: %s", method, req.URL.Path, resp.Status, bytes.TrimSpace(reply))
+		err = statusError{resp.StatusCode, fmt.Errorf("%s %s: %s: %s", method, req.URL.Path, resp.Status, bytes.TrimSpace(reply))}
 	}
 	return reply, err
+}
+
+type statusError struct {
+	status int
+	error
+}
+
+func isRetryable(status int) bool {
+	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
 }
 
 // query also returns when the answer's last byte came.

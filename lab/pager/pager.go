@@ -245,16 +245,18 @@ func bounds(heard map[int64]time.Time) (first, last int64) {
 	return first, last
 }
 
-// EvaluationDelays returns, for the canaries' windows that ended in [from, to), how long
-// after its end each was heard of. A window that is overdue counts with its wait so far, so
-// that an evaluator that has stopped does not look fast.
-func (p *Pager) EvaluationDelays(from, to time.Time) (delays []time.Duration) {
+// A Window is one evaluation of a canary.
+type Window struct{ End, Heard time.Time }
+
+// Windows returns the canaries' windows that ended in [from, to). One that is overdue counts
+// as heard of now, so that an evaluator that has stopped does not look fast.
+func (p *Pager) Windows(from, to time.Time) (windows []Window) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	add := func(end, heard time.Time) {
 		if !end.Before(from) && end.Before(to) {
-			delays = append(delays, heard.Sub(end))
+			windows = append(windows, Window{end, heard})
 		}
 	}
 	for _, heard := range p.windows {
@@ -269,5 +271,5 @@ func (p *Pager) EvaluationDelays(from, to time.Time) (delays []time.Duration) {
 			add(next, now)
 		}
 	}
-	return delays
+	return windows
 }
