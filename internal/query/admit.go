@@ -103,8 +103,8 @@ func (r *read) admit(ctx context.Context) (leave func(), err error) {
 }
 
 // AdmitRules waits until a group's queries may start. See scheduler.Scheduler.AdmitRules.
-func (e *Engine) AdmitRules(ctx context.Context, tenant string) (leave func(), err error) {
-	return e.cfg.Scheduler.AdmitRules(ctx, tenant)
+func (e *Engine) AdmitRules(ctx context.Context, tenant string, class scheduler.Class) (leave func(), err error) {
+	return e.cfg.Scheduler.AdmitRules(ctx, tenant, class)
 }
 
 // acquirePermit takes a permit to run, unless the read has one.

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -77,7 +78,7 @@ func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
 
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.EarlyPass)
 	if err != nil {
 		return // This node no longer leads.
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -93,7 +94,9 @@ func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	return nil
 }
 
-func (w *world) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
+func (w *world) AdmitRules(context.Context, string, scheduler.Class) (func(), error) {
+	return func() {}, nil
+}
 
 // EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.
 func (w *world) EvaluateBatch(ctx context.Context, _ string, requests []query.Request, o query.Options) []*query.Answer {

@@ -39,6 +39,7 @@ import (
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -102,7 +103,7 @@ type Watermarks interface {
 
 // Engine answers PromQL.
 type Engine interface {
-	AdmitRules(ctx context.Context, tenant string) (leave func(), err error)
+	AdmitRules(ctx context.Context, tenant string, class scheduler.Class) (leave func(), err error)
 	View(ctx context.Context, tenant string) (*query.View, error)
 	EvaluateBatch(ctx context.Context, tenant string, requests []query.Request, o query.Options) []*query.Answer
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -254,7 +255,8 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	passedBy := time.Duration(s.outlook.Tenant-s.due(state)) * time.Millisecond
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.ClassOfWindow(passedBy, g.Interval))
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func()
 }
 
 // AdmitRules is AdmitQuery for all the queries of one window of a rule group. It never refuses.
-func (s *Scheduler) AdmitRules(ctx context.Context, tenant string) (leave func(), err error) {
+func (s *Scheduler) AdmitRules(ctx context.Context, tenant string, _ Class) (leave func(), err error) {
 	return s.rules.admit(ctx, Claim{Flow: Flow{Tenant: tenant, Background: true}})
 }
 

@@ -289,7 +289,7 @@ func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
 			var started atomic.Int64
 			for range 500 {
 				go func() {
-					if _, err := n.AdmitRules(n.ctx, "stuck"); err == nil {
+					if _, err := n.AdmitRules(n.ctx, "stuck", scheduler.CurrentWindow); err == nil {
 						started.Add(1)
 					}
 				}()
@@ -301,7 +301,7 @@ func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
 			_, err := n.AdmitQuery(n.ctx, "stuck")
 			require.NoError(t, err)
 			require.Zero(t, time.Since(began))
-			_, err = n.AdmitRules(n.ctx, "other")
+			_, err = n.AdmitRules(n.ctx, "other", scheduler.CurrentWindow)
 			require.NoError(t, err)
 			require.LessOrEqual(t, time.Since(began), 40*time.Millisecond)
 			time.Sleep(3 * time.Second)

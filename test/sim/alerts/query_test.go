@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -42,7 +43,9 @@ func (l *life) RunWhole(_ context.Context, _ string, work func()) error {
 	return nil
 }
 
-func (l *life) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
+func (l *life) AdmitRules(context.Context, string, scheduler.Class) (func(), error) {
+	return func() {}, nil
+}
 
 // Evaluate has Prometheus's engine read one replica of each partition, which has all that was committed.
 func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
