@@ -152,7 +152,9 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 	if r.options.Background || (cost > 0 && cost < largeQuery) {
 		return func() {}, nil
 	}
-	r.leaveAdmission()
+	if cost > 0 {
+		r.leaveAdmission()
+	}
 	// The class is 0 if the cost is not known, and then one more for each factor of eight.
 	class := (bits.Len64(uint64(cost/largeQuery)) + 2) / 3
 	return r.waitWithoutPermit(ctx, scheduler.Claim{
@@ -163,7 +165,10 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 // waitWithoutPermit makes a claim among the tenant's queries. While it waits, the read gives up its permit, so that a
 // small query can use it.
 func (r *read) waitWithoutPermit(ctx context.Context, claim scheduler.Claim) (leave func(), err error) {
-	claim.BeforeWaiting = r.releasePermit
+	claim.BeforeWaiting = func() {
+		r.leaveAdmission()
+		r.releasePermit()
+	}
 	leave, err = r.wait(ctx, r.queues.perTenant, claim)
 	if err != nil {
 		return nil, err

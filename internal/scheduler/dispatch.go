@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"maps"
-	"math"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/budget"
@@ -25,14 +24,12 @@ const (
 // lock takes the Queue's lock, and reads the clock and the pressure for what follows.
 func (q *Queue) lock() {
 	q.mu.Lock()
-	now := q.scheduler.clock.Mono()
-	q.released *= math.Exp(-(now - q.now).Seconds())
-	q.now = now
+	q.now = q.scheduler.clock.Mono()
 	q.pressure = q.scheduler.machine.Pressure()
 	q.foreground.advance(q.now, q.pressure)
 	q.background.advance(q.now, q.pressure)
 	if q.foreground.recent < seldom {
-		q.idleAt = now
+		q.idleAt = q.now
 	}
 	if q.now-q.prunedAt > usualPeriod {
 		q.prunedAt = q.now
@@ -101,7 +98,7 @@ func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.advance(q.now, q.pressure)
 	paced := q.isPaced(f)
 	f.charge(cost, paced)
-	f.class.charge(cost, paced && (f.Background || q.cfg.pacing.together) && !q.withinPart(f))
+	f.class.charge(cost, paced && q.cfg.pacing.together && !f.Background && !q.withinPart(f))
 	if f.Background {
 		cost *= backgroundWeight
 	}
@@ -116,7 +113,6 @@ func (q *Queue) release(p Permit, correction time.Duration) {
 	p.flow.held -= p.size
 	p.flow.class.held -= p.size
 	q.used.Add(-p.size)
-	q.released += float64(p.size)
 	if correction != 0 {
 		q.charge(p.flow, correction)
 	}
@@ -198,7 +194,7 @@ func (q *Queue) reconsider(f *flow) {
 // dispatch grants claims for as long as there is room.
 func (q *Queue) dispatch() {
 	wait := reviewEvery
-	for f := q.next(); f != nil && !q.isFull(f); f = q.next() {
+	for f := q.next(); f != nil; f = q.next() {
 		f.advance(q.now, q.pressure)
 		w := q.nextOf(f)
 		pause := q.pause(f)
@@ -218,7 +214,7 @@ func (q *Queue) dispatch() {
 	}
 }
 
-// next returns the ready flow whose turn it is, or nil.
+// next returns the ready flow whose turn it is, or nil if there is no place for it.
 func (q *Queue) next() *flow {
 	first, second := &q.foreground, &q.background
 	if len(first.ready) == 0 || len(second.ready) == 0 {
@@ -226,13 +222,15 @@ func (q *Queue) next() *flow {
 		first.served = 0
 		second.served = 0
 	}
-	if len(first.ready) == 0 || (second.served < first.served && !q.cfg.backgroundLast) {
-		first = second
+	if second.served < first.served && !q.cfg.backgroundLast {
+		first, second = second, first
 	}
-	if len(first.ready) == 0 {
-		return nil
+	for _, c := range []*class{first, second} {
+		if len(c.ready) > 0 && !q.isFull(c.ready[0]) {
+			return c.ready[0]
+		}
 	}
-	return first.ready[0]
+	return nil
 }
 
 func (q *Queue) reviewAfter(wait time.Duration) {

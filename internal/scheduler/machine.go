@@ -19,6 +19,11 @@ const (
 	probesAveraged = 16
 	// A probe has had to wait if its timer was this late, or if yielding the processor took this long.
 	lateTimer, slowYield = 3 * time.Millisecond, 100 * time.Microsecond
+	// The delay is a geometric mean over about delayAveraged, of waits that count as between leastDelay and mostDelay. An
+	// arithmetic mean would keep the windows shut through the idle time that follows each burst.
+	delayAveraged, leastDelay, mostDelay = 66 * time.Millisecond, 250 * time.Microsecond, time.Second
+	// timerSlack is how late a timer may be on an idle machine.
+	timerSlack = 1500 * time.Microsecond
 )
 
 // A Machine is what a Scheduler knows of the processors.
@@ -27,6 +32,8 @@ type Machine interface {
 	Cores() int
 	// Pressure is the fraction of the time, lately, in which runnable work had to wait for a processor.
 	Pressure() float64
+	// Delay is how long runnable work has lately had to wait. Unlike the pressure, it tells a full machine from an overloaded one.
+	Delay() time.Duration
 	// Yield offers the caller's processor to other threads.
 	Yield()
 	// Stopwatch returns a function, for the same goroutine to call once, that says how long it has run since.
@@ -36,9 +43,10 @@ type Machine interface {
 // Idle is a Machine with so many processors, which nobody else wants.
 type Idle int
 
-func (n Idle) Cores() int      { return int(n) }
-func (Idle) Pressure() float64 { return 0 }
-func (Idle) Yield()            {}
+func (n Idle) Cores() int         { return int(n) }
+func (Idle) Pressure() float64    { return 0 }
+func (Idle) Delay() time.Duration { return 0 }
+func (Idle) Yield()               {}
 
 func (Idle) Stopwatch() func() time.Duration {
 	began := time.Now()
@@ -49,6 +57,7 @@ func (Idle) Stopwatch() func() time.Duration {
 type Process struct {
 	cores    atomic.Int64
 	pressure atomic.Uint64 // the bits of a float64
+	delay    atomic.Int64
 	// asked says whether Pressure has been called since Run last looked, and wake tells a Run that is waiting for that.
 	asked atomic.Bool
 	wake  wakeup.Signal
@@ -74,6 +83,8 @@ func (p *Process) Pressure() float64 {
 	}
 	return p.LastPressure()
 }
+
+func (p *Process) Delay() time.Duration { return time.Duration(p.delay.Load()) }
 
 // LastPressure is Pressure for an observer. It does not make an idle node measure.
 func (p *Process) LastPressure() float64 { return math.Float64frombits(p.pressure.Load()) }
@@ -118,6 +129,7 @@ func (p *Process) Run(ctx context.Context) error {
 		}
 		p.inUse.Store(false)
 		p.pressure.Store(0)
+		p.delay.Store(0)
 	}
 }
 
@@ -129,6 +141,7 @@ func (p *Process) probe() {
 	woke := time.Now()
 	runtime.Gosched()
 	yieldThread()
+	p.noteDelay(max(0, woke.Sub(began)-probeEvery-timerSlack)+time.Since(woke), time.Since(began))
 	waited := 0.0
 	if woke.Sub(began) > probeEvery+lateTimer || time.Since(woke) > slowYield {
 		waited = 1
@@ -137,4 +150,11 @@ func (p *Process) probe() {
 	weight := min(1, float64(time.Since(began))/float64(probesAveraged*probeEvery))
 	before := p.LastPressure()
 	p.pressure.Store(math.Float64bits(before + weight*(waited-before)))
+}
+
+// noteDelay takes the wait of a probe that took so long in all.
+func (p *Process) noteDelay(wait, took time.Duration) {
+	before := float64(max(p.Delay(), leastDelay))
+	weight := 1 - math.Exp(-float64(took)/float64(delayAveraged))
+	p.delay.Store(int64(before * math.Pow(float64(min(max(wait, leastDelay), mostDelay))/before, weight)))
 }

@@ -93,7 +93,7 @@ type pacing struct {
 	// share is the part of a saturated node that a flood gets. It is divided by the pressure, and since the flood's own
 	// work raises that, the flood ends up with about what nobody else wants.
 	share float64
-	// together paces all foreground work as a whole too, as background work always is, since many modest tenants can
+	// together paces all foreground work as a whole too, since many modest tenants can
 	// make a flood between them.
 	together bool
 	// shareOfSeries, unless nil, gives a tenant that returns from a silence time to show what is usual for it. See noteClaim.

@@ -11,9 +11,9 @@ const (
 	MaxQueryWait = 20 * time.Second
 	// maxStartWait is when one that has not been able to start is.
 	maxStartWait = 5 * time.Second
-	// A query that is still under way after queryHold is waiting for something other than this node's processors, or is
-	// taking turns.
-	queryHold = 40 * time.Millisecond
+	// Work that is still under way after its hold, and after so many waits for a processor, is waiting for something else
+	// or is taking turns. It then makes room for the next.
+	queryHold, rulesHold, delaysHeld = 40 * time.Millisecond, 200 * time.Millisecond, 10
 	// costPerQuery is what a query costs outside its turns, in HTTP, calls to other nodes and encoding.
 	costPerQuery = turnLength / 2
 	// parsing is the Group of the claims of BeginParsing.
@@ -35,37 +35,25 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 }
 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by
-// itself after queryHold, and the function may be called more than once.
+// itself after a while, and the function may be called more than once.
 func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func(), err error) {
-	return s.queries.admit(ctx, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
+	return s.admit(ctx, Dashboard, queryHold, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
 }
 
-// AdmitRules is AdmitQuery for all the queries of one window of a rule group. It never refuses.
-func (s *Scheduler) AdmitRules(ctx context.Context, tenant string, _ Class) (leave func(), err error) {
-	return s.rules.admit(ctx, Claim{Flow: Flow{Tenant: tenant, Background: true}})
+// AdmitRules is AdmitQuery for all the queries of a rule group's CurrentWindow, EarlyPass or OldWindow. It never refuses.
+func (s *Scheduler) AdmitRules(ctx context.Context, tenant string, class Class) (leave func(), err error) {
+	return s.admit(ctx, class, rulesHold, Claim{Flow: Flow{Tenant: tenant}})
 }
 
-func (q *Queue) admit(ctx context.Context, c Claim) (leave func(), err error) {
-	permit, err := q.Acquire(ctx, c)
+func (s *Scheduler) admit(ctx context.Context, class Class, hold time.Duration, c Claim) (leave func(), err error) {
+	permit, err := s.starts[class].Acquire(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	release := sync.OnceFunc(permit.Release)
-	timer := time.AfterFunc(queryHold, release)
+	timer := time.AfterFunc(hold+delaysHeld*s.machine.Delay(), release)
 	return func() {
 		timer.Stop()
 		release()
 	}, nil
-}
-
-// queryPlaces bounds the queries that are starting. Most of a small query's work takes no turns, so without this an
-// overload of them would starve the logs, and no query would finish in time.
-func (s *Scheduler) queryPlaces(q *Queue, _ *flow) int64 {
-	return int64(overPressure(max(2, float64(s.Cores())/4), q.pressure))
-}
-
-// rulePlaces does the same for groups, all of which come due at once when a failed node's senders have caught up. It is
-// wider, so that even a small node whose every window outlasts queryHold starts a hundred a second.
-func (s *Scheduler) rulePlaces(q *Queue, _ *flow) int64 {
-	return int64(overPressure(float64(max(4, s.Cores())), q.pressure))
 }

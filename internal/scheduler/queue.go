@@ -89,8 +89,6 @@ type Queue struct {
 	blocked  map[*flow]struct{}
 	waiting  int
 	arrivals uint64
-	// released is the size that has lately been released in each second.
-	released float64
 	// idleAt is when the Queue last had had no foreground work for a while.
 	idleAt time.Duration
 

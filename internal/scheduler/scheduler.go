@@ -39,9 +39,10 @@ type Scheduler struct {
 	machine Machine
 
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
-	small, large           *Queue
-	queries, rules, writes *Queue
-	alerts, decoding       *Queue
+	small, large             *Queue
+	writes, alerts, decoding *Queue
+	// starts has a queue for each class whose work is counted in places.
+	starts map[Class]*Queue
 
 	mu          sync.Mutex
 	jobs        uint64
@@ -59,8 +60,10 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	heavyReads := &pacing{applies: s.hasSeveralReaders, share: readShare, together: true}
 	s.small = s.NewQueue(QueueConfig{places: s.smallTurnPlaces, pacing: reads})
 	s.large = s.NewQueue(QueueConfig{places: s.largeTurnPlaces, pacing: heavyReads})
-	s.queries = s.NewQueue(QueueConfig{places: s.queryPlaces})
-	s.rules = s.NewQueue(QueueConfig{places: s.rulePlaces})
+	s.starts = map[Class]*Queue{}
+	for _, c := range []Class{CurrentWindow, Dashboard, EarlyPass, OldWindow, CatchUp} {
+		s.starts[c] = s.NewQueue(QueueConfig{places: func(*Queue, *flow) int64 { return s.places(c) }})
+	}
 	s.decoding = s.NewQueue(QueueConfig{places: s.decodingPlaces})
 	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
 	s.writes = s.NewQueue(QueueConfig{

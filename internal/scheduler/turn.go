@@ -79,9 +79,14 @@ func (j *Job) nextClaim() (*Queue, Claim) {
 
 func (s *Scheduler) smallTurnPlaces(*Queue, *flow) int64 { return int64(s.Cores()) }
 
-// largeTurnPlaces are the cores that small turns leave, and always one.
-func (s *Scheduler) largeTurnPlaces(*Queue, *flow) int64 {
-	return max(1, int64(s.Cores())-s.small.used.Load())
+// largeTurnPlaces are the cores that small turns leave, and always one. Rules may have only the window of Bulk, since a
+// large one has long left its place among those that start.
+func (s *Scheduler) largeTurnPlaces(q *Queue, f *flow) int64 {
+	places := max(1, int64(s.Cores())-s.small.used.Load())
+	if f.Background {
+		return min(places, q.foreground.held+s.places(Bulk))
+	}
+	return places
 }
 
 // A Turn is one goroutine's claim to a processor, for one turn after another.

@@ -13,11 +13,8 @@ const (
 	// delayPerTenfold is how much later a write counts as having come if its tenant has lately used ten times as much.
 	delayPerTenfold = 500 * time.Millisecond
 
-	// A saturated node admits the writes that it finishes in writeDelay, and always minBytesPerCore of them for each
-	// core. That is about three hundred of an agent's requests.
-	writeDelay, minBytesPerCore = time.Second, 16 << 20
-	// A surge may fill surgeShare of that.
-	surgeShare = 1.0 / 4
+	// bytesPerCore is the unit of the windows of writes. That is some hundreds of an agent's requests.
+	bytesPerCore = 16 << 20
 	// For settleTime after a start or a silence, no tenant has a usual rate yet, and each may have a backlog.
 	settleTime = 2 * usualPeriod
 
@@ -85,16 +82,16 @@ func (s *Scheduler) BookRetry() time.Duration {
 // Writes returns the queue of AdmitWrite.
 func (s *Scheduler) Writes() *Queue { return s.writes }
 
-// writePlaces bounds the bytes of the writes under way. By Little's law, a saturated node that admits only what it
-// finishes in writeDelay keeps writes that quick, whatever they cost, and the rest of an overload waits outside,
-// undecoded. Writes that are slow while the processors are idle are waiting for a failover, and keeping others out would
-// not help them. Backfill and tenants far beyond their usual rates stop sooner, so that they slow the others less.
+// writePlaces bounds the bytes of the writes under way. The rest of an overload waits outside, undecoded. Writes that are
+// slow while the processors are idle are waiting for a failover, and keeping others out would not help them.
 func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
-	bytes := max(float64(minBytesPerCore*s.Cores()), q.released*writeDelay.Seconds())
-	if f.Background || (q.isSurging(f) && q.now-q.idleAt > settleTime) {
-		bytes *= surgeShare
+	class := LiveWrite
+	if f.Background {
+		class = Bulk
+	} else if q.isSurging(f) && q.now-q.idleAt > settleTime {
+		class = SurgingWrite
 	}
-	return int64(overPressure(bytes, q.pressure))
+	return int64(class.Window(s.machine.Delay()) * float64(bytesPerCore*s.Cores()))
 }
 
 // writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual

@@ -1,0 +1,81 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// This file is the admission controller. It has one input, the Machine's delay, and keeps no state, so a node forgets
+// an overload as soon as its run queues are short again, and nodes that share processors agree on whose turn it is.
+//
+// Each class of work has a window: how much of it may be under way. Invariants:
+//   - A window is never below its class's guarantee, so no class starves.
+//   - It is above the guarantee only while the delay is within the class's patience, and the wider, the shorter the delay.
+//   - Patience falls from each class to the next by half or more. So by the time that a class has less than one unit, every
+//     later class is down to its guarantee.
+//
+// Work that the node cannot do lengthens the delay, which closes windows from the last class up, until what is left fits.
+
+// A Class is a kind of work. A node that cannot do everything does the classes in this order. Heartbeats and the logs
+// have no class: they go before all of these, and never wait.
+type Class uint8
+
+const (
+	// LiveWrite is a write of current points.
+	LiveWrite Class = iota
+	// SurgingWrite is a LiveWrite of a tenant that sends far more than usual.
+	SurgingWrite
+	// CurrentWindow is a rule group's window that became due within about an interval.
+	CurrentWindow
+	// Dashboard is a query for which somebody is waiting.
+	Dashboard
+	// Bulk is backfill, and the turns of large rules.
+	Bulk
+	// EarlyPass is an evaluation of windows that the watermark has yet to pass.
+	EarlyPass
+	// OldWindow is a window of a group that is catching up.
+	OldWindow
+	// CatchUp is the work of a replica that has been away, while the others serve its partition.
+	CatchUp
+)
+
+// widestWindow is the window of an idle node, in units.
+const widestWindow = 256
+
+// terms returns the delay at which a class is down to its guarantee, and that guarantee in units.
+func (c Class) terms() (patience time.Duration, guarantee float64) {
+	t := [...]struct {
+		patience  time.Duration
+		guarantee float64
+	}{
+		LiveWrite:     {400 * time.Millisecond, 1},
+		SurgingWrite:  {128 * time.Millisecond, 1.0 / 4},
+		CurrentWindow: {64 * time.Millisecond, 1},
+		Dashboard:     {32 * time.Millisecond, 1.0 / 2},
+		Bulk:          {16 * time.Millisecond, 1.0 / 4},
+		EarlyPass:     {8 * time.Millisecond, 1.0 / 8},
+		OldWindow:     {4 * time.Millisecond, 1.0 / 8},
+		CatchUp:       {2 * time.Millisecond, 1.0 / 3},
+	}[c]
+	return t.patience, t.guarantee
+}
+
+// Window is how much work of the class may be under way at a delay. Its unit is about what keeps all processors busy.
+func (c Class) Window(delay time.Duration) float64 {
+	patience, guarantee := c.terms()
+	return min(max(float64(patience)/float64(max(delay, 1))-1, guarantee), widestWindow)
+}
+
+// places is a class's window just now, for work of which one at a time keeps a processor busy.
+func (s *Scheduler) places(c Class) int64 {
+	return int64(math.Ceil(c.Window(s.machine.Delay()) * float64(max(2, s.Cores()))))
+}
+
+// ClassOfWindow returns the class of a window that the watermark has passed by so much. A window is current until the
+// group's next one is due as well.
+func ClassOfWindow(passedBy, interval time.Duration) Class {
+	if passedBy > interval {
+		return OldWindow
+	}
+	return CurrentWindow
+}
