@@ -55,7 +55,7 @@ func (c Class) terms() (patience time.Duration, guarantee float64) {
 		Bulk:          {16 * time.Millisecond, 1.0 / 4},
 		EarlyPass:     {8 * time.Millisecond, 1.0 / 8},
 		OldWindow:     {4 * time.Millisecond, 1.0 / 8},
-		CatchUp:       {2 * time.Millisecond, 1.0 / 3},
+		CatchUp:       {2 * time.Millisecond, 1.0 / 4},
 	}[c]
 	return t.patience, t.guarantee
 }

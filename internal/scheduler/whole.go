@@ -1,6 +1,11 @@
 package scheduler
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
 
 // RunWhole runs background work that cannot pause, such as parsing a rule group, in one turn. That is the turn of a large job,
 // for which no small query waits, and the tenant is charged for all that it takes. It fails only if the context ends.
@@ -14,4 +19,19 @@ func (s *Scheduler) RunWhole(ctx context.Context, tenant string, work func()) er
 		work()
 	}
 	return err
+}
+
+// RunCatchUp runs a piece of work of the class CatchUp when there is a place for it, or at once if the context ends.
+func (s *Scheduler) RunCatchUp(ctx context.Context, work func()) {
+	permit, err := s.starts[CatchUp].Acquire(ctx, Claim{})
+	began := s.clock.Mono()
+	work()
+	if err != nil {
+		return
+	}
+	defer permit.Release()
+	// Such work never waits for anything else, so a window of less than one processor has to be kept by resting.
+	if window := CatchUp.Window(s.machine.Delay()) * float64(s.Cores()+1); window < 1 {
+		clock.Sleep(ctx, time.Duration(float64(min(s.clock.Mono()-began, burstPerCore))*(1/window-1)))
+	}
 }
