@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -178,7 +179,7 @@ func (o Overrides) Merge(changes Overrides) Overrides {
 
 // With returns s with the overrides applied, or an error that names the first bad one.
 func (s Settings) With(o Overrides) (Settings, error) {
-	names := SettingNames()
+	names := settingNames()
 	for _, name := range slices.Sorted(maps.Keys(o)) {
 		i := slices.Index(names, name)
 		if i < 0 {
@@ -197,12 +198,28 @@ func (s Settings) With(o Overrides) (Settings, error) {
 }
 
 // SettingNames returns the JSON name of each field of Settings, in order.
-func SettingNames() []string {
-	var names []string
+func SettingNames() []string { return slices.Clone(settingNames()) }
+
+var settingNames = sync.OnceValue(func() (names []string) {
 	for field := range reflect.TypeFor[Settings]().Fields() {
 		names = append(names, field.Tag.Get("json"))
 	}
 	return names
+})
+
+// Copy takes the named setting from other settings, and reports whether that has changed it. It does nothing if there
+// is no such setting.
+func (s *Settings) Copy(name string, from *Settings) bool {
+	i := slices.Index(settingNames(), name)
+	if i < 0 {
+		return false
+	}
+	field, value := reflect.ValueOf(s).Elem().Field(i), reflect.ValueOf(from).Elem().Field(i)
+	if reflect.DeepEqual(field.Addr().Interface(), value.Addr().Interface()) {
+		return false
+	}
+	field.Set(value)
+	return true
 }
 
 func describe(k reflect.Kind) string {

@@ -378,7 +378,9 @@ func FuzzChangesAndSnapshots(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = decodeState(b)
 		s := testState(t, configure("a", `{}`))
-		_ = s.applyEntry(b)
+		if a, err := decodeEntry(b); err == nil {
+			_ = s.applyAttempt(a)
+		}
 		_, err := newState(s.Snapshot)
 		require.NoError(t, err)
 	})

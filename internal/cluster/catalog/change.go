@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -63,14 +62,6 @@ func decodeEntry(entry []byte) (attempt, error) {
 func CheckEntry(entry []byte) error {
 	_, err := decodeEntry(entry)
 	return err
-}
-
-func (s *state) applyEntry(entry []byte) error {
-	a, err := decodeEntry(entry)
-	if err != nil {
-		return err
-	}
-	return s.applyAttempt(a)
 }
 
 func (s *state) applyAttempt(a attempt) error {
@@ -225,7 +216,7 @@ func (s *state) apply(c Change) (err error) {
 		err = s.setState(*c.SetState)
 	case c.Moves != nil:
 		s.move(c.Moves)
-	case c.Configure != nil && c.Configure.Tenant == tenant.Template:
+	case c.configuresTemplate():
 		err = s.configureTemplate(*c.Configure)
 	case c.Configure != nil:
 		err = s.configure(*c.Configure)
@@ -287,21 +278,6 @@ func (s *state) revoke(id string) {
 		delete(s.Tokens, id)
 		s.Revoked = append(slices.Clip(s.Revoked), id)
 	}
-}
-
-func (s *state) configureTemplate(c Configure) error {
-	template := s.Template.Merge(c.Overrides)
-	if _, err := tenant.Defaults().With(template); err != nil {
-		return invalid("%v", err)
-	}
-	s.Template = template
-	if c.Overrides["retention_days"] != nil && template["retention_days"] != nil && !c.Restored {
-		s.UnconfirmedRetentions = false
-	}
-	for id, record := range maps.Clone(s.Tenants) {
-		_ = s.setTenant(id, record) // Each setting is checked on its own, and both sets have been.
-	}
-	return nil
 }
 
 func (s *state) configure(c Configure) error {

@@ -50,6 +50,9 @@ type Catalog struct {
 	changing    sync.Mutex
 	reshardings singleflight.Group
 
+	// following is held to change or replace the state. Its holder may read that without mu.
+	following sync.Mutex
+
 	mu      sync.RWMutex
 	state   *state
 	changed chan struct{}

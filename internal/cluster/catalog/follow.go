@@ -358,32 +358,55 @@ func (c *Catalog) Adopt(from Snapshot) error {
 }
 
 func (c *Catalog) replace(s *state) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.following.Lock()
+	defer c.following.Unlock()
 	if s.Version > c.state.Version {
-		c.state = s
-		c.notifyChanged()
+		c.update(func() { c.state = s })
 	}
 }
 
 func (c *Catalog) applyChanges(rep reply) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if rep.Version <= c.state.Version {
+	if rep.Version <= c.Version() {
 		return nil
 	}
-	defer c.notifyChanged()
-	missed := rep.Version - c.state.Version
+	c.following.Lock()
+	defer c.following.Unlock()
+	missed := max(rep.Version, c.state.Version) - c.state.Version
 	if missed > uint64(len(rep.Changes)) {
 		return fmt.Errorf("%d changes of the catalog were missed, but only %d came", missed, len(rep.Changes))
 	}
 	for _, entry := range rep.Changes[uint64(len(rep.Changes))-missed:] {
-		if err := c.state.applyEntry(entry); err != nil {
+		if err := c.applyEntry(entry); err != nil {
 			c.cfg.Logger.Error("this node cannot apply a change of the catalog; check that its release is no older than the cluster's", "error", err)
 			return err
 		}
 	}
 	return nil
+}
+
+// applyEntry makes a change of the template beside the state and then swaps that in, since it touches every tenant
+// and every write reads the state.
+func (c *Catalog) applyEntry(entry []byte) error {
+	a, err := decodeEntry(entry)
+	if err != nil {
+		return err
+	}
+	if !a.configuresTemplate() {
+		c.update(func() { err = c.state.applyAttempt(a) })
+		return err
+	}
+	next := c.state.forkTenants()
+	if err = next.applyAttempt(a); err == nil {
+		c.update(func() { c.state = next })
+	}
+	return err
+}
+
+func (c *Catalog) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	c.notifyChanged()
 }
 
 func (c *Catalog) notifyChanged() {

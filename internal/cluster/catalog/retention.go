@@ -130,7 +130,7 @@ func (s *state) retentionDays(c *Configure) map[string]float64 {
 	days := map[string]float64{}
 	if t := s.tenants[c.Tenant]; t != nil {
 		days[t.ID] = t.Settings.RetentionDays
-	} else if c.Tenant == tenant.Template {
+	} else if c.Tenant == tenant.Template && c.Overrides["retention_days"] != nil {
 		for id, t := range s.tenants {
 			days[id] = t.Settings.RetentionDays
 		}
@@ -143,7 +143,9 @@ func (s *state) noteRaises(before map[string]float64) {
 	for id, days := range before {
 		if record := s.Tenants[id]; s.tenants[id].Settings.RetentionDays > days {
 			record.RaisedFromDays = min(days, cmp.Or(record.RaisedFromDays, days))
-			_ = s.setTenant(id, record) // Its settings have just been checked.
+			raised := *s.tenants[id]
+			raised.RaisedFromDays = record.RaisedFromDays
+			s.Tenants[id], s.tenants[id] = record, &raised
 		}
 	}
 }
