@@ -12,6 +12,9 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
+// maxPartBytes is how many bytes of a request's labels are stored at a time, on a node that has the memory.
+const maxPartBytes = 32 << 20
+
 // decode waits for a processor, and fills the job's builder from the body.
 func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *request) error {
 	ctx, cancel := in.boundQueueing(ctx, r)
@@ -33,7 +36,20 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 	return in.build(plain, j, r)
 }
 
-// build fills the job's builder, and resizes its reservation to what the request needs from now on.
+// decodeNextPart waits for a processor, and replaces the series in the job's builder by the request's next ones.
+func (in *Intake) decodeNextPart(ctx context.Context, j *job, r *request) error {
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, r.deadline-in.clock.Mono())
+	if err != nil {
+		return in.overloaded(r)
+	}
+	defer decoding.End()
+	if err := j.builder.NextPart(); err != nil {
+		return err
+	}
+	return in.reserveToStore(j, r, 0)
+}
+
+// build fills the job's builder.
 func (in *Intake) build(plain []byte, j *job, r *request) error {
 	j.base = len(plain)
 	// Small buffers that come from the pool are free, or every small write would be charged for the largest before it.
@@ -49,8 +65,16 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.tenant, metadata)
 	}
-	// Sorting and encoding take about as much memory again as the decoded series, but only for one wave of labels.
-	toStore := 2*j.builder.Size() - max(0, j.builder.LabelBytes()-waveBytes)
+	if !j.builder.HasMoreParts() {
+		j.base = 0
+	}
+	return in.reserveToStore(j, r, free)
+}
+
+// reserveToStore resizes the job's reservation to what its builder's series need from now on.
+func (in *Intake) reserveToStore(j *job, r *request, free int) error {
+	// Sorting and encoding take about as much memory again as the decoded series.
+	toStore := j.base + 2*j.builder.Size()
 	// The buffers may be larger still, after dropped series or an earlier request. That is no reason to call this one
 	// too large.
 	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
@@ -77,6 +101,6 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
-		Room: int(in.memory.Writes.Most()) - decode.MaxBodyBytes, // The body is held while it is decoded.
+		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

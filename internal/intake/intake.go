@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -75,6 +76,11 @@ type Written struct {
 	Points, Histograms, Exemplars int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
+}
+
+func (w *Written) add(part Written) {
+	w.Points, w.Histograms, w.Exemplars = w.Points+part.Points, w.Histograms+part.Histograms, w.Exemplars+part.Exemplars
+	w.Warning = cmp.Or(w.Warning, part.Warning)
 }
 
 // count adds the points of a series. A tally counts as what it adds up to.

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
@@ -26,6 +27,10 @@ type job struct {
 	largest int
 	// permit is the request's place among the writes under way.
 	permit scheduler.Permit
+	// covered says that the heartbeat sender has been told of the request's points.
+	covered bool
+	// overLimit describes the series that the tenant's limits have kept out of its parts so far.
+	overLimit watermark.Patterns
 	reservation
 }
 

@@ -26,6 +26,47 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 			return Written{}, refusal
 		}
 	}
+	return in.storeParts(ctx, j, r)
+}
+
+// storeParts stores the builder's series, and then those of the request's further parts. A part that leaves some series
+// out does not stop the rest.
+func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Written, _ error) {
+	var final, limited error
+	j.covered, j.overLimit = false, nil
+	for {
+		written, err := in.storePart(ctx, j, r)
+		all.add(written)
+		switch refusal, refused := errors.AsType[*limits.Refusal](err); {
+		case !refused || refusal.Final:
+			final = cmp.Or(final, err)
+		case limitsSeries(refusal):
+			limited = err
+		default:
+			return Written{}, err
+		}
+		if !j.builder.HasMoreParts() {
+			break
+		}
+		if err := in.decodeNextPart(ctx, j, r); err != nil {
+			return Written{}, err
+		}
+	}
+	if limited != nil {
+		r.noteLeftOut(j.overLimit)
+		return Written{}, limited
+	}
+	return all, final
+}
+
+func limitsSeries(refusal *limits.Refusal) bool {
+	return refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries
+}
+
+// storePart stores the series and exemplars that the job's builder has.
+func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, error) {
+	b := &j.builder
+	j.created = 0
 	if len(b.Series) == 0 {
 		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
 			return Written{}, err
@@ -81,7 +122,11 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 	// The job is pooled, and must not keep the request alive.
 	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
 	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
-	r.notePoints(&j.builder)
+	if !j.covered {
+		// A retry is known by its first series.
+		r.notePoints(&j.builder)
+		j.covered = true
+	}
 	for {
 		if err := r.awaitHeartbeats(ctx); err != nil {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
@@ -91,8 +136,8 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
 		}
-		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && (refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries) {
-			r.noteLeftOut(j.omitted())
+		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && limitsSeries(refusal) {
+			j.overLimit = j.overLimit.With(j.omitted()...)
 		}
 		if !errors.Is(err, errStale) {
 			return err

@@ -25,10 +25,6 @@ const maxBatchBytes = 1 << 20
 // maxHeaderBytes is room for what a batch has besides its stamp, its tenant's name and its series.
 const maxHeaderBytes = 64
 
-// waveBytes is how much a write encodes with labels before it waits for that to be stored. So the labels of a huge
-// request are not all in memory twice.
-const waveBytes = 32 << 20
-
 var errStale = errors.New("the tenant is being resharded")
 
 // Catalog is what the write path needs to know of the cluster.
@@ -143,9 +139,6 @@ type write struct {
 	spans   []span
 	states  []state // beside sorted
 	encoded []byte
-	// toEncode has the items that must be sent again with labels, and waveSize the bytes of those in the current wave.
-	toEncode []*forward.Item
-	waveSize int
 
 	outgoing []*forward.Item
 	scratch  []model.Series
@@ -192,16 +185,12 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
 	for {
-		job.fillWave()
 		job.request.Send(job.outgoing)
 		job.outgoing = job.outgoing[:0]
 		returned, err := job.request.Wait(ctx)
 		switch {
 		case err != nil:
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
-		case len(returned) == 0 && len(job.toEncode) > 0:
-			job.endWave()
-			continue
 		case len(returned) == 0 && failure == nil && job.refusal != nil:
 			return job.refusal
 		case len(returned) == 0:
@@ -248,10 +237,9 @@ func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
 	job.refusal, job.warning = nil, ""
 	job.leftOut = Written{}
-	job.endWave()
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]
-	job.toEncode = job.toEncode[:0]
+	job.encoded = job.encoded[:0]
 	job.outgoing = job.outgoing[:0]
 	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]
 	clear(job.states)
@@ -283,23 +271,6 @@ func maxEncodedSize(s *model.Series) int {
 	return size
 }
 
-// fillWave encodes as many of the items that await it as the current wave has room for.
-func (job *write) fillWave() {
-	n := 0
-	for ; n < len(job.toEncode) && job.waveSize < waveBytes; n++ {
-		job.encode(job.toEncode[n])
-	}
-	job.toEncode = slices.Delete(job.toEncode, 0, n)
-}
-
-// endWave lets go of all encoded batches. The forwarder must have none of them.
-func (job *write) endWave() {
-	for i := range job.items {
-		job.items[i].Batch = nil
-	}
-	job.encoded, job.waveSize = job.encoded[:0], 0
-}
-
 // encode makes an item's batch again, according to the current states of its series, and adds the item to outgoing. If all
 // its series are omitted, there is nothing to send.
 func (job *write) encode(item *forward.Item) {
@@ -314,7 +285,6 @@ func (job *write) encode(item *forward.Item) {
 	}
 	if len(job.scratch) > 0 {
 		job.send(item, job.scratch, batch.Append)
-		job.waveSize += len(item.Batch)
 	}
 }
 
@@ -368,7 +338,7 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 	}
 	for _, item := range returned {
 		if v := item.Ack.Outcome; v == forward.UnknownSeries || v == forward.NoMemory {
-			job.toEncode = append(job.toEncode, item)
+			job.encode(item)
 		}
 	}
 	for _, i := range job.unknown {

@@ -51,8 +51,8 @@ type Rules struct {
 	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
-	// Room is how large the node can let a decoded request become. It counts only beyond maxBatchBytes.
-	Room int
+	// PartBytes, unless 0, is how many bytes of labels a Builder holds at a time. See NextPart.
+	PartBytes int
 	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
@@ -79,12 +79,10 @@ type Builder struct {
 	Metadata []model.Metadata
 	// Origins is empty unless the request has deltas of OTLP, and Rules.SumsDeltas is set.
 	Origins Origins
-	// Oldest and Newest bound the timestamps in Series, unless it is empty.
-	Oldest, Newest int64
-	// BreaksSettings says that something was left out which other settings of the tenant might allow.
-	BreaksSettings bool
+	findings
 
 	rules Rules
+	parts *parts // nil if the request is in one piece
 	// The arenas that Series points into.
 	labels     model.Labels
 	points     []model.Point
@@ -94,22 +92,33 @@ type Builder struct {
 	earlierLabels, earlierCapacity int
 
 	deltas []pendingDelta
+	// copies counts the equal deltas so far, in all parts.
+	copies map[deltaCopy]uint64
 
-	exemplarPairs  []pair
-	exemplarTooNew bool
+	exemplarPairs []pair
 
-	open           pendingSeries
-	symbols        [][]byte
+	open    pendingSeries
+	symbols [][]byte
+	wasted  int   // on the labels of series that were dropped
+	granted int   // by Reserve
+	scratch int   // what the decoder has taken for itself, and holds until it returns
+	err     error // ends the request
+}
+
+// findings are what a Builder knows of a request besides its series.
+type findings struct {
+	// Oldest and Newest bound the timestamps of the valid series, if there are any.
+	Oldest, Newest int64
+	// BreaksSettings says that something was left out which other settings of the tenant might allow.
+	BreaksSettings bool
+
 	bad            int
+	firstBad       string
 	tooOld, tooNew bool
+	exemplarTooNew bool
 	undated        bool
 	// earliestAhead and latestAhead bound the timestamps after Rules.MaxT that a clock could have given, or are zero.
 	earliestAhead, latestAhead int64
-	firstBad                   string
-	wasted                     int   // on the labels of series that were dropped
-	granted                    int   // by Reserve
-	scratch                    int   // what the decoder has taken for itself, and holds until it returns
-	err                        error // ends the request
 }
 
 // A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
@@ -130,31 +139,51 @@ const mostKeptPairs = 128
 
 // Reset empties b for another request, and invalidates its Series.
 func (b *Builder) Reset(rules Rules) {
+	b.Close()
 	clear(b.Metadata)
-	clear(b.Exemplars)
+	b.emptySeries()
 	*b = Builder{
-		Series: b.Series[:0], Metadata: b.Metadata[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
-		labels: b.labels[:0], points: b.points[:0], histograms: b.histograms[:0], data: b.data[:0],
-		open: pendingSeries{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0], Exemplars: b.Exemplars[:0],
+		Series: b.Series, Exemplars: b.Exemplars, Metadata: b.Metadata[:0],
+		findings: findings{Oldest: rules.MaxT, Newest: rules.MinT}, rules: rules,
+		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
+		open: b.open, symbols: b.symbols[:0],
 	}
 }
 
-// Decode resets b and fills it from body.
+// emptySeries drops the series and exemplars, and keeps their buffers.
+func (b *Builder) emptySeries() {
+	clear(b.Exemplars)
+	b.Series, b.Exemplars, b.deltas = b.Series[:0], b.Exemplars[:0], b.deltas[:0]
+	b.labels, b.points, b.histograms, b.data = b.labels[:0], b.points[:0], b.histograms[:0], b.data[:0]
+	b.Points, b.Histograms, b.earlierLabels, b.earlierCapacity = 0, 0, 0, 0
+	b.open = pendingSeries{pairs: b.open.pairs[:0]}
+}
+
+// Decode resets b and fills it from body, or from its first part.
 func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 	b.Reset(rules)
+	err := decode(body, b)
+	if err == nil && b.parts != nil {
+		return b.readAgain(decode, body)
+	}
 	defer b.dropScratch()
-	if err := decode(body, b); err != nil {
+	if err != nil {
 		return err
 	}
+	b.finish()
+	return b.err
+}
+
+// finish does what must wait until all of a part's series are there.
+func (b *Builder) finish() {
 	b.nameHalves()
 	b.tallyDeltas()
-	return b.err
 }
 
 // dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,
 // which leaves out the lists of one series' labels. Where the limits allow it, those may be megabytes long.
 func (b *Builder) dropScratch() {
-	b.scratch, b.deltas = 0, nil
+	b.scratch, b.deltas, b.copies = 0, nil, nil
 	if cap(b.open.pairs) > 2*mostKeptPairs {
 		b.open.pairs = nil
 	}
@@ -167,11 +196,11 @@ func (b *Builder) dropScratch() {
 func (b *Builder) fits(more int) bool {
 	switch size := b.Size() + more; {
 	case b.err != nil || size <= b.granted:
-	case size > b.mostBytes():
+	case size > maxBatchBytes:
 		b.err = fmt.Errorf("%w: it takes over %d MiB once decoded; send fewer series at a time",
-			ErrTooLarge, b.mostBytes()>>20)
+			ErrTooLarge, maxBatchBytes>>20)
 	default:
-		b.granted = min(max(size+size/4, 16<<10), b.mostBytes())
+		b.granted = min(max(size+size/4, 16<<10), maxBatchBytes)
 		if b.rules.Reserve != nil {
 			b.err = b.rules.Reserve(b.granted)
 		}
@@ -179,11 +208,9 @@ func (b *Builder) fits(more int) bool {
 	return b.err == nil
 }
 
-func (b *Builder) mostBytes() int { return min(max(b.rules.Room, maxBatchBytes), maxRoomyBatchBytes) }
-
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) +
+	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) + bytesPerCopy*len(b.copies) +
 		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
@@ -204,9 +231,16 @@ func (b *Builder) Capacity() int {
 		cap(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{}))
 }
 
-// Cost is what b counts for against a limit on points. A float is one point. So is every
+// Cost is what the request counts for against a limit on points. A float is one point. So is every
 // bytesPerPoint of a histogram, of an exemplar, and of a series' labels beyond what is usual.
 func (b *Builder) Cost() int {
+	if b.parts != nil {
+		return b.parts.cost
+	}
+	return b.partCost()
+}
+
+func (b *Builder) partCost() int {
 	const bytesPerPoint, usualLabelBytes = 16, 4 << 10
 	cost := b.Points
 	for i := range b.Series {
@@ -270,6 +304,7 @@ func (b *Builder) Point(t int64, v float64) {
 func (b *Builder) AddMetadata(d model.Metadata) {
 	const maxTextBytes = 1024
 	switch last := len(b.Metadata) - 1; {
+	case b.parts != nil && b.parts.yield != nil: // The first reading has kept it.
 	case len(d.Metric) == 0 || max(len(d.Metric), len(d.Unit)) > maxTextBytes:
 	case d.Type == model.TypeUnknown && len(d.Help)+len(d.Unit) == 0:
 	case last >= 0 && bytes.Equal(b.Metadata[last].Metric, d.Metric):
@@ -362,6 +397,11 @@ func (b *Builder) Reject(format string, args ...any) {
 
 // End closes the open series, and keeps it if it is valid and has any points.
 func (b *Builder) End() {
+	b.end()
+	b.cut()
+}
+
+func (b *Builder) end() {
 	if !b.fits(b.open.size) {
 		b.Drop("there is no room for it")
 		return

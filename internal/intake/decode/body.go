@@ -25,8 +25,6 @@ const (
 	// These bound what a format that repeats labels by reference can expand to.
 	maxBatchBytes = 128 << 20
 	maxPairs      = 1 << 16
-	// maxRoomyBatchBytes takes a Collector's usual batch of 8,192 histograms, if each of their series has 3 KB of labels.
-	maxRoomyBatchBytes = 512 << 20
 	// maxBuckets bounds a native histogram's buckets, its spans and its custom bounds. At the finest schema it spans 11 orders of magnitude.
 	maxBuckets = 10_000
 	// maxHistogramBytes is checked first, because a decoded histogram takes several times its message's size.

@@ -4,19 +4,15 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	common "go.opentelemetry.io/proto/slim/otlp/common/v1"
 	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
 	resource "go.opentelemetry.io/proto/slim/otlp/resource/v1"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestASmallNodeTakesACollectorsFullBatchOfHistograms(t *testing.T) {
-	if knownbug.Open(t, "Y350", "MiB once decoded") {
-		return
-	}
 	attribute := func(key, text string) *common.KeyValue {
 		value := &common.AnyValue_StringValue{StringValue: text}
 		return &common.KeyValue{Key: key, Value: &common.AnyValue{Value: value}}
@@ -30,7 +26,7 @@ func TestASmallNodeTakesACollectorsFullBatchOfHistograms(t *testing.T) {
 	for i := range 8192 {
 		latency.DataPoints = append(latency.DataPoints, &otlp.HistogramDataPoint{
 			Attributes:     []*common.KeyValue{attribute("route", fmt.Sprint(i))},
-			ExplicitBounds: bounds, BucketCounts: make([]uint64, len(bounds)+1),
+			ExplicitBounds: bounds, BucketCounts: make([]uint64, len(bounds)+1), Sum: new(0.0),
 		})
 	}
 	metric := &otlp.Metric{Name: "latency", Data: &otlp.Metric_Histogram{Histogram: &latency}}
@@ -39,7 +35,18 @@ func TestASmallNodeTakesACollectorsFullBatchOfHistograms(t *testing.T) {
 	}})
 	require.NoError(t, err)
 
+	const room = 64 << 20
 	var b Builder
-	require.NoError(t, b.Decode(OTLP, body, Rules{}))
-	require.Equal(t, 8192*(len(bounds)+3), b.Points)
+	defer b.Close()
+	require.NoError(t, b.Decode(OTLP, body, Rules{PartBytes: room / 2, Reserve: func(bytes int) error {
+		assert.Less(t, bytes, room)
+		return nil
+	}}))
+	points := b.Points
+	for b.HasMoreParts() {
+		require.NoError(t, b.NextPart())
+		points += b.Points
+	}
+	require.Equal(t, 8192*(len(bounds)+3), points)
+	require.Equal(t, points, b.Cost())
 }

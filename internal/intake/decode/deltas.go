@@ -43,6 +43,14 @@ type deltaKey struct {
 	t      int64
 }
 
+// A deltaCopy names the deltas of a series and millisecond that are equal.
+type deltaCopy struct {
+	deltaKey
+	tally xxh3.Uint128
+}
+
+const bytesPerCopy = 96
+
 // A pendingDelta is one of a Builder's series that has yet to become a tally. It has one point or one histogram.
 type pendingDelta struct {
 	series int
@@ -53,10 +61,11 @@ type pendingDelta struct {
 func (d *otlpDecoder) end() {
 	b := d.b
 	n := len(b.Series)
-	b.End()
+	b.end()
 	if d.delta && len(b.Series) > n {
 		b.deltas = append(b.deltas, pendingDelta{n, d.origin})
 	}
+	b.cut()
 }
 
 // tallyDeltas makes one tally of the deltas that have the same labels and millisecond.
@@ -122,20 +131,23 @@ func (b *Builder) groupDeltas() (groups [][]pendingDelta) {
 
 // tallyOf returns the tally of one group of deltas. Equal ones are numbered, so that each counts.
 func (b *Builder) tallyOf(group []pendingDelta) []byte {
-	first := b.appendTally(group[0])
-	if len(group) == 1 || b.err != nil {
-		return first
+	if len(group) == 1 && b.parts == nil {
+		return b.appendTally(group[0])
 	}
-	parts := [][]byte{first}
-	copies := map[xxh3.Uint128]uint64{xxh3.Hash128(first): 1}
-	size := len(first)
-	for _, d := range group[1:] {
+	if b.copies == nil {
+		b.copies = map[deltaCopy]uint64{}
+	}
+	s := &b.Series[group[0].series]
+	key := deltaCopy{deltaKey: deltaKey{xxh3.Hash128(s.Labels), timeOf(s)}}
+	var parts [][]byte
+	size := 0
+	for _, d := range group {
 		part := b.appendTally(d)
-		hash := xxh3.Hash128(part)
-		if d.origin.Copy = copies[hash]; d.origin.Copy > 0 {
+		key.tally = xxh3.Hash128(part)
+		if d.origin.Copy = b.copies[key]; d.origin.Copy > 0 {
 			part = b.appendTally(d)
 		}
-		copies[hash]++
+		b.copies[key]++
 		parts, size = append(parts, part), size+len(part)
 	}
 	if !b.fits(3 * size) {
@@ -147,7 +159,7 @@ func (b *Builder) tallyOf(group []pendingDelta) []byte {
 		if len(sum) >= tally.FullBytes {
 			why = "it has too many deltas in one millisecond; keep the attributes that tell their streams apart"
 		}
-		b.Reject("series %.300s: %s", b.Series[group[0].series].Labels.WithoutHalf().String(), why)
+		b.Reject("series %.300s: %s", s.Labels.WithoutHalf().String(), why)
 	}
 	b.data = append(b.data, sum...)
 	return slices.Clip(b.data[len(b.data)-len(sum):])

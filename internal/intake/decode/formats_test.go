@@ -241,12 +241,3 @@ func TestAnExemplarIsOutOfBoundsWithOrWithoutAValidPoint(t *testing.T) {
 		}
 	}
 }
-
-func TestALargeNodeTakesLargerRequestsUpToALimit(t *testing.T) {
-	for room, most := range map[int]int{0: 128 << 20, 300 << 20: 300 << 20, 8 << 30: 512 << 20} {
-		var b Builder
-		b.Reset(Rules{Room: room})
-		require.True(t, b.fits(most))
-		require.False(t, b.fits(most+1))
-	}
-}

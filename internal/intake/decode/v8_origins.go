@@ -66,3 +66,6 @@ func (b *Builder) replaceBySum(s *model.Series) {
 		s.Points, s.Histograms = slices.Clip(b.points[len(b.points)-1:]), nil
 	}
 }
+
+// needsAllDeltas reports whether the request cannot be stored in parts, since a sum must have all of its deltas.
+func (b *Builder) needsAllDeltas() bool { return b.Origins != nil }
