@@ -42,6 +42,7 @@ func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Optio
 		}
 		defer leave()
 		r.confirmRetention(ctx, s.MinT)
+		r.noteExpiry(s.MinT)
 		oldest := r.cutoff()
 		found, complete := e.cfg.Exemplars.Lookup(ctx, r.tenant, metricsOf(s.Selectors), max(s.MinT, oldest), s.MaxT)
 		if !complete {

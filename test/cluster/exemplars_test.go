@@ -58,6 +58,7 @@ func TestAllTheExemplarsOfALargeRequestAreKeptIfTheTenantHasRoom(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, post(m.url, body, "X-Scope-OrgID", "a").status)
 	})
 	require.Equal(t, count, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=traced", "").body, "kept"))
+	require.Contains(t, m.must("GET", "/api/v1/query_exemplars?query=traced&start=1", "").body, `"warnings":["expired: `)
 }
 
 // By the node's clock the exemplar is an hour ahead, and so invalid. No point in the request gets it refused.
