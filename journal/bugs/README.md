@@ -557,7 +557,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
 - [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
-- [Y350: a Collector's full batch of histograms gets 413 on a small node **(open)**](y350-a-collectors-full-batch-of-histograms.md)
+- [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
 
 ## Checking the fixes
 
