@@ -38,8 +38,6 @@ const (
 	// manyPeers is the number of nodes from which sending to them all is most of what an idle intake does.
 	manyPeers = 100
 
-	// catchUpWithin keeps the age of a heartbeat within the tolerance for clocks.
-	catchUpWithin  = 3 * time.Second
 	sendTimeout    = 2500 * time.Millisecond
 	goodbyeTimeout = 2500 * time.Millisecond
 )
@@ -201,14 +199,22 @@ func (s *Sender) Ready() bool {
 func (s *Sender) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	var last map[rpc.NodeID]*message
+	sendLast := func() {
+		for to, m := range last {
+			m = s.withAge(m)
+			calls.Go(func() {
+				s.send(ctx, to, m)
+				s.askWhyOutvoted(ctx, to)
+			})
+		}
+	}
 	for {
-		if hb, ok := s.next(); ok && s.catchUp(ctx) {
-			for to, m := range s.complete(hb) {
-				calls.Go(func() {
-					s.send(ctx, to, m)
-					s.askWhyOutvoted(ctx, to)
-				})
-			}
+		if hb, ok := s.next(); ok && s.catchUp(ctx, sendLast) {
+			last = s.complete(hb)
+			sendLast()
+		} else {
+			last = nil
 		}
 		select {
 		case <-time.After(untilPhase(s.Now().UnixMilli(), 0)):
@@ -217,23 +223,6 @@ func (s *Sender) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// catchUp comes between a heartbeat's time and its holds. An intake that cannot read
-// its requests sends no heartbeat, and so fares like one that is cut off.
-func (s *Sender) catchUp(ctx context.Context) bool {
-	within, cancel := context.WithTimeout(ctx, catchUpWithin)
-	defer cancel()
-	if s.cfg.CatchUp(within) {
-		return true
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unanswered += int(catchUpWithin / time.Second)
-	if s.ready && ctx.Err() == nil {
-		s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
-	}
-	return false
 }
 
 // untilPhase returns the time until a clock next reads phase past a whole
@@ -490,7 +479,7 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	case err != nil:
 		delete(s.peers, to)
 	default:
-		s.peers[to] = s.applyAck(reply, m.At)
+		s.peers[to] = s.applyAck(reply, m)
 		if reply.skew != 0 || reply.disputedSkew != 0 || s.skew != 0 || s.cfg.Time.objection.Load() != nil {
 			s.checkSkew()
 		}
@@ -501,9 +490,9 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	}
 }
 
-func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
-	node := &peer{answered: sentAt}
-	if s.now()-sentAt <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
+func (s *Sender) applyAck(reply *ack, m *message) *peer {
+	node := &peer{answered: m.At}
+	if s.now()-m.sentAt() <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
 		node.skew = reply.skew
 		node.disputedSkew = reply.disputedSkew
 		node.confirmedAhead = reply.confirmedAhead
@@ -517,7 +506,7 @@ func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
 		node.leads.add(p.partition)
 		// A deposed leader that has not noticed knows only of older heartbeats.
 		if committed := &s.tracker.committed[p.partition]; p.at != 0 && p.at >= *committed {
-			progress = progress || p.at > *committed
+			progress = progress || p.at > *committed || (m.age > 0 && p.awaited && p.at == m.At)
 			*committed = p.at
 			s.waitedFor[p.partition] = p.awaited
 		}

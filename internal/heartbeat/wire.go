@@ -36,6 +36,8 @@ func (s *partitionSet) add(p model.Partition) {
 // A message is one heartbeat, as sent to one node.
 type message struct {
 	watermark.Heartbeat
+	// age is how long after its time the heartbeat was sent, if the intake is slow to read its requests.
+	age int64
 	// complete are the partitions for which no hold has been left out.
 	complete partitionSet
 	// targets are the partitions of each hold. None means all.
@@ -50,12 +52,15 @@ type message struct {
 	lastCount     int
 }
 
+// sentAt is what the intake's clock read when the message was sent.
+func (m *message) sentAt() int64 { return m.At + m.age }
+
 func (m *message) encode() []byte {
 	targets := codec.Convert(m.targets, func(partitions []model.Partition) *heartbeatpb.Targets {
 		return &heartbeatpb.Targets{Partitions: partitionsToProto(partitions)}
 	})
 	encoded := &heartbeatpb.Message{
-		Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
+		Heartbeat: m.ToProto(), Age: uint32(m.age), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
 		Reports: watermark.ReportsToProto(m.reports, m.At), ReportTargets: m.reportTargets,
 	}
 	if c := m.probes; c != nil {
@@ -95,7 +100,7 @@ func decodeMessage(body []byte) (*message, error) {
 	}
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
 	decoded := &message{
-		Heartbeat: hb, complete: m.Complete, targets: targets, senders: testimony(m.Senders),
+		Heartbeat: hb, age: int64(m.Age), complete: m.Complete, targets: targets, senders: testimony(m.Senders),
 		reports: watermark.ReportsFromProto(m.Reports, hb.At), reportTargets: m.ReportTargets,
 	}
 	if c := m.Probes; c != nil {

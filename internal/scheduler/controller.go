@@ -51,7 +51,7 @@ func (c Class) terms() (patience time.Duration, guarantee float64) {
 		LiveWrite:     {400 * time.Millisecond, 1},
 		SurgingWrite:  {128 * time.Millisecond, 1.0 / 4},
 		CurrentWindow: {64 * time.Millisecond, 1},
-		Dashboard:     {32 * time.Millisecond, 1.0 / 2},
+		Dashboard:     {32 * time.Millisecond, 1.0 / 4},
 		Bulk:          {16 * time.Millisecond, 1.0 / 4},
 		EarlyPass:     {8 * time.Millisecond, 1.0 / 8},
 		OldWindow:     {4 * time.Millisecond, 1.0 / 8},

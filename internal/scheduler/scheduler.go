@@ -8,10 +8,10 @@
 //   - Refusal. A request that has waited its time is refused. Queries that are backed up go newest first (newest.go).
 //
 // That is not enough by itself, because a queue orders only its own process's work, while most of what a write costs is
-// spent later, by the logs of other nodes, which may even share these processors. So the scheduler measures one
-// signal, the pressure: the fraction of the time that runnable work has to wait for a processor (machine.go). The
-// pressure paces a tenant that uses far more than usual (pace.go), and bounds the writes and the queries that may start
-// (writes.go, queries.go).
+// spent later, by the logs of other nodes, which may even share these processors. So a probe measures how often and how
+// long runnable work waits for a processor (machine.go). By how long, one controller decides how much work of each
+// [Class] may be under way (controller.go). By how often, a tenant that uses far more than usual is paced, well before
+// the node is full (pace.go).
 //
 // The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/sharing.md says what users can rely on.
 package scheduler
@@ -61,9 +61,11 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.small = s.NewQueue(QueueConfig{places: s.smallTurnPlaces, pacing: reads})
 	s.large = s.NewQueue(QueueConfig{places: s.largeTurnPlaces, pacing: heavyReads})
 	s.starts = map[Class]*Queue{}
-	for _, c := range []Class{CurrentWindow, Dashboard, EarlyPass, OldWindow, CatchUp} {
-		s.starts[c] = s.NewQueue(QueueConfig{places: func(*Queue, *flow) int64 { return s.places(c) }})
+	for _, c := range []Class{CurrentWindow, Dashboard, EarlyPass, OldWindow} {
+		// A tenant holds no more of a window than it leaves free.
+		s.starts[c] = s.NewQueue(QueueConfig{places: func(_ *Queue, f *flow) int64 { return s.places(c) - f.held }})
 	}
+	s.starts[CatchUp] = s.NewQueue(QueueConfig{places: func(*Queue, *flow) int64 { return s.places(CatchUp) }})
 	s.decoding = s.NewQueue(QueueConfig{places: s.decodingPlaces})
 	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
 	s.writes = s.NewQueue(QueueConfig{

@@ -162,9 +162,10 @@ func TestABacklogAfterAStartIsWorkedOff(t *testing.T) {
 // A crowdedMachine is saturated, and its stopwatch counts only the work that a test says was done.
 type crowdedMachine struct{ ran atomic.Int64 }
 
-func (*crowdedMachine) Cores() int        { return 1 }
-func (*crowdedMachine) Pressure() float64 { return 1 }
-func (*crowdedMachine) Yield()            {}
+func (*crowdedMachine) Cores() int           { return 1 }
+func (*crowdedMachine) Pressure() float64    { return 1 }
+func (*crowdedMachine) Delay() time.Duration { return overloadedDelay }
+func (*crowdedMachine) Yield()               {}
 
 func (m *crowdedMachine) Stopwatch() func() time.Duration {
 	began := m.ran.Load()

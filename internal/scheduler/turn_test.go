@@ -1,8 +1,10 @@
 package scheduler_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,17 +20,26 @@ import (
 // step is the work between two pauses.
 const step = 250 * time.Microsecond
 
+// overloadedDelay leaves every class only its guarantee, but for live writes at their usual rate.
+const overloadedDelay = 100 * time.Millisecond
+
 // machine is one whose other users a test plays.
 type machine struct {
 	cores    atomic.Int64
 	pressure atomic.Int64 // in percent
 	stolen   atomic.Int64 // how long others take the processor in each large turn
 	yields   atomic.Int64
+	delay    atomic.Int64 // unless it is 0, in place of the one that follows from the pressure
 }
 
 func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
 func (m *machine) Yield()            { m.yields.Add(1) }
+
+// Delay is negligible on a machine that is half busy, and that of an overload at a pressure of 100%.
+func (m *machine) Delay() time.Duration {
+	return cmp.Or(time.Duration(m.delay.Load()), time.Duration(math.Pow(m.Pressure(), 6)*float64(overloadedDelay)))
+}
 
 func (m *machine) Stopwatch() func() time.Duration {
 	began := time.Now()
@@ -53,6 +64,7 @@ func withCores(t *testing.T, count int, test func(n node)) {
 		s := scheduler.New(clock.System(), m, func() int64 { return 16 << 30 })
 		test(node{m, s, ctx})
 		cancel()
+		m.delay.Store(0)
 		time.Sleep(time.Minute)
 
 		// However the jobs ended, all cores are free again.
@@ -266,24 +278,30 @@ func TestAPauseOfTheProcessIsNotChargedToTheTenantWhoseTurnItWas(t *testing.T) {
 }
 
 func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {
-	for pressure, want := range map[int64]time.Duration{0: 0, 100: 40 * time.Millisecond} {
+	for pressure, want := range map[int64]int64{0: 20, 100: 1} {
 		withCores(t, 8, func(n node) {
 			n.pressure.Store(pressure)
+			var started atomic.Int64
 			for range 20 {
-				go n.AdmitQuery(n.ctx, "stuck")
+				go func() {
+					if _, err := n.AdmitQuery(n.ctx, "stuck"); err == nil {
+						started.Add(1)
+					}
+				}()
 			}
 			synctest.Wait()
+			require.Equal(t, want, started.Load())
 			began := time.Now()
 			leave, err := n.AdmitQuery(n.ctx, "other")
 			require.NoError(t, err)
-			require.Equal(t, want, time.Since(began))
+			require.Zero(t, time.Since(began))
 			leave()
 		})
 	}
 }
 
 func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
-	for pressure, want := range map[int64]int64{0: 500, 100: 8} {
+	for pressure, want := range map[int64]int64{0: 500, 100: 4} {
 		withCores(t, 8, func(n node) {
 			n.pressure.Store(pressure)
 			var started atomic.Int64
@@ -300,10 +318,12 @@ func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
 			began := time.Now()
 			_, err := n.AdmitQuery(n.ctx, "stuck")
 			require.NoError(t, err)
-			require.Zero(t, time.Since(began))
 			_, err = n.AdmitRules(n.ctx, "other", scheduler.CurrentWindow)
 			require.NoError(t, err)
-			require.LessOrEqual(t, time.Since(began), 40*time.Millisecond)
+			require.Zero(t, time.Since(began))
+
+			// The node is still full, but no longer overloaded.
+			n.pressure.Store(min(pressure, 60))
 			time.Sleep(3 * time.Second)
 			require.EqualValues(t, 500, started.Load())
 		})
@@ -317,16 +337,54 @@ func TestRulesThatCatchUpLeaveABusyMachineToOthers(t *testing.T) {
 		for i := range 200 {
 			go func() {
 				for n.ctx.Err() == nil {
-					n.work(fmt.Sprint(i), true, 2, done)
+					if leave, err := n.AdmitRules(n.ctx, fmt.Sprint(i), scheduler.OldWindow); err == nil {
+						n.work(fmt.Sprint(i), true, 2, done)
+						leave()
+					}
 				}
 			}()
 		}
 		time.Sleep(time.Second)
-		require.InDelta(t, 0.6, busy(done)[0], 0.3)
+		require.InDelta(t, 1, busy(done)[0], 0.01, "their guarantee")
 		require.Equal(t, step, n.work("0", false, 1, &meter{}))
 		n.pressure.Store(0)
 		require.Greater(t, busy(done)[0], 7.0)
 	})
+}
+
+func TestManyTenantsLargeRulesLeaveABusyMachineToOthers(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		done := &meter{}
+		for i := range 200 {
+			go n.work(fmt.Sprint(i), true, 1<<30, done)
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 2, busy(done)[0], 0.01, "their guarantee")
+		require.Equal(t, 400*step, n.work("0", false, 400, &meter{}))
+	})
+}
+
+func TestAReplicaThatCatchesUpHasAQuarterOfABusyMachineAndAllOfAnIdleOne(t *testing.T) {
+	for cores, guarantee := range map[int]float64{1: 0.5, 7: 2} {
+		withCores(t, cores, func(n node) {
+			n.pressure.Store(100)
+			done := &meter{}
+			for range cores + 1 {
+				go func() {
+					for n.ctx.Err() == nil {
+						n.RunCatchUp(n.ctx, func() {
+							time.Sleep(step)
+							done.Add(1)
+						})
+					}
+				}()
+			}
+			require.InDelta(t, guarantee, busy(done)[0], 0.01)
+			n.pressure.Store(0)
+			require.InDelta(t, cores+1, busy(done)[0], 0.2)
+		})
+	}
 }
 
 func TestARuleDoesNotWaitForAnotherTenantsFloodOfRules(t *testing.T) {

@@ -93,6 +93,14 @@ func (m *mill) run(ticks int, loads ...load) {
 
 func (m *mill) work() {
 	spare := m.speed
+	// A write waits for a processor about four times on its way through what has entered before it.
+	ready := 0
+	for _, j := range m.jobs {
+		if m.turn-j.entered >= int(m.idling/tick) {
+			ready += j.left
+		}
+	}
+	queueing := min(time.Second, tick*time.Duration(ready)/time.Duration(max(1, m.speed))/4)
 	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/tick) {
 		j := &m.jobs[0]
 		j.left, spare = j.left-spare, spare-j.left
@@ -106,6 +114,7 @@ func (m *mill) work() {
 	if spare <= 0 {
 		m.pressure.Store(m.peak)
 	}
+	m.delay.Store(int64(max(queueing, overloadedDelay*time.Duration(m.noise/100))))
 }
 
 func (m *mill) total() (bytes int) {
@@ -168,6 +177,7 @@ func TestAllBackfillTogetherLeavesHalfToLiveData(t *testing.T) {
 		held, _ := m.Writes().Load()
 		require.EqualValues(t, 128*megabyte, held)
 		m.pressure.Store(0)
+		m.delay.Store(0)
 		require.Len(t, grab(m.Writes(), claim("live", megabyte)), 64)
 	})
 }

@@ -37,6 +37,8 @@ type Message struct {
 	Reports []*watermarkpb.Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	// For each report, how many of the node's partitions it is for, and then those.
 	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
+	// How long after its time the heartbeat was sent, if that is a second or more. An intake that is slow to read its requests repeats its last.
+	Age           uint32 `protobuf:"varint,14,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Message) GetReportTargets() []uint32 {
 		return x.ReportTargets
 	}
 	return nil
+}
+
+func (x *Message) GetAge() uint32 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 // Probes are an intake's of --external-url, in the last 5 s.
@@ -599,7 +608,7 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xc4\x02\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xd6\x02\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
@@ -607,7 +616,8 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
 	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
 	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
-	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x9c\x01\n" +
+	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\x12\x10\n" +
+	"\x03age\x18\x0e \x01(\rR\x03age\"\x9c\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
