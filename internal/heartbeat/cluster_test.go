@@ -56,6 +56,7 @@ type node struct {
 	paused   bool
 	draining bool
 	unread   atomic.Bool  // requests lie in its sockets
+	lag      atomic.Int64 // for so long, each of them
 	skew     atomic.Int64 // of the wall clock
 	slept    atomic.Int64 // what monotonic time has missed
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
@@ -231,6 +232,9 @@ func (n *node) start() {
 }
 
 func (n *node) catchUp(ctx context.Context) bool {
+	if lag := time.Duration(n.lag.Load()); lag > 0 && !clock.Sleep(ctx, lag) {
+		return false
+	}
 	for n.unread.Load() && clock.Sleep(ctx, 20*time.Millisecond) {
 	}
 	return !n.unread.Load()

@@ -27,6 +27,7 @@ import (
 //	refuse [N], unidentified N         a 503; one before the tenant is known
 //	miss N                         node N turns away it knows not whom
 //	starve N, read N               requests lie unread at node N, and no longer do
+//	lag N 8s                       node N takes so long to read each request
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
 //	cut N M..., mend N M...        node N loses its links to those, and has them again
 //	set lateness=2 horizon=4, release N
@@ -111,6 +112,8 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		n.sender.Missed("it closed a connection")
 	case "starve", "read":
 		n.unread.Store(verb == "starve")
+	case "lag":
+		n.lag.Store(int64(s.duration(args[0])))
 	case "cut", "mend":
 		for _, other := range args {
 			s.cut(n, s.nodes[other[0]-'0'], verb == "cut")

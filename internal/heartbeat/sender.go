@@ -32,6 +32,8 @@ const (
 	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
 	readyTimeout = 5 * second
 
+	unheard = "no partition records its heartbeats"
+
 	// missedEvery is how often senders that are turned away unidentified start a new epoch.
 	missedEvery = 3 * second
 
@@ -95,6 +97,7 @@ type Sender struct {
 	probes             probeLog
 	handover           handover
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
+	repeated           int64 // when the intake last waited to read its requests, and so was not paused
 	goodbye            int64 // the time from which heartbeats say so, or zero
 	leaving, suspended bool
 	missed             string // how senders were turned away unidentified in this epoch
@@ -202,7 +205,9 @@ func (s *Sender) Run(ctx context.Context) error {
 	var last map[rpc.NodeID]*message
 	sendLast := func() {
 		for to, m := range last {
-			m = s.withAge(m)
+			if m = s.withAge(m); m == nil {
+				return
+			}
 			calls.Go(func() {
 				s.send(ctx, to, m)
 				s.askWhyOutvoted(ctx, to)
@@ -381,7 +386,9 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	return messages
 }
 
-func (s *Sender) wasPaused(now int64) bool { return s.lastSent != 0 && now-s.lastSent > longPause }
+func (s *Sender) wasPaused(now int64) bool {
+	return s.lastSent != 0 && now-max(s.lastSent, s.repeated) > longPause
+}
 
 // checkContinuity sets the time of the next heartbeat, and starts a new epoch if
 // senders may have been missed since the last.
@@ -389,6 +396,9 @@ func (s *Sender) checkContinuity() {
 	mono := s.mono()
 	oldStep := s.time.step
 	gap := mono - s.time.followed
+	if s.repeated != 0 {
+		gap = min(gap, s.now()-s.repeated)
+	}
 	if longPause < gap && gap <= shortPause {
 		s.lastHeard += second // Or it would refuse the very requests that have waited for it.
 	}
@@ -405,7 +415,7 @@ func (s *Sender) checkContinuity() {
 			resumes = s.epoch
 		}
 	case lostTouch:
-		why = "no partition records its heartbeats"
+		why = unheard
 	case s.time.step != 0 && s.time.step-oldStep > tolerance:
 		// Monotonic time stands still in a suspension, and the senders that it kept out return with points of the old time.
 		why = "its clock was stepped forwards, or its machine was suspended"
@@ -436,6 +446,7 @@ func (s *Sender) forgetOldTime() {
 	s.tracker = newTracker(s.cfg.Partitions)
 	s.last = 0
 	s.lastSent = 0
+	s.repeated = 0
 	s.woke = 0
 	s.skew = 0
 	s.cfg.Time.objection.Store(nil)

@@ -45,7 +45,7 @@ func (s *Sender) catchUp(ctx context.Context, repeat func()) bool {
 			<-result
 			return false
 		}
-		if s.noteUnread() && !s.cfg.WritesV8() {
+		if s.noteUnread() {
 			repeat()
 		}
 	}
@@ -56,13 +56,29 @@ func (s *Sender) noteUnread() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unanswered++
+	if s.cfg.WritesV8() {
+		return false
+	}
+	s.repeated = s.now()
+	if s.checkTouch(s.mono()) {
+		s.missed = unheard
+	} else if s.repeated-s.last > longPause-second {
+		// Its health checks lie unread too, so a load balancer may be turning senders away.
+		s.missed = "requests have lain unread for seconds"
+	}
 	return !s.suspended
 }
 
-// withAge returns a message that says how old its heartbeat is, unless that is fresh.
+// withAge returns a message that says how old its heartbeat is, unless that is fresh. It returns nil for a heartbeat
+// of an epoch that has ended.
 func (s *Sender) withAge(m *message) *message {
-	age := s.Now().UnixMilli() - m.At
-	if age < second || s.cfg.WritesV8() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	age := s.now() - m.At
+	switch {
+	case m.Epoch != s.epoch:
+		return nil
+	case age < second || s.cfg.WritesV8():
 		return m
 	}
 	aged := *m

@@ -11,8 +11,8 @@ import (
 // Each class of work has a window: how much of it may be under way. Invariants:
 //   - A window is never below its class's guarantee, so no class starves.
 //   - It is above the guarantee only while the delay is within the class's patience, and the wider, the shorter the delay.
-//   - Patience falls from each class to the next by half or more. So by the time that a class has less than one unit, every
-//     later class is down to its guarantee.
+//   - Patience falls from each class to the next by half or more. So by the time that a class is held to less than one unit,
+//     every later class is down to its guarantee.
 //
 // Work that the node cannot do lengthens the delay, which closes windows from the last class up, until what is left fits.
 
@@ -42,28 +42,34 @@ const (
 // widestWindow is the window of an idle node, in units.
 const widestWindow = 256
 
-// terms returns the delay at which a class is down to its guarantee, and that guarantee in units.
-func (c Class) terms() (patience time.Duration, guarantee float64) {
-	t := [...]struct {
-		patience  time.Duration
-		guarantee float64
-	}{
-		LiveWrite:     {400 * time.Millisecond, 1},
-		SurgingWrite:  {128 * time.Millisecond, 1.0 / 4},
-		CurrentWindow: {64 * time.Millisecond, 1},
-		Dashboard:     {32 * time.Millisecond, 1.0 / 4},
-		Bulk:          {16 * time.Millisecond, 1.0 / 4},
-		EarlyPass:     {8 * time.Millisecond, 1.0 / 8},
-		OldWindow:     {4 * time.Millisecond, 1.0 / 8},
-		CatchUp:       {2 * time.Millisecond, 1.0 / 4},
+// terms shape a class's window, in units.
+type terms struct {
+	// patience is the delay at which the window is down to the guarantee.
+	patience  time.Duration
+	guarantee float64
+	// atHalf is the window at half of that delay. The longer each turn waits, the more work has to be under way to keep
+	// the processors busy, and a class that could not do so would leave them to a later one.
+	atHalf float64
+}
+
+func (c Class) terms() terms {
+	const ms = time.Millisecond
+	return [...]terms{
+		LiveWrite:     {400 * ms, 1, 1},
+		SurgingWrite:  {128 * ms, 1.0 / 4, 1},
+		CurrentWindow: {64 * ms, 1, 8},
+		Dashboard:     {32 * ms, 1.0 / 4, 4},
+		Bulk:          {16 * ms, 1.0 / 4, 1},
+		EarlyPass:     {8 * ms, 1.0 / 8, 1},
+		OldWindow:     {4 * ms, 1.0 / 8, 1},
+		CatchUp:       {2 * ms, 1.0 / 4, 1},
 	}[c]
-	return t.patience, t.guarantee
 }
 
 // Window is how much work of the class may be under way at a delay. Its unit is about what keeps all processors busy.
 func (c Class) Window(delay time.Duration) float64 {
-	patience, guarantee := c.terms()
-	return min(max(float64(patience)/float64(max(delay, 1))-1, guarantee), widestWindow)
+	t := c.terms()
+	return min(max(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), t.guarantee), widestWindow)
 }
 
 // places is a class's window just now, for work of which one at a time keeps a processor busy.

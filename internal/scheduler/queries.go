@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -36,8 +37,18 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by
 // itself after a while, and the function may be called more than once.
+//
+// A burst is served in full. But once the node has had to refuse a query, waiting would only make the others late too.
 func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func(), err error) {
-	return s.admit(ctx, Dashboard, queryHold, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
+	claim := Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true}
+	if s.clock.Mono() < time.Duration(s.sheddingUntil.Load()) {
+		claim.MaxWait = longWait
+	}
+	leave, err = s.admit(ctx, Dashboard, queryHold, claim)
+	if errors.Is(err, ErrFull) {
+		s.sheddingUntil.Store(int64(s.clock.Mono() + maxStartWait))
+	}
+	return leave, err
 }
 
 // AdmitRules is AdmitQuery for all the queries of a rule group's CurrentWindow, EarlyPass or OldWindow. It never refuses.

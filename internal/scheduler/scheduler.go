@@ -19,6 +19,7 @@ package scheduler
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -43,6 +44,9 @@ type Scheduler struct {
 	writes, alerts, decoding *Queue
 	// starts has a queue for each class whose work is counted in places.
 	starts map[Class]*Queue
+
+	// sheddingUntil is a little after a query was last refused its start.
+	sheddingUntil atomic.Int64
 
 	mu          sync.Mutex
 	jobs        uint64

@@ -300,6 +300,23 @@ func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotStartAllQueriesRefusesThemEarly(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.pressure.Store(100)
+		var slowest atomic.Int64
+		for i := range 2000 {
+			go func() {
+				began := time.Now()
+				if _, err := n.AdmitQuery(n.ctx, fmt.Sprint(i)); err != nil && i > 1000 {
+					slowest.Store(max(slowest.Load(), int64(time.Since(began))))
+				}
+			}()
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(t, time.Second, time.Duration(slowest.Load()))
+	})
+}
+
 func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
 	for pressure, want := range map[int64]int64{0: 500, 100: 4} {
 		withCores(t, 8, func(n node) {
