@@ -29,14 +29,14 @@ type arrival struct {
 	holds      map[model.Partition][]watermark.Hold
 	everywhere []watermark.Hold
 	received   int64 // monotonic
-	sentAt     int64 // by the intake's clock
+	age        int64 // as in a message
 	senders    testimony
 	probes     *probeCount
 	reports    map[model.Partition][]*watermark.Report
 }
 
 func newArrival(m *message, mono int64) *arrival {
-	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono, sentAt: m.sentAt(), senders: m.senders}
+	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono, age: m.age, senders: m.senders}
 	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
 	for i, h := range m.Holds {
 		if m.targets[i] == nil {
@@ -49,9 +49,11 @@ func newArrival(m *message, mono int64) *arrival {
 	return a
 }
 
+func (a *arrival) sentAt() int64 { return a.heartbeat.At + a.age }
+
 // follows reports whether a takes the place of an arrival from the same intake.
 func (a *arrival) follows(last *arrival) bool {
-	if a.heartbeat.At == last.heartbeat.At && a.sentAt > last.sentAt {
+	if a.heartbeat.At == last.heartbeat.At && a.age > last.age {
 		return true
 	}
 	return a.heartbeat.Epoch != last.heartbeat.Epoch || a.heartbeat.At > last.heartbeat.At
@@ -136,7 +138,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			continue
 		}
 		hb := a.heartbeat
-		hb.Holds = needed(state, refusals, shifted(a.holds[l.partition], a.sentAt-r.now), shifted(a.everywhere, a.sentAt-r.now))
+		hb.Holds = needed(state, refusals, shifted(a.holds[l.partition], a.sentAt()-r.now), shifted(a.everywhere, a.sentAt()-r.now))
 		hb.Stored = awaited(state, hb.Stored)
 		in, _ := intakeOf(id)
 		if in.Name == hb.Name {
@@ -233,8 +235,8 @@ func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *w
 		record := l.liveness[in.ID]
 		complete := a != nil && a.complete.has(l.partition)
 		switch {
-		case complete && a.sentAt != record.at:
-			record = liveness{at: a.sentAt}
+		case complete && a.sentAt() != record.at:
+			record = liveness{at: a.sentAt()}
 		case a != nil && !complete:
 			record.misses++
 		default:

@@ -129,7 +129,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	p.mu.Lock()
 	if last := p.arrivals[from]; last == nil || a.follows(last) {
 		p.arrivals[from] = a
-		offset := a.sentAt - a.received
+		offset := a.sentAt() - a.received
 		if last := p.offsets[from]; last.epoch != m.Epoch || offset > last.offset-tolerance {
 			p.offsets[from] = clockOffset{m.Epoch, offset}
 		}
@@ -148,7 +148,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 		answer.disputedSkew = p.disputes[from]
 	}
 	if m.senders == sendersSilent {
-		answer.confirmedAhead = confirmedOther(p.voices, a.sentAt+next.began-a.received)
+		answer.confirmedAhead = confirmedOther(p.voices, a.sentAt()+next.began-a.received)
 	}
 	p.mu.Unlock()
 	for _, replica := range next.led {
@@ -319,7 +319,7 @@ func (p *Proposer) beginRound(members []rpc.NodeID, mono int64, recorded timelin
 	p.disputes = map[rpc.NodeID]int64{}
 	p.skews = map[rpc.NodeID]int64{}
 	for id, a := range p.arrivals {
-		if skew := a.sentAt + mono - a.received - round.now; round.outvotes(skew) {
+		if skew := a.sentAt() + mono - a.received - round.now; round.outvotes(skew) {
 			p.skews[id] = skew
 			delete(round.arrivals, id)
 		} else if skew > tolerance {

@@ -135,6 +135,7 @@ func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler
 	defer r.timed(&r.stats.Queue)()
 	claim.Tenant = r.id
 	claim.Background = r.options.Background
+	claim.MaxWait = r.cfg.Scheduler.QueryWait(claim.MaxWait)
 	if claim.Background {
 		claim.MaxWait = 0
 		claim.Interactive = false

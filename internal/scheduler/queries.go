@@ -28,7 +28,7 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 	s.noteReader(tenant)
 	permit, err := s.small.Acquire(ctx, Claim{
 		Flow: Flow{Tenant: tenant, Background: background, Group: parsing}, Limit: int64(max(1, s.Cores()/4)),
-		MaxWait: maxStartWait, Interactive: true, cost: costPerQuery,
+		MaxWait: s.QueryWait(maxStartWait), Interactive: true, cost: costPerQuery,
 	})
 	began := s.clock.Mono()
 	// The wall clock also runs while the process is paused.
@@ -37,18 +37,22 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by
 // itself after a while, and the function may be called more than once.
-//
-// A burst is served in full. But once the node has had to refuse a query, waiting would only make the others late too.
 func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func(), err error) {
-	claim := Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true}
-	if s.clock.Mono() < time.Duration(s.sheddingUntil.Load()) {
-		claim.MaxWait = longWait
-	}
+	claim := Claim{Flow: Flow{Tenant: tenant}, MaxWait: s.QueryWait(maxStartWait), Interactive: true}
 	leave, err = s.admit(ctx, Dashboard, queryHold, claim)
 	if errors.Is(err, ErrFull) {
 		s.sheddingUntil.Store(int64(s.clock.Mono() + maxStartWait))
 	}
 	return leave, err
+}
+
+// QueryWait returns how long a query may wait in a queue that would otherwise let it wait so long. A burst is served in
+// full. But once the node has had to refuse a query its start, waiting would only make the others late too.
+func (s *Scheduler) QueryWait(usual time.Duration) time.Duration {
+	if s.clock.Mono() < time.Duration(s.sheddingUntil.Load()) {
+		return min(usual, longWait)
+	}
+	return usual
 }
 
 // AdmitRules is AdmitQuery for all the queries of a rule group's CurrentWindow, EarlyPass or OldWindow. It never refuses.

@@ -24,6 +24,10 @@ func (n *node) assembleScheduler() {
 		Name: "tidemark_processor_pressure",
 		Help: "The fraction of the time, lately, in which runnable work had to wait for a processor. Floods are slowed as it rises.",
 	}, machine.LastPressure)
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_processor_delay_seconds",
+		Help: "How long runnable work has lately had to wait for a processor. As it rises, the less urgent classes of work are held back.",
+	}, func() float64 { return machine.Delay().Seconds() })
 	n.tasks = append(n.tasks, machine.Run, func(ctx context.Context) error {
 		for interval := measureEvery; clock.Sleep(ctx, interval); {
 			n.memory.Measure()
