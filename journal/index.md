@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)

@@ -11,6 +11,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
+- [The tests of the loops that one controller replaced](one-admission-controller.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
