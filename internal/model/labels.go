@@ -13,6 +13,9 @@ import (
 // MetricName is the label that holds a series' metric.
 const MetricName = "__name__"
 
+// StandsForLabel has the name of the alert in whose place a report is sent, if all that it lists have the same.
+const StandsForLabel = "tidemark_alert"
+
 // HalfLabel says which half of a pair of senders wrote a series. The intake puts it in place of the tenant's
 // ha_replica_label, and answers leave it out. It is not UTF-8, so no sender can use it, and it sorts last.
 const HalfLabel = "\xff"

@@ -88,11 +88,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		DroppedGaps: s.droppedGaps(state, s.work.group),
+		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
-	pass.Outlook.Outages = s.outages
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}
@@ -100,7 +99,6 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
-	s.noteExcused(pass.Excused)
 	if len(s.outlook.Waits) > 0 {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}

@@ -3,6 +3,7 @@ package ruler
 import (
 	"maps"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -18,12 +19,27 @@ func (s *step) external() rules.External {
 
 // exprOf returns the expression of the rule that opened a page, or "" if the rule has been deleted.
 func (s *Scheduler) exprOf(h *ownerPartition, rule rulestate.RuleID) string {
-	for _, r := range s.rulesOf(h, rule.Group) {
-		if r.Key == rule.Key {
-			return r.Expr.String()
-		}
+	if r := s.ruleOf(h, rule); r != nil {
+		return r.Expr.String()
 	}
 	return ""
+}
+
+// routeOf returns the labels that a page has from its rule. If that has been deleted, they are taken to be all.
+func (s *Scheduler) routeOf(h *ownerPartition, page *rulestate.Page) model.Labels {
+	if r := s.ruleOf(h, page.Rule); r != nil {
+		return r.RouteOf(page.Labels)
+	}
+	return page.Labels
+}
+
+func (s *Scheduler) ruleOf(h *ownerPartition, rule rulestate.RuleID) *rules.Rule {
+	for _, r := range s.rulesOf(h, rule.Group) {
+		if r.Key == rule.Key {
+			return r
+		}
+	}
+	return nil
 }
 
 func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {

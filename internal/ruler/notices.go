@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -25,7 +26,8 @@ import (
 
 const (
 	silentAlert = "TidemarkSourceSilent"
-	gapAlert    = "TidemarkOutageGap"
+	// sinceLabel sets a notice apart from an earlier one that still fires.
+	sinceLabel = "silent_since"
 	// noticeEvery is how often the notices are made anew. It meets no other timer, so that a simulation replays.
 	noticeEvery = 2*announce.Every - time.Microsecond
 	// latestUrgentNotice bounds the wait before a notice for an alert that would fire, which is otherwise the retry
@@ -36,15 +38,15 @@ const (
 	maxNamesListed = 100
 )
 
-// A herald sends one kind of notice.
+// A herald sends the notices.
 type herald struct {
-	// compose returns a tenant's notices. Unless they are final, those that were sent before go on firing too.
-	compose   func(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool)
-	announcer *announce.Announcer
 	// These are what the present round has found.
 	notices []announce.Notice
 	roles   map[noticeKey]announce.Role
-	final   map[string]bool
+	// final has the tenants for which no sender is awaited. The others' notices go on firing once they have been sent.
+	final map[string]bool
+	// open has the notices that have yet to be resolved, by tenant.
+	open map[string][]notify.Alert
 }
 
 type noticeKey struct{ tenant, labels string }
@@ -61,44 +63,34 @@ func (h *herald) role(n announce.Notice) announce.Role {
 
 // sendNotices runs until ctx ends.
 func (s *Scheduler) sendNotices(ctx context.Context) {
-	// open has the tenants of the notices that have yet to be resolved.
-	open := map[string]bool{}
-	heralds := []*herald{{compose: silenceNotices}, {compose: gapNotices}}
-	for i, name := range []string{silentAlert, gapAlert} {
-		heralds[i].announcer = announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
-			open[n.Tenant] = true
-			return heralds[i].role(n)
-		})
-		announce.KeepInLogs(heralds[i].announcer, name, s.cfg.Replicas)
-	}
+	h := &herald{open: map[string][]notify.Alert{}}
+	announcer := announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
+		h.open[n.Tenant] = append(h.open[n.Tenant], n.Alert)
+		return h.role(n)
+	})
+	announce.KeepInLogs(announcer, silentAlert, s.cfg.Replicas)
 	for clock.Sleep(ctx, noticeEvery) {
-		s.composeNotices(ctx, heralds, open)
-		clear(open)
-		for _, h := range heralds {
-			if ctx.Err() == nil {
-				h.announcer.Announce(ctx, s.present(), h.notices)
-			}
+		s.composeNotices(ctx, h)
+		clear(h.open)
+		if ctx.Err() == nil {
+			announcer.Announce(ctx, s.present(), h.notices)
 		}
 	}
 }
 
 // composeNotices does so for the tenants that have a notice open, or from which this node has kept a page.
-func (s *Scheduler) composeNotices(ctx context.Context, heralds []*herald, open map[string]bool) {
-	own := s.unpaged.byTenant(s.cfg.Clock.Mono())
-	for id := range own {
-		open[id] = true
-	}
+func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
+	own := s.unpaged.byTenant()
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(own)), maps.Keys(h.open))
+	slices.Sort(ids)
+	h.notices, h.roles, h.final = nil, map[noticeKey]announce.Role{}, map[string]bool{}
 	var tenants []*tenant.Tenant
-	deleted := map[string]bool{}
-	for _, id := range slices.Sorted(maps.Keys(open)) {
+	for _, id := range slices.Compact(ids) {
 		if t, exists := s.cfg.Catalog.Tenant(id); exists {
 			tenants = append(tenants, t)
 		} else {
-			deleted[id] = true
+			h.final[id] = true
 		}
-	}
-	for _, h := range heralds {
-		h.notices, h.roles, h.final = nil, map[noticeKey]announce.Role{}, maps.Clone(deleted)
 	}
 	reports := s.gatherUnpaged(ctx, tenants)
 	for some := range slices.Chunk(tenants, outlooksAtOnce) {
@@ -110,13 +102,10 @@ func (s *Scheduler) composeNotices(ctx context.Context, heralds []*herald, open 
 				continue // This node may be cut off.
 			}
 			role := announce.RoleOfReplica(reports[t.ID].speaker == s.cfg.Network.Self())
-			for _, h := range heralds {
-				var alerts []notify.Alert
-				alerts, h.final[t.ID] = h.compose(reports[t.ID], &outlooks[i], s.present())
-				for _, a := range alerts {
-					h.roles[noticeKey{t.ID, string(a.Labels)}] = role
-					h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
-				}
+			h.final[t.ID] = len(outlooks[i].Waits) == 0
+			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present()) {
+				h.roles[noticeKey{t.ID, string(a.Labels)}] = role
+				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
 			}
 		}
 	}
@@ -124,9 +113,9 @@ func (s *Scheduler) composeNotices(ctx context.Context, heralds []*herald, open 
 
 // silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is
 // awaited.
-func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
+func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, now int64) (alerts []notify.Alert) {
 	if len(o.Waits) == 0 {
-		return nil, true
+		return nil
 	}
 	since := slices.MinFunc(o.Waits, func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }).Since
 	byRoute := map[string][]rules.Unpaged{}
@@ -147,14 +136,16 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, now int64) (alerts []
 				due, startsAt = append(due, u.Alert), since+min(o.Horizon, latestUrgentNotice.Milliseconds())
 			}
 		}
-		if startsAt <= now {
-			alerts = append(alerts, notify.Alert{
-				Labels: noticeLabels(silentAlert, route), StartsAt: startsAt,
-				Annotations: describeSilence(o.Waits, due, all),
-			})
+		if startsAt > now {
+			continue
 		}
+		notice := notify.Alert{
+			Labels: noticeLabels(route, ""), StartsAt: startsAt, Annotations: describeSilence(o.Waits, due, all),
+		}
+		alerts = append(alerts, notice)
+		alerts = append(alerts, laterNotices(notice, route, o.Waits, startsAt-since, open, now)...)
 	}
-	return alerts, false
+	return alerts
 }
 
 func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {
@@ -173,27 +164,36 @@ func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {
 	return model.FromPrometheus(b.Labels())
 }
 
-// gapNotices returns one alert for each set of the excused rules' labels. A sender may really have been down just then,
-// so it must reach whoever their pages would have.
-func gapNotices(r unpagedReport, _ *watermark.Outlook, now int64) (alerts []notify.Alert, final bool) {
-	byRoute := map[string][]string{}
-	for _, u := range r.Excused {
-		byRoute[string(u.Labels)] = append(byRoute[string(u.Labels)], u.Alert)
+// laterNotices returns the notices of a route that follow its first. A sender that falls silent after the last has begun
+// pages anew, as long after that as the first did. Senders that fall silent together page once.
+func laterNotices(
+	first notify.Alert, route string, waits []watermark.Wait, delay int64, open []notify.Alert, now int64,
+) (alerts []notify.Alert) {
+	told := int64(0)
+	for _, a := range open {
+		if since := string(a.Labels.Get(sinceLabel)); bytes.Equal(a.Labels, noticeLabels(route, since)) {
+			if told = max(told, a.StartsAt); since != "" {
+				alerts = append(alerts, notify.Alert{Labels: a.Labels, StartsAt: a.StartsAt, Annotations: first.Annotations})
+			}
+		}
 	}
-	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
-		names := listNames(byRoute[route], ", ")
-		alerts = append(alerts, notify.Alert{
-			Labels: noticeLabels(gapAlert, route), StartsAt: now,
-			Annotations: model.FromStrings("not_paged", names, "summary",
-				"Some OpenTelemetry series have no points for a time in which Tidemark was out of reach. "+
-					"They are back, and these alerts did not page for that gap: "+names+"."),
-		})
+	untold := int64(never)
+	for _, w := range waits {
+		if told != 0 && w.Since > told {
+			untold = min(untold, w.Since)
+		}
 	}
-	return alerts, true
+	if untold <= now-delay {
+		first.Labels = noticeLabels(route, time.UnixMilli(untold).UTC().Format(time.RFC3339))
+		first.StartsAt = untold + delay
+		alerts = append(alerts, first)
+	}
+	return alerts
 }
 
-func noticeLabels(name, route string) model.Labels {
-	return model.FromPrometheus(labels.NewBuilder(model.Labels(route).Prometheus()).Set("alertname", name).Labels())
+func noticeLabels(route, since string) model.Labels {
+	b := labels.NewBuilder(model.Labels(route).Prometheus())
+	return model.FromPrometheus(b.Set(labels.AlertName, silentAlert).Set(sinceLabel, since).Labels())
 }
 
 // listNames joins the different ones among some names, in order.

@@ -20,6 +20,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
+const gapAlert = "TidemarkOutageGap"
+
 // awaitSource turns the outlook of a refused sender into that of a silent source, while "source" fails.
 func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 	if w.fails("source") {
@@ -29,6 +31,9 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 		o.Troubles[0].NoHoles, o.Troubles[0].Own = w.fails("only silent series"), false
 		o.Waits = []watermark.Wait{
 			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
+		}
+		if w.fails("second source") {
+			o.Waits = append(o.Waits, watermark.Wait{Reason: watermark.ReasonSourceSilent, Source: "ap", Since: since + 400_000})
 		}
 	}
 }
@@ -141,11 +146,27 @@ func TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged(t *testing.T) {
 		assert.Regexp(t, `HostSilent{host="agent"} fires(?s:.*)HostSilent{host="dead".* fires`, pages)
 		assert.NotRegexp(t, `(Gone|HostSilent){host="sdk"`, pages)
 		assert.Regexp(t, `High{host="sdk".* fires from 1[23]\ds`, pages)
-		assert.Equal(t, 1, strings.Count(pages, gapAlert), pages)
-		assert.Contains(t, pages, `not_paged="Gone, HostSilent"`)
+		assert.Equal(t, 2, strings.Count(pages, gapAlert), "one for each partition: %s", pages)
+		assert.Regexp(t, `not_paged="HostSilent"(?s:.*)not_paged="Gone"`, pages)
 		w.delete("g")
 		w.delete("h")
-		assert.Contains(t, w.runTo(1120), gapAlert+`{} resolved`)
+		assert.Len(t, regexp.MustCompile(gapAlert+`.* resolved`).FindAllString(w.runTo(1120), -1), 2)
+	})
+}
+
+// The source eu is silent from 100 s, and ap from 500 s. The same rule waits for both.
+func TestASecondSilentSourcePagesAnewAndOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, hostSilent+`{severity: page}}`)
+		require.Equal(t, 1, strings.Count(w.runTo(500), silentAlert))
+		w.fail("second source", true)
+		assert.Empty(t, w.runTo(589), "the sender has not had a retry horizon")
+		assert.Regexp(t, `^a: `+silentAlert+`{severity="page", silent_since=.* fires .*source="ap, eu".*\n$`, w.runTo(610))
+		w.elect(0, 2, false)
+		w.restart(0)
+		assert.Empty(t, w.runTo(1000))
+		w.fail("sender", false)
+		assert.Len(t, regexp.MustCompile(silentAlert+".* resolved").FindAllString(w.runTo(1060), -1), 2)
 	})
 }
 
@@ -176,15 +197,15 @@ func TestARoundOfNoticesForAllTenantsAsksEachNodeOnce(t *testing.T) {
 		s := w.nodes[2].scheduler
 		s.cfg.Catalog = everyTenant{w}
 		for i := range tenants {
-			s.unpaged.change(fmt.Sprint(i), 1, func(u *unpaged) { u.Withheld = []rules.Unpaged{{Alert: "A", Due: true}} })
+			s.unpaged.set(fmt.Sprint(i), 1, unpaged{Withheld: []rules.Unpaged{{Alert: "A", Due: true}}})
 		}
 		var calls atomic.Int64
 		rpc.HandleJSON(w.nodes[0].network, methodUnpaged, func(context.Context, rpc.NodeID, []string) (any, error) {
 			calls.Add(1)
 			return nil, nil
 		})
-		h := &herald{compose: silenceNotices}
-		s.composeNotices(t.Context(), []*herald{h}, map[string]bool{})
+		h := &herald{}
+		s.composeNotices(t.Context(), h)
 		assert.Len(t, h.notices, tenants)
 		assert.EqualValues(t, 1, calls.Load())
 	})

@@ -52,9 +52,13 @@ type tenantQueue struct {
 	jobs, running int
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
-	outages knownOutages
+	// outages are those that the outlooks have shown. The jobs were last woken to log them at loggedAt, as logged.
+	outages, logged knownOutages
+	loggedAt        time.Duration
 	// askedAt is the owner partition's clock when it was last asked for.
 	askedAt int64
+	// lookedAt is that clock when mayMissOutage last looked.
+	lookedAt int64
 	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those
 	// passes need a fresh outlook.
 	catchingUp                    *job
@@ -92,8 +96,9 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 	if o.Tenant > l.outlook.Tenant {
 		l.advancedAt = now
 	}
-	l.outlook, l.outages = o, l.outages.with(&o)
+	l.outlook, l.outages = o, l.outages.with(o.OwnFailures())
 	l.wakeEarly(now)
+	l.wakeToLogOutages(now)
 }
 
 func (l *tenantQueue) ready() bool {

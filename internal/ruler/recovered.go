@@ -30,14 +30,19 @@ func (s *step) noteRecovery(answer *query.Answer) {
 	}
 }
 
+// doubtedUntil returns the last window in which the latest recovery may make any spell begin, or 0.
+func (s *step) doubtedUntil() int64 {
+	at := max(s.work.recoveredAt, s.owner.RecoveredAt())
+	if at == 0 || s.cfg.writesV8() || s.hasWrongDate(at) {
+		return 0
+	}
+	return at + min(doubtedWindows*s.work.group.Interval, longestDoubt).Milliseconds()
+}
+
 // withRecovery returns the operations that commit a result. If a recovery is news to the lane, that comes first.
 func (s *step) withRecovery(ops ...rulestate.Op) []rulestate.Op {
-	at, state := max(s.work.recoveredAt, s.owner.RecoveredAt()), s.state()
-	if at == 0 || state == nil || s.cfg.writesV8() || s.hasWrongDate(at) {
-		return ops
-	}
-	until := at + min(doubtedWindows*s.work.group.Interval, longestDoubt).Milliseconds()
-	if until <= state.DoubtedUntil || until < state.Next {
+	until, state := s.doubtedUntil(), s.state()
+	if state == nil || until <= state.DoubtedUntil || until < state.Next {
 		return ops
 	}
 	return append([]rulestate.Op{rulestate.Recover{Group: s.lane, At: until}}, ops...)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
@@ -22,8 +21,8 @@ const recoveredAlert = "TidemarkRecovered"
 func (w *world) readReport(alertmanager, spells string) (events []event) {
 	for line := range strings.Lines(spells) {
 		words := strings.SplitN(line, " ", 4)
-		if words[0] == "and" {
-			break
+		if words[0] == "and" || words[1] == "held" {
+			continue
 		}
 		from, _ := time.Parse(time.RFC3339, words[0])
 		to, _ := time.Parse(time.RFC3339, words[2])
@@ -79,9 +78,6 @@ func TestAfterALossOnlyTheAbsencesThatGoOnPage(t *testing.T) {
 
 // The host never missed a point, but those from 200 s to the recovery are lost.
 func TestALongRangeOverLostPointsDoesNotPage(t *testing.T) {
-	if knownbug.Open(t, "L374", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`up{host="a"} 0-200=1` + "\n" + `up{host="a"} 600-2000=1`)

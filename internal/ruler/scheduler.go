@@ -166,6 +166,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
 		Partition: r.ID(),
 		Expr:      func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Route:     func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},
@@ -282,7 +283,7 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		// A tenant that is held, or catching up from a long hold, is asked about each time that the clock moves, for its early passes.
 		clock := j.owner.Clock()
 		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
-		if !held && (catchingUp != nil || j.owner.Mark(t) <= j.due) {
+		if !held && (catchingUp != nil || j.owner.Mark(t) <= j.due) && !l.mayMissOutage(j.owner, t) {
 			continue
 		}
 		l.askedAt = clock

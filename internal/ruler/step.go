@@ -59,6 +59,7 @@ type work struct {
 	stall            stall
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
+	dependences *rules.Dependences
 
 	took time.Duration
 }
@@ -136,7 +137,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
 		due, err = immediately, s.oweHandover(ctx, state, owed)
 	}
-	return due, cmp.Or(err, s.releaseHeld(ctx))
+	return due, cmp.Or(err, s.logOutages(ctx), s.releaseHeld(ctx))
 }
 
 // advance does what the group's state calls for. That is nil for a new group.
@@ -271,7 +272,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err != nil {
 		return err
 	}
-	s.noteExcused(s.work.window.Excused())
 	if outcome.Stalled != nil {
 		return s.stallOn(ctx, state, outcome)
 	}
@@ -299,7 +299,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
-	s.work.window.SetOutages(s.outages)
+	s.work.window.SetHoles(s.holes())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
@@ -366,7 +366,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
 		s.noteRecovery(a)
-		if a != nil && o.AsksForLagging() {
+		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -20,23 +19,13 @@ const methodUnpaged rpc.Method = "alert.unpaged"
 type unpaged struct {
 	// Withheld are the rules that wait for senders which may be dead.
 	Withheld []rules.Unpaged `json:"withheld,omitempty"`
-	// Excused are the alerts that would have started in a gap which Tidemark's own outage left.
-	Excused []rules.Unpaged `json:"excused,omitempty"`
 	// owner is the partition of one of their groups.
 	owner model.Partition
-	// excusedAt is when the last was excused.
-	excusedAt time.Duration
 }
-
-func (u *unpaged) isEmpty() bool { return len(u.Withheld)+len(u.Excused) == 0 }
 
 func (u *unpaged) add(more unpaged) {
-	u.Withheld, u.Excused = append(u.Withheld, more.Withheld...), append(u.Excused, more.Excused...)
-	u.owner = more.owner
+	u.Withheld, u.owner = append(u.Withheld, more.Withheld...), more.owner
 }
-
-// excusedFor is how long an alert stays listed after it was excused. That outlasts an Alertmanager's group_interval.
-const excusedFor = 15 * time.Minute
 
 // An unpagedBook has what this node's jobs have kept from paging, by tenant and job. It is empty in good health.
 type unpagedBook struct {
@@ -44,12 +33,13 @@ type unpagedBook struct {
 	entries map[string]map[uint64]unpaged
 }
 
-func (b *unpagedBook) change(tenant string, job uint64, edit func(*unpaged)) {
+func (b *unpagedBook) set(tenant string, job uint64, u unpaged) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	u := b.entries[tenant][job]
-	if edit(&u); u.isEmpty() {
-		delete(b.entries[tenant], job)
+	if len(u.Withheld) == 0 {
+		if delete(b.entries[tenant], job); len(b.entries[tenant]) == 0 {
+			delete(b.entries, tenant)
+		}
 		return
 	}
 	if b.entries == nil {
@@ -61,26 +51,17 @@ func (b *unpagedBook) change(tenant string, job uint64, edit func(*unpaged)) {
 	b.entries[tenant][job] = u
 }
 
-// byTenant returns each tenant's entries as one, and forgets what was excused long ago.
-func (b *unpagedBook) byTenant(mono time.Duration) map[string]unpaged {
+// byTenant returns each tenant's entries as one.
+func (b *unpagedBook) byTenant() map[string]unpaged {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all := map[string]unpaged{}
 	for tenant, jobs := range b.entries {
 		var sum unpaged
 		for _, job := range slices.Sorted(maps.Keys(jobs)) {
-			u := jobs[job]
-			if mono-u.excusedAt > excusedFor {
-				u.Excused = nil
-				jobs[job] = u
-			}
-			sum.add(u)
+			sum.add(jobs[job])
 		}
-		if sum.isEmpty() {
-			delete(b.entries, tenant)
-		} else {
-			all[tenant] = sum
-		}
+		all[tenant] = sum
 	}
 	return all
 }
@@ -91,25 +72,15 @@ func (s *step) noteWithheld(withheld []rules.Unpaged) {
 	if len(withheld) == 0 {
 		withheld = []rules.Unpaged{{}}
 	}
-	s.unpaged.change(s.tenantID, s.lane, func(u *unpaged) { u.Withheld, u.owner = withheld, s.owner.ID() })
+	s.unpaged.set(s.tenantID, s.lane, unpaged{withheld, s.owner.ID()})
 }
 
 func (s *Scheduler) withholdNothing(j *job) {
-	s.unpaged.change(j.queue.tenant, j.lane, func(u *unpaged) { u.Withheld = nil })
-}
-
-func (s *step) noteExcused(alerts []rules.Unpaged) {
-	if len(alerts) == 0 {
-		return
-	}
-	s.unpaged.change(s.tenantID, s.lane, func(u *unpaged) {
-		u.Excused = rules.Distinct(slices.Concat(u.Excused, alerts))
-		u.owner, u.excusedAt = s.owner.ID(), s.cfg.Clock.Mono()
-	})
+	s.unpaged.set(j.queue.tenant, j.lane, unpaged{})
 }
 
 func (s *Scheduler) serveUnpaged(_ context.Context, _ rpc.NodeID, tenants []string) (map[string]unpaged, error) {
-	all := s.unpaged.byTenant(s.cfg.Clock.Mono())
+	all := s.unpaged.byTenant()
 	answer := map[string]unpaged{}
 	for _, id := range tenants {
 		if u, ok := all[id]; ok {

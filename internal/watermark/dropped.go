@@ -2,21 +2,29 @@ package watermark
 
 import "slices"
 
-// MayLeaveGapAt reports whether a series whose points were dropped in the span can still lack one at a time.
-func (s Span) MayLeaveGapAt(t int64) bool { return s.From <= t && t-longestInterval <= s.To }
+// WidestGap returns the longest gap that a series can have whose points were dropped in the span.
+func (s Span) WidestGap() Span {
+	return Span{From: s.From - longestInterval, To: s.To + longestInterval}
+}
 
 // Dropped returns a series' gaps that are Tidemark's fault: all the missing points were due in one of the outlook's
 // Outages, and the sender may not have kept them.
 func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
-	if len(o.Outages) == 0 || !e.MayDrop {
+	if len(o.Outages) == 0 || !e.MayDrop || len(e.Times) < 3 {
 		return nil
 	}
-	interval := shortestInterval(e.Times)
+	// An SDK that has been kept waiting exports out of turn, so its shortest step says nothing.
+	steps := make([]int64, len(e.Times)-1)
+	for i := range steps {
+		steps[i] = e.Times[i+1] - e.Times[i]
+	}
+	slices.Sort(steps)
+	interval := min(steps[(len(steps)-1)/2], longestInterval)
 	// A point may come a quarter of an interval off its time.
 	step := interval * 5 / 4
 	// usual is the longest step so far that no outage explains.
 	usual := interval
-	for i := 1; i < len(e.Times) && interval > 0; i++ {
+	for i := 1; i < len(e.Times); i++ {
 		last, next := e.Times[i-1], e.Times[i]
 		isGap := next-last > usual*3/2 && !e.IsStale(i-1)
 		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
@@ -39,13 +47,9 @@ func (o *Outlook) OwnFailures() (spans []Span) {
 	return spans
 }
 
-// AskForDropped returns an outlook by which no series lags, for a reader who wants only the gaps that some outages have
-// left. It is nil if there are none. They must be in order.
-func AskForDropped(outages []Span) *Outlook {
-	if len(outages) == 0 {
-		return nil
-	}
-	return &Outlook{Tenant: outages[0].From - 1, Outages: outages}
+// AskForDropped returns an outlook by which no series lags, for a reader who wants only the gaps that an outage has left.
+func AskForDropped(outage Span) *Outlook {
+	return &Outlook{Tenant: outage.From - 1, Outages: []Span{outage}}
 }
 
 // AsksForLagging reports whether there is an outlook, and it is not from AskForDropped.

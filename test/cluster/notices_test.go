@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/otel/exporters/otlp/otlpmetric/otlpmetrichttp"
+	"go.opentelemetry.io/otel/metric"
+	sdkmetric "go.opentelemetry.io/otel/sdk/metric"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/localcluster"
@@ -84,6 +89,50 @@ func TestAGapThatAnOutageLeavesInAnSDKsSeriesIsListedAndNotPaged(t *testing.T) {
 	time.Sleep(8 * time.Second)
 	require.NoError(t, team.Nodes[0].Start())
 	require.NotContains(t, team.await(t, `"not_paged":"Gone"`), `"alertname":"Gone"`)
+}
+
+// The SDK has its default settings but for its interval, and the alerts are of the kinds that its gap could start or end.
+func TestTheGapOfARealSDKPagesNobodyAndItsDeathDoes(t *testing.T) {
+	t.Parallel()
+	var start sync.Once
+	var provider *sdkmetric.MeterProvider
+	team := startWatchedTeam(t, 1, "beat", func(url string, _ time.Time) {
+		start.Do(func() {
+			exporter, err := otlpmetrichttp.New(t.Context(), otlpmetrichttp.WithEndpointURL(url+"/v1/metrics"))
+			assert.NoError(t, err)
+			reader := sdkmetric.NewPeriodicReader(exporter, sdkmetric.WithInterval(time.Second/2))
+			provider = sdkmetric.NewMeterProvider(sdkmetric.WithReader(reader))
+			gauge, err := provider.Meter("shop").Int64ObservableGauge("beat")
+			assert.NoError(t, err)
+			_, err = provider.Meter("shop").RegisterCallback(func(_ context.Context, o metric.Observer) error {
+				o.ObserveInt64(gauge, 1)
+				return nil
+			}, gauge)
+			assert.NoError(t, err)
+		})
+	})
+	start.Do(nil)
+	stop := func() { _ = provider.Shutdown(context.Background()) } // Its last export is of no interest.
+	t.Cleanup(stop)
+	const group = `{name: more, interval: 1s, labels: {team: shop}, rules: [
+		{record: 'beat:last', expr: 'last_over_time(beat[4s])'}, {alert: Recorded, expr: 'absent(beat:last)'},
+		{alert: Few, expr: 'count_over_time(beat[10s]) < 8'}, {alert: Alive, expr: 'last_over_time(beat[4s]) == 1'}]}`
+	require.Equal(t, http.StatusAccepted, call("POST", team.Nodes[0].URL+"/prometheus/config/v1/rules/n", group).status)
+	team.await(t, `"alertname":"Alive"`)
+	team.Nodes[0].Kill()
+	time.Sleep(10 * time.Second)
+	require.NoError(t, team.Nodes[0].Start())
+	for _, name := range []string{"Gone", "Recorded", "Few"} {
+		team.await(t, `{alertname=\"`+name)
+	}
+	require.NotRegexp(t, `"alertname":"(Gone|Recorded|Few)"`, team.await(t, `"team":"shop"`))
+	alive := call("GET", team.Nodes[0].URL+"/api/v1/query?query="+
+		url.QueryEscape(`changes(ALERTS_FOR_STATE{alertname="Alive"}[1h]) == 0`), "")
+	require.Contains(t, alive.body, "Alive", "the gap has ended a firing alert")
+	stop()
+	for _, name := range []string{"Gone", "Recorded", "Few"} {
+		team.await(t, `"alertname":"`+name)
+	}
 }
 
 func TestHostsThatWereLostWithAZonePageOnceItIsDeclaredDead(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -36,7 +37,16 @@ func (p *Planner) accepts(ctx context.Context, s *pagerstate.Silence, a *Alert) 
 		}
 		p.silences[s] = matchers
 	}
-	return matchers.Accepts(ctx, a.Labels)
+	if matchers.Accepts(ctx, a.Labels) {
+		return true
+	}
+	// A report is silenced with the alerts that it stands for.
+	name := model.Labels(a.Labels).Get(model.StandsForLabel)
+	if len(name) == 0 {
+		return false
+	}
+	listed := labels.NewBuilder(model.Labels(a.Labels).Prometheus()).Set(labels.AlertName, string(name))
+	return matchers.Accepts(ctx, model.FromPrometheus(listed.Labels()))
 }
 
 // forgetSilences keeps only the compiled matchers of the silences that are still in force.

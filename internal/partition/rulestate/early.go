@@ -90,7 +90,7 @@ func (s *State) settlePage(g *Group, rule RuleKey, page uint64, a Alert, window 
 	case page == 0:
 		return s.outbox.open(g, rule, a)
 	}
-	s.outbox.annotate(g.Tenant, page, a.Annotations)
+	s.outbox.update(g.Tenant, page, a, window)
 	return page
 }
 

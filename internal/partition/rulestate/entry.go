@@ -56,6 +56,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Recover:
 		return Recover{Group: op.Recover.Group, At: op.Recover.At}
+	case *rulestatepb.Op_Outages:
+		return Outages{Group: op.Outages.Group, Spans: codec.Convert(op.Outages.Spans, spanFromProto)}
 	case *rulestatepb.Op_Release:
 		return Release{Tenant: op.Release.Tenant, Pages: op.Release.Pages}
 	case *rulestatepb.Op_Report:
@@ -190,13 +192,16 @@ func gapFromProto(m *rulestatepb.Gap) Gap {
 }
 
 func (a Alert) toProto() *rulestatepb.Alert {
-	return &rulestatepb.Alert{Labels: a.Labels, Annotations: a.Annotations, Value: a.Value, ActiveAt: a.ActiveAt, FiredAt: a.FiredAt, KeptSince: a.KeptSince}
+	return &rulestatepb.Alert{
+		Labels: a.Labels, Annotations: a.Annotations, Value: a.Value,
+		ActiveAt: a.ActiveAt, FiredAt: a.FiredAt, KeptSince: a.KeptSince, Hole: a.Hole.toProto(),
+	}
 }
 
 func (d *decoder) alert(m *rulestatepb.Alert) Alert {
 	return Alert{
 		Labels: d.labels(m.GetLabels()), Annotations: d.labels(m.GetAnnotations()), Value: m.GetValue(),
-		ActiveAt: m.GetActiveAt(), FiredAt: m.GetFiredAt(), KeptSince: m.GetKeptSince(),
+		ActiveAt: m.GetActiveAt(), FiredAt: m.GetFiredAt(), KeptSince: m.GetKeptSince(), Hole: holeFromProto(m.GetHole()),
 	}
 }
 

@@ -23,10 +23,16 @@ type Page struct {
 	// External are the tenant's external labels as they were before the page was first sent. They count only if Stamped is set.
 	External model.Labels
 	Stamped  bool
-	// DoubtedUntil is the lane's if the spell began by then, and otherwise 0. The page is then Held, until it is
-	// released or Listed in a report. Neither is sent as firing.
+	// DoubtedUntil is the lane's if the spell began by then, and otherwise 0. The page is then Held until it is released.
 	DoubtedUntil int64
-	Held, Listed bool
+	Held         bool
+	// Hole is the alert's.
+	Hole Hole
+	// Listed says that a report stands for the page. While the alert fires, that is the page with the ID report, which
+	// awaits so many of them.
+	Listed bool
+	report uint64
+	awaits uint32
 }
 
 // A Delivery says that a destination has taken a page as firing.
@@ -41,7 +47,7 @@ type Delivery struct {
 }
 
 // IsToFire reports whether destinations are to have the page as firing.
-func (p *Page) IsToFire() bool { return !p.Held && !p.Listed }
+func (p *Page) IsToFire() bool { return !p.Held && p.Hole.Until == 0 && !p.Listed }
 
 // Delivery returns what a destination has taken of the page, if anything.
 func (p *Page) Delivery(to uint64) (Delivery, bool) {
@@ -99,7 +105,7 @@ func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
 }
 
 func (o *outbox) open(g *Group, rule RuleKey, a Alert) uint64 {
-	p := Page{Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt}
+	p := Page{Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt, Hole: a.Hole}
 	if g.DoubtedUntil != 0 && a.ActiveAt <= g.DoubtedUntil {
 		p.DoubtedUntil, p.Held = g.DoubtedUntil, true
 	}
@@ -114,14 +120,26 @@ func (o *outbox) add(tenant string, p Page) uint64 {
 	return p.ID
 }
 
-func (o *outbox) annotate(tenant string, id uint64, annotations model.Labels) {
-	o.edit(tenant, id, func(p *Page) { p.Annotations = annotations })
+// update brings a page up to its alert. One that a hole has let go is never held again.
+func (o *outbox) update(tenant string, id uint64, a Alert, at int64) {
+	o.edit(tenant, id, func(p *Page) {
+		p.Annotations = a.Annotations
+		if p.Hole.Until != 0 && p.Hole != a.Hole {
+			p.Hole = a.Hole
+			o.news++
+		}
+		if p.report != 0 && p.Hole.Until == 0 {
+			p.Listed = false
+			o.leaveReport(tenant, p, at)
+		}
+	})
 }
 
 func (o *outbox) resolve(tenant string, id uint64, at int64) {
 	o.edit(tenant, id, func(p *Page) {
 		p.EndsAt = max(at, p.StartsAt+1)
 		o.news++
+		o.leaveReport(tenant, p, at)
 	})
 }
 

@@ -71,7 +71,7 @@ func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
 		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(), Of: g.Of, Names: g.Members.Names,
-		DoubtedUntil: g.DoubtedUntil,
+		DoubtedUntil: g.DoubtedUntil, Outages: codec.Convert(g.Outages, spanToProto),
 	}
 }
 
@@ -80,7 +80,7 @@ func (d *decoder) group(m *rulestatepb.Group) *Group {
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
 		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
 		Rules: codec.Convert(m.Rules, d.rule), Of: m.Of, Members: Members{Names: m.Names, Only: m.Of != 0},
-		DoubtedUntil: m.DoubtedUntil,
+		DoubtedUntil: m.DoubtedUntil, Outages: codec.Convert(m.Outages, spanFromProto),
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)
@@ -136,6 +136,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
 		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
 		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed,
+		Hole: p.Hole.toProto(), Report: p.report, Awaits: p.awaits,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved, Checked: d.Checked}
 		}),
@@ -147,6 +148,7 @@ func (d *decoder) page(m *rulestatepb.Page) *Page {
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
 		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
 		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed,
+		Hole: holeFromProto(m.Hole), report: m.Report, awaits: m.Awaits,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery {
 			return Delivery{To: m.To, At: m.At, Resolved: m.Resolved, Checked: m.Checked}
 		}),

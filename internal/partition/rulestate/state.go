@@ -24,6 +24,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // A Group is the state of one rule group, or of one of its lanes. Windows are named by the time of the
@@ -44,8 +45,10 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
-	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See recovery.go.
+	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See held.go.
 	DoubtedUntil int64
+	// Outages are the latest times at which Tidemark may have failed the tenant's requests, in order.
+	Outages []watermark.Span
 	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.
@@ -124,6 +127,8 @@ type Alert struct {
 	FiredAt int64
 	// KeptSince is the first window without the breach, while keep_firing_for runs.
 	KeptSince int64
+	// Hole is zero unless it holds the alert's page.
+	Hole Hole
 
 	page uint64
 }

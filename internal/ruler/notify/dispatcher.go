@@ -49,6 +49,8 @@ type DispatcherConfig struct {
 	Guard  *crashguard.Guard
 	// Expr returns the expression of a rule, or "" if there is no such rule.
 	Expr func(rulestate.RuleID) string
+	// Route returns the labels that a page has from its rule.
+	Route func(*rulestate.Page) model.Labels
 	// Namesakes, if set, returns the pages that other groups have with the labels of some that are to be resolved at a destination.
 	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
 	// Resolutions, if set, returns what the dispatchers of other groups are Resolving with the labels of some pages that are to be sent.
@@ -71,7 +73,7 @@ type Dispatcher struct {
 }
 
 // A route is one tenant and one of its destinations. Each tenant also has a route with an empty destination,
-// whose tasks are to report after a recovery, and to discard the pages that are no longer needed.
+// whose tasks are to report held pages, and to discard the pages that are no longer needed.
 type route struct{ tenant, destination string }
 
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
@@ -176,8 +178,8 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			isNeeded := func(page *rulestate.Page) bool { return stillRepeated(page) || d.mayStraggle(tenant, page) }
 			op, lost := d.Client.discardable(pages, destinations, now, isNeeded)
 			op.Pages = append(op.Pages, spent...)
-			if report, due := d.dueReport(tenant, &state.reportTimer, all); due {
-				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, report) })
+			if reports := d.dueReports(tenant, &state.reportTimer, all); len(reports) > 0 {
+				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, reports...) })
 			} else if len(op.Pages)+len(op.Settled) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, op, lost) })
 			}

@@ -96,7 +96,7 @@ func (r *Rule) transition(breaches map[string]rulestate.Alert, before rulestate.
 }
 
 func differ(a, b rulestate.Alert) bool {
-	return a.FiredAt != b.FiredAt || a.KeptSince != b.KeptSince ||
+	return a.FiredAt != b.FiredAt || a.KeptSince != b.KeptSince || a.Hole != b.Hole ||
 		math.Float64bits(a.Value) != math.Float64bits(b.Value) || !bytes.Equal(a.Annotations, b.Annotations)
 }
 

@@ -44,7 +44,7 @@ func (b *Batch) fill(ctx context.Context, store Store, g *Group, spans []span, o
 	requests := make([]query.Request, len(spans))
 	for i, s := range spans {
 		requests[i] = query.Request{Expr: s.rule.Expr, Start: time.UnixMilli(s.first), End: time.UnixMilli(s.last)}
-		if s.first < s.last || o.AsksForLagging() {
+		if s.first < s.last || o != nil {
 			requests[i].Step = g.Interval
 		}
 	}
@@ -78,10 +78,10 @@ func (b *Batch) take(r *Rule) *result {
 }
 
 // takeWindow returns a rule's result for one window, and keeps those for later ones.
-func (b *Batch) takeWindow(r *Rule, g *Group, window int64) (_ promql.Vector, from *result) {
+func (b *Batch) takeWindow(r *Rule, g *Group, window int64) (promql.Vector, bool) {
 	found := b.take(r)
 	if found == nil || found.first != window {
-		return nil, nil
+		return nil, false
 	}
 	vector := found.windows[0]
 	if len(found.windows) > 1 {
@@ -89,7 +89,7 @@ func (b *Batch) takeWindow(r *Rule, g *Group, window int64) (_ promql.Vector, fr
 		found.windows = found.windows[1:]
 		b.results[r] = found
 	}
-	return vector, found
+	return vector, true
 }
 
 // forget drops the results of the rules that can see something which is about to be written.

@@ -57,8 +57,7 @@ type EarlyPass struct {
 	// EndedAt is when the group was superseded, or 0. Only its Lasting rules are evaluated from then on.
 	EndedAt int64
 	Lasting map[rulestate.RuleKey]bool
-	// Excused is set by Run, as for a Window.
-	Excused []Unpaged
+	Holes   Holes
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.

@@ -81,7 +81,7 @@ func (n *inevitability) advance(
 			continue
 		}
 		n.since[key] = cmp.Or(before[key], window)
-		a.ActiveAt, a.FiredAt = n.since[key], window
+		a.ActiveAt, a.FiredAt, a.Hole = n.since[key], window, breaches[key].Hole
 		t := rulestate.Transition{Alert: a, Window: window}
 		if window-a.ActiveAt >= n.rule.For.Milliseconds() && n.State.Rule(n.rule.Key).IsNews(t) {
 			n.paged[key] = true

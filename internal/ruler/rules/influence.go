@@ -69,6 +69,8 @@ func (f labelFilter) project(ls model.Labels) string {
 	return string(kept)
 }
 
+func (f labelFilter) agree(a, b model.Labels) bool { return f.project(a) == f.project(b) }
+
 // An influence says how the series of one selector reach the outputs of a rule.
 type influence struct {
 	// equal are the selector's matchers of equality. The others are taken to match, which is safe and costs nothing.
@@ -80,7 +82,8 @@ type influence struct {
 	partner bool
 	// survives are the moves of the selector's result that leave every alert standing.
 	survives moves
-	trigger  trigger
+	// position is where the selector starts in the expression.
+	position int
 	// below says that the result is compared in such a way that a lower value may breach.
 	below bool
 	// countsLack says that this result is a count or a sum, so that the alert can fire for the lack of a series.
@@ -161,7 +164,7 @@ func (r *Rule) replacedLabels() []string {
 func analyse(r *Rule, expr parser.Expr) analysis {
 	var a analysis
 	replaced := r.replacedLabels()
-	root := influence{kept: labelFilter{names: replaced}, trigger: byPresence}
+	root := influence{kept: labelFilter{names: replaced}}
 	// A recorded point needs its exact value, and so does an alert that may put the value in a label.
 	mayUseValue := func(f field) bool { return f.printsValue || f.program != "" }
 	if !r.Recording && !slices.ContainsFunc(r.labels, mayUseValue) {
@@ -184,6 +187,7 @@ func (a *analysis) walk(node parser.Node, in influence) {
 	case *parser.VectorSelector:
 		a.opaque = a.opaque || n.StartOrEnd != 0 || n.Smoothed || dependsOnSteps(n.OriginalOffsetExpr)
 		in.equal = slices.DeleteFunc(slices.Clone(n.LabelMatchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual })
+		in.position = int(n.PosRange.Start)
 		a.influences = append(a.influences, in)
 	case *parser.AggregateExpr:
 		a.walkAggregate(n, in)
@@ -192,7 +196,7 @@ func (a *analysis) walk(node parser.Node, in influence) {
 	case *parser.Call:
 		a.walkCall(n, in)
 	case *parser.UnaryExpr:
-		in.survives, in.trigger = in.survives&^yields, byValue
+		in.survives &^= yields
 		if n.Op == parser.SUB {
 			in.survives = in.survives.mirrored()
 		}
@@ -232,14 +236,12 @@ func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
 	}
 	in.exposure = max(in.exposure, aggregated)
 	in.countsLack = in.countsLack || (in.below && (n.Op == parser.COUNT || n.Op == parser.SUM))
-	in.trigger = in.trigger.ofAggregated(n.Op)
 	in.survives = in.survives.ofAggregated(n.Op.String(), n.Expr)
 	a.walk(n.Expr, in)
 }
 
 func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	left, right := in.ofOperands(n)
-	left.trigger, right.trigger = in.trigger.ofOperands(n)
 	left.survives, right.survives = in.survives.ofOperands(n)
 	switch {
 	case n.Op.IsComparisonOperator():
@@ -299,7 +301,6 @@ func (in influence) ofOperands(n *parser.BinaryExpr) (left, right influence) {
 }
 
 func (a *analysis) walkCall(n *parser.Call, in influence) {
-	trigger := in.trigger.ofArgument(n.Func.Name)
 	switch n.Func.Name {
 	case "absent", "absent_over_time", "scalar":
 		in = everywhere()
@@ -314,7 +315,6 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 	case "info", "start", "end", "range", "step":
 		a.opaque = true
 	}
-	in.trigger = trigger
 	survives := in.survives
 	for _, arg := range n.Args {
 		in.survives = survives.ofArgument(n.Func.Name, arg)

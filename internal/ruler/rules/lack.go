@@ -1,77 +1,264 @@
 package rules
 
 import (
-	"strings"
+	"maps"
+	"slices"
+	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/query"
 )
 
-// This file finds the selectors that make an alert fire by lacking points, whatever the values of those that they have.
-// Each function takes what makes the alert fire in a node's result, and returns the same for an operand.
+// This file finds the selectors that can start or end an alert by lacking points, also by way of other rules. It goes
+// down an expression with the effects on a node's result that would do so. What it does not know has no such effect,
+// so the alert goes by the stored points.
 
-// A trigger is the property of a result by which an alert fires.
-type trigger uint8
+// An effect is a set of changes to a result.
+type effect uint8
 
 const (
-	// byValue is every other case: the values that are stored may prove the alert.
-	byValue trigger = iota
-	byPresence
-	byLowValue
-	byHighValue
-	byLack
+	present effect = 1 << iota
+	absent
+	// sparse is a range that has some of its points.
+	sparse
+	low
+	high
+
+	presence, values = present | absent, low | high
 )
 
-func (t trigger) ofOperands(n *parser.BinaryExpr) (left, right trigger) {
-	filtersByScalar := t == byPresence && n.VectorMatching == nil && n.Op.IsComparisonOperator() && !n.ReturnBool
-	call, isCall := n.LHS.(*parser.Call)
-	isAbsent := isCall && strings.HasPrefix(call.Func.Name, "absent")
-	switch {
-	case t == byPresence && n.Op == parser.LUNLESS:
-		return byPresence, byLack
-	case t == byPresence && n.Op.IsSetOperator():
-		return byPresence, byPresence
-	case filtersByScalar && isAbsent: // Its value is always 1.
-		return byPresence, byValue
-	case filtersByScalar && (n.Op == parser.LSS || n.Op == parser.LTE):
-		return byLowValue, byHighValue
-	case filtersByScalar && (n.Op == parser.GTR || n.Op == parser.GTE):
-		return byHighValue, byLowValue
-	case t == byLowValue && n.Op == parser.LOR:
-		return byLowValue, byValue
-	case t == byHighValue && n.Op == parser.SUB:
-		return byValue, byLowValue
+func (e effect) has(any effect) bool { return e&any != 0 }
+
+// gives returns the second effect if e has any of the first.
+func (e effect) gives(any, then effect) effect {
+	if e.has(any) {
+		return then
 	}
-	return byValue, byValue
+	return 0
 }
 
-func (t trigger) ofAggregated(operator parser.ItemType) trigger {
-	if t != byLack && t != byLowValue {
-		return byValue
+func (e effect) mirrored() effect { return e&^values | e.gives(low, high) | e.gives(high, low) }
+func (e effect) negated() effect  { return e.gives(present, absent) | e.gives(absent, present) }
+
+// A dependence is a selector whose missing points can have an effect on an alert.
+type dependence struct {
+	// selector has no range or offset.
+	selector string
+	// kept is as in an influence.
+	kept labelFilter
+	// The points are read from offset to offset + length before the window. A hole has no effect until it has lasted
+	// for tolerated.
+	offset, length, tolerated time.Duration
+}
+
+// maxSelectors bounds the selectors that are looked at for one alert, since rules may read each other in a circle.
+const maxSelectors = 500
+
+// A lackFinder collects the dependences of one rule.
+type lackFinder struct {
+	graph *Graph
+	group func(id uint64) *Group
+	found []dependence
+	seen  int
+	// path has the rules that are being walked, and kept the labels of the last one's selectors, by their position.
+	path []*Rule
+	kept map[int]labelFilter
+}
+
+func (f *lackFinder) walkRule(r *Rule, e effect, d dependence) {
+	expr, err := query.Parse(r.Expr.String())
+	if err != nil || slices.ContainsFunc(f.path, func(p *Rule) bool { return p.Key == r.Key }) {
+		return
 	}
+	resolveDurations(expr)
+	outer := f.kept
+	f.path, f.kept = append(f.path, r), map[int]labelFilter{}
+	for _, in := range r.analysis.influences {
+		f.kept[in.position] = in.kept
+	}
+	f.walk(expr, e, d)
+	f.path, f.kept = f.path[:len(f.path)-1], outer
+}
+
+func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
+	switch n := node.(type) {
+	case *parser.VectorSelector:
+		f.walkSelector(n, e, d, lookback)
+	case *parser.MatrixSelector:
+		d.length += min(n.Range, longestReach)
+		// A rate needs two points, so it can be absent before its range is empty.
+		f.walkSelector(n.VectorSelector.(*parser.VectorSelector), e, d, n.Range/2)
+	case *parser.SubqueryExpr:
+		d.offset, d.length = d.offset+n.OriginalOffset, d.length+min(n.Range, longestReach)
+		f.walk(n.Expr, e&^sparse|e.gives(sparse, absent), d)
+	case *parser.AggregateExpr:
+		f.walk(n.Expr, e.ofAggregated(n.Op), d)
+	case *parser.BinaryExpr:
+		left, right := e.ofOperands(n)
+		f.walk(n.LHS, left, d)
+		f.walk(n.RHS, right, d)
+	case *parser.Call:
+		if len(n.Args) > 0 {
+			f.walk(n.Args[0], e.ofArgument(n.Func.Name), d)
+		}
+	case *parser.UnaryExpr:
+		if n.Op == parser.SUB {
+			e = e.mirrored()
+		}
+		f.walk(n.Expr, e, d)
+	default:
+		for child := range parser.ChildrenIter(node) {
+			f.walk(child, e, d)
+		}
+	}
+}
+
+func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependence, tolerated time.Duration) {
+	if f.seen++; e == 0 || f.seen > maxSelectors {
+		return
+	}
+	d.offset += n.OriginalOffset
+	if kept := f.kept[int(n.PosRange.Start)]; kept.only {
+		d.kept = d.kept.within(kept.names...)
+	} else {
+		d.kept = d.kept.without(kept.names...)
+	}
+	reads, _ := inspect(n)
+	for _, g := range f.writersOf(reads[0]) {
+		written := d
+		written.length += g.Interval
+		for _, r := range g.Rules {
+			if !reads[0].sees(r.Name, r.Recording) {
+				continue
+			}
+			if r.Recording {
+				f.walkRule(r, e&^sparse|e.gives(sparse, absent), written)
+			} else {
+				f.walkRule(r, e&present, written)
+			}
+		}
+	}
+	if e.has(absent | sparse) {
+		d.selector = (&parser.VectorSelector{Name: n.Name, LabelMatchers: n.LabelMatchers}).String()
+		if !e.has(sparse) {
+			d.tolerated = tolerated
+		}
+		f.found = append(f.found, d)
+	}
+}
+
+// writersOf returns the groups that write the metric which a selector names.
+func (f *lackFinder) writersOf(s selector) (groups []*Group) {
+	ids := slices.Clone(f.graph.records[s.name])
+	if s.name == alertsMetric {
+		for name := range maps.Keys(f.graph.alerts) {
+			if s.admits(labels.AlertName, name) {
+				ids = append(ids, f.graph.alerts[name]...)
+			}
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if g := f.group(id); g != nil {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+func (e effect) ofAggregated(operator parser.ItemType) effect {
 	switch operator {
 	case parser.COUNT:
-		return byLack
-	case parser.SUM, parser.AVG, parser.MIN, parser.MAX, parser.GROUP:
-		return t
+		return e&presence | e.gives(low, absent) | e.gives(high, present)
+	case parser.SUM:
+		return e | e.gives(low, absent) | e.gives(high, present)
+	case parser.MAX:
+		return e | e.gives(low, absent)
+	case parser.MIN:
+		return e | e.gives(high, absent)
+	case parser.AVG, parser.TOPK, parser.BOTTOMK, parser.QUANTILE:
+		return e
 	}
-	return byValue
+	return e & presence
 }
 
-func (t trigger) ofArgument(function string) trigger {
+func (e effect) ofArgument(function string) effect {
 	switch function {
 	case "absent", "absent_over_time":
-		if t == byPresence {
-			return byLack
-		}
-	case "count_over_time", "timestamp":
-		if t == byLack || t == byLowValue {
-			return byLack
-		}
-	case "present_over_time", "last_over_time", "max_over_time", "min_over_time", "avg_over_time", "sum_over_time",
-		"rate", "irate", "increase", "label_replace", "label_join":
-		if t == byLack {
-			return byLack
+		return e.negated()
+	case "count_over_time", "timestamp", "changes", "resets":
+		return e&presence | e.gives(low, sparse)
+	case "rate", "increase", "delta":
+		return e&presence | e.gives(low, sparse|low)
+	case "sum_over_time", "max_over_time":
+		return e | e.gives(low, sparse)
+	case "min_over_time":
+		return e | e.gives(high, sparse)
+	case "avg_over_time", "last_over_time", "label_replace", "label_join", "clamp", "clamp_min", "clamp_max",
+		"round", "ceil", "floor", "scalar", "vector", "sort", "sort_desc":
+		return e
+	case "abs":
+		return e&presence | e.gives(high, values) | e&low
+	}
+	return e & presence
+}
+
+func (e effect) ofOperands(n *parser.BinaryExpr) (left, right effect) {
+	switch n.Op {
+	case parser.LAND:
+		return e, e & presence
+	case parser.LUNLESS:
+		return e, e.negated()
+	case parser.LOR:
+		return e | e.gives(low, absent), e
+	case parser.ADD, parser.MUL:
+		return e, e
+	}
+	left, right = e&presence, e&presence
+	// moves are those of the left side that have the effect, as would their mirror image on the right.
+	var moves effect
+	switch towards := towardsTrue(n); {
+	case n.Op == parser.SUB, n.Op == parser.DIV:
+		moves = e & values
+	case n.ReturnBool:
+		moves = e.gives(high, towards) | e.gives(low, towards.mirrored())
+	case n.Op.IsComparisonOperator():
+		moves = e.gives(present, towards) | e.gives(absent, towards.mirrored())
+		left |= e & values
+	}
+	// What is missing on both sides of a ratio leaves it as it was.
+	if times := timesRead(n.LHS); n.VectorMatching != nil && maps.Equal(times, timesRead(n.RHS)) {
+		if n.Op == parser.DIV || !times[[2]time.Duration{}] {
+			moves = 0
 		}
 	}
-	return byValue
+	return left | moves, right | moves.mirrored()
+}
+
+// towardsTrue returns the moves of a comparison's left side that missing points could make it true by.
+func towardsTrue(n *parser.BinaryExpr) effect {
+	switch n.Op {
+	case parser.LSS, parser.LTE:
+		return low
+	case parser.GTR, parser.GTE:
+		return high
+	case parser.NEQ:
+		return values
+	}
+	if number, ok := n.RHS.(*parser.NumberLiteral); ok && number.Val == 0 {
+		return low
+	}
+	return values
+}
+
+// timesRead returns the set of the offsets and reaches of an expression's selectors.
+func timesRead(expr parser.Expr) map[[2]time.Duration]bool {
+	times := map[[2]time.Duration]bool{}
+	reads, _ := inspect(expr)
+	for _, s := range reads {
+		times[[2]time.Duration{s.ahead, s.reach}] = true
+	}
+	return times
 }

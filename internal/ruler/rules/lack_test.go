@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -29,44 +28,64 @@ func withGap(host int, value func() float64) promql.Series {
 	return s
 }
 
+// withGapsFilled gives the last two series the values in turn, wherever withGap has left one out.
+func withGapsFilled(all promql.Matrix, values []float64) promql.Matrix {
+	all = slices.Clone(all)
+	for i := len(all) - 2; i < len(all); i++ {
+		points := slices.Clone(all[i].Floats)
+		for n := 3; n <= 8; n++ {
+			points = append(points, promql.FPoint{T: windowAt(n), F: values[(n-3)%len(values)]})
+		}
+		slices.SortFunc(points, func(a, b promql.FPoint) int { return int(a.T - b.T) })
+		all[i].Floats = points
+	}
+	return all
+}
+
 // runAfterOutage runs a pass in which nothing is awaited any more, and an outage explains that gap.
 func (h *heldTenant) runAfterOutage() {
-	h.pass.Outlook = watermark.Outlook{
-		Tenant: heldAt, Unseen: windowAt(12) + 1, Limit: windowAt(12) + 1,
-		Outages: []watermark.Span{{From: windowAt(2), To: windowAt(9)}},
+	h.pass.Outlook = watermark.Outlook{Tenant: heldAt, Unseen: windowAt(12) + 1, Limit: windowAt(12) + 1}
+	h.pass.Holes = Holes{
+		Outages: []watermark.Span{{From: windowAt(2), To: windowAt(9)}}, LostUntil: func() int64 { return 0 },
+		Dependences: &Dependences{Graph: h.pass.Graph},
 	}
 	h.pass.State = h.state.Group(1)
 	require.NoError(h.t, h.pass.Run(h.t.Context(), h, &h.progress))
 }
 
-func TestOnlyAnAlertThatFiresForLackOfPointsIsListedInsteadOfPaged(t *testing.T) {
-	for expr, listed := range map[string]bool{
-		`absent_over_time(g[20s])`:                            true,
-		`absent_over_time(g[20s]) == 1`:                       true,
-		`max_over_time(g[10m]) unless max_over_time(g[20s])`:  true,
-		`(count(present_over_time(g[20s])) or vector(0)) < 1`: true,
-		`time() - max(timestamp(g)) > 20`:                     true,
-		`g > 1`:                                               false,
-		`g < 3`:                                               false,
-		`max(g) > 1`:                                          false,
-		`sum(g) < 3`:                                          false,
-		`count(g) > 0`:                                        false,
-		`count(g > 1) < 2`:                                    false,
-		`absent(g == 1)`:                                      false,
-		`sum(g) / count(g) > 1`:                               false,
+func TestOnlyAnAlertThatFiresForLackOfPointsIsHeld(t *testing.T) {
+	for expr, held := range map[string]bool{
+		`absent_over_time(g[20s])`:                                    true,
+		`absent_over_time(g[20s]) == 1`:                               true,
+		`max_over_time(g[10m]) unless max_over_time(g[20s])`:          true,
+		`(count(present_over_time(g[20s])) or vector(0)) < 1`:         true,
+		`time() - max(timestamp(g)) > 20`:                             true,
+		`count_over_time(g[1m]) / 6 < 0.9`:                            true,
+		`sum_over_time(g[1m]) < 0.7 * sum_over_time(g[1m] offset 1m)`: true,
+		`sum_over_time(g[1m]) / count_over_time(g[1m]) > 1`:           false,
+		`sum_over_time(g[1m]) > 1.5 * count_over_time(g[1m])`:         false,
+		`avg_over_time(g[1m]) < 3`:                                    false,
+		`g > 1`:                                                       false,
+		`g < 3`:                                                       false,
+		`max(g) > 1`:                                                  false,
+		`sum(g) < 3`:                                                  false,
+		`count(g) > 0`:                                                false,
+		`count(g > 1) < 2`:                                            false,
+		`absent(g == 1)`:                                              false,
+		`sum(g) / count(g) > 1`:                                       false,
 	} {
 		h := newHeldTenant(t, "{alert: A, for: 30s, labels: {team: a}, expr: '"+expr+"'}",
 			withGap(0, func() float64 { return 2 }))
 		h.runAfterOutage()
-		assert.Equal(t, listed, len(h.paged) == 0, expr)
-		if assert.Equal(t, listed, len(h.pass.Excused) > 0, expr) && listed {
-			assert.Equal(t, Unpaged{Alert: "A", Labels: model.FromStrings("team", "a")}, h.pass.Excused[0])
+		if assert.NotEmpty(t, h.paged, expr) {
+			assert.Equal(t, held, h.paged[0].Hole.Until != 0, expr)
 		}
 	}
 }
 
 // One selector of a random expression reads series with a gap. Each spell that Prometheus finds in the stored points
-// must page at its start. Or else it is listed, and is in breach then whatever values those series have.
+// must have paged by its start. Or else it is held, and the stored values do not prove it: it is in breach then with
+// other values too, or it is not once the gap is filled.
 func TestWhateverTheStoredValuesProvePagesDespiteAGap(t *testing.T) {
 	t.Parallel()
 	selector, listed := regexp.MustCompile(`\b[xy]\b`), 0
@@ -83,23 +102,36 @@ func TestWhateverTheStoredValuesProvePagesDespiteAGap(t *testing.T) {
 			return append(slices.Clone(others), withGap(0, value), withGap(2, value))
 		}
 		otherwise, _ := h.firingByPrometheus(draw(), 12)
-		truth, ok := h.firingByPrometheus(draw(), 12)
+		stored := draw()
+		var filled []map[string][]int64
+		for _, values := range [][]float64{{-1000}, {0}, {1000}, {1000, -1000}, {-1000, 1000}, {1, 2, 3, 4, 5, 6}} {
+			firing, _ := h.firingByPrometheus(withGapsFilled(stored, values), 12)
+			filled = append(filled, firing)
+		}
+		truth, ok := h.firingByPrometheus(stored, 12)
 		if !ok {
 			continue
 		}
 		h.runAfterOutage()
 		for key, windows := range truth {
 			for _, at := range windows {
-				pages := func(p rulestate.Transition) bool { return string(p.Labels) == key && p.FiredAt == at }
-				if slices.Contains(windows, at-scrapeEvery) || slices.ContainsFunc(h.paged, pages) {
+				var last rulestate.Transition
+				for _, p := range h.paged {
+					if string(p.Labels) == key && p.Window <= at {
+						last = p
+					}
+				}
+				require.True(t, last.Firing(), "seed %d: %s is neither paged nor held", seed, expr)
+				if slices.Contains(windows, at-scrapeEvery) || last.Hole.Until == 0 {
 					continue
 				}
 				listed++
-				require.NotEmpty(t, h.pass.Excused, "seed %d: %s is neither paged nor listed", seed, expr)
-				require.Contains(t, otherwise[key], at, "seed %d: the values prove %s", seed, expr)
+				undoes := func(firing map[string][]int64) bool { return !slices.Contains(firing[key], at) }
+				require.True(t, !undoes(otherwise) || slices.ContainsFunc(filled, undoes),
+					"seed %d: the values prove %s", seed, expr)
 			}
 		}
 	}
-	t.Log("spells that were listed:", listed)
+	t.Log("spells that were held:", listed)
 	require.Positive(t, listed)
 }

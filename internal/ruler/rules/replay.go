@@ -268,6 +268,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	maps.Copy(alerts, from.alerts)
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
+	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule}
 	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
@@ -281,10 +282,12 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 			continue
 		}
 		breaches, err := e.breaches(ctx, vector, e.window(i))
+		if err == nil {
+			breaches, err = holes.judge(ctx, e.window(i), breaches, alerts)
+		}
 		if err != nil {
 			return err
 		}
-		e.excuseDropped(e.window(i), breaches, alerts)
 		found := e.advance(alerts, breaches, e.window(i))
 		found = slices.DeleteFunc(found, func(t rulestate.Transition) bool { return !committed.IsNews(t) || !e.certain(t) })
 		if err := e.annotate(ctx, found, vector, e.window(i)); err != nil {
@@ -311,7 +314,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 // commit logs as many of the transitions as there is room for.
 func (e *replay) commit(ctx context.Context, op rulestate.Early) error {
 	for i, t := range op.Transitions {
-		op.Transitions[i].Annotations = withGivenUpNote(t.Annotations, givenUpNote(e.Outlook.GivenUp, t.Alert))
+		op.Transitions[i].Annotations = withGivenUpNote(withHeldNote(t.Alert), givenUpNote(e.Outlook.GivenUp, t.Alert))
 	}
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, e.State.Rule(e.rule.Key))
@@ -359,7 +362,7 @@ func (e *replay) breaches(ctx context.Context, vector promql.Vector, window int6
 	return unannotated.breaches(ctx, vector, &expander{store: e.store, external: e.External, at: window})
 }
 
-// advance moves the alerts on by one window, and returns those that start or stop firing.
+// advance moves the alerts on by one window, and returns those that start or stop firing, or being held.
 func (e *replay) advance(alerts, breaches map[string]rulestate.Alert, window int64) []rulestate.Transition {
 	change := e.rule.transition(breaches, rulestate.Rule{Alerts: alerts}, &output{at: window})
 	var found []rulestate.Transition
@@ -370,7 +373,7 @@ func (e *replay) advance(alerts, breaches map[string]rulestate.Alert, window int
 		delete(alerts, string(ls))
 	}
 	for _, a := range change.Put {
-		if a.Firing() && !alerts[string(a.Labels)].Firing() {
+		if old := alerts[string(a.Labels)]; a.Firing() && (!old.Firing() || old.Hole != a.Hole) {
 			found = append(found, rulestate.Transition{Alert: a, Window: window})
 		}
 		alerts[string(a.Labels)] = a

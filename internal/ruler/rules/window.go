@@ -82,11 +82,7 @@ type Window struct {
 	external External
 	expiry   Expiry
 	givenUp  []watermark.Wait
-	outages  []watermark.Span
-	excused  []Unpaged
-	// batched is the last rule that took its result from the batch, and batchedLagging has its dropped series.
-	batched        *Rule
-	batchedLagging []query.LaggingSeries
+	holes    Holes
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -364,7 +360,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if err != nil {
 		return rulestate.Change{}, err
 	}
-	if err := w.excuseDropped(ctx, store, r, breaches, before); err != nil {
+	if breaches, err = w.judgeHoles(ctx, store, r, breaches, before); err != nil {
 		return rulestate.Change{}, err
 	}
 	w.noteGivenUp(r, breaches, before)
@@ -400,12 +396,11 @@ func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector pr
 func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	if !w.filled && w.batch.results[r] == nil {
 		w.filled = true
-		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), w.askForDropped(w.batch.last)); err != nil {
+		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), nil); err != nil {
 			return nil, err
 		}
 	}
-	if vector, from := w.batch.takeWindow(r, w.group, w.state.Next); from != nil {
-		w.batched, w.batchedLagging = r, from.lagging
+	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
 		return vector, nil
 	}
 	if w.policy == LeaveGaps {

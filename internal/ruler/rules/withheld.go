@@ -31,7 +31,7 @@ func (e *EarlyPass) Withheld(progress *EarlyProgress) (all []Unpaged) {
 		if p := progress.rules[r.Key]; p != nil && p.status.Through != 0 {
 			all = append(all, p.withheld...)
 		} else {
-			all = append(all, Unpaged{Alert: r.Name, Labels: r.routeOf(nil), Due: true})
+			all = append(all, Unpaged{Alert: r.Name, Labels: r.RouteOf(nil), Due: true})
 		}
 	}
 	return all
@@ -50,7 +50,7 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 	lasting := e.lastingMarks()
 	for key, window := range e.lingering {
 		if !paged[key] && window+e.Wait >= lasting.of(model.Labels(key)) {
-			routes[string(e.rule.routeOf(model.Labels(key)))] = true
+			routes[string(e.rule.RouteOf(model.Labels(key)))] = true
 		}
 	}
 	for _, route := range slices.Sorted(maps.Keys(routes))[:min(len(routes), maxRoutes)] {
@@ -58,7 +58,7 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 	}
 	if len(all) == 0 && lasting.least() < e.outlook.Limit {
 		// Nothing shows what an awaited series would have been recorded as.
-		return []Unpaged{{Alert: e.rule.Name, Labels: e.rule.routeOf(nil), Due: e.outlook.Recorded != 0}}
+		return []Unpaged{{Alert: e.rule.Name, Labels: e.rule.RouteOf(nil), Due: e.outlook.Recorded != 0}}
 	}
 	return all
 }
@@ -94,9 +94,9 @@ func (e *replay) pagedBefore() map[string]bool {
 	return paged
 }
 
-// routeOf returns the labels that the rule has given an alert, or with nil those that it gives every alert.
+// RouteOf returns the labels that the rule has given an alert, or with nil those that it gives every alert.
 // A label that changes with the value is left out.
-func (r *Rule) routeOf(alert model.Labels) (route model.Labels) {
+func (r *Rule) RouteOf(alert model.Labels) (route model.Labels) {
 	for _, f := range r.labels {
 		value := r.Labels.Get(f.name)
 		if strings.Contains(value, "{{") {

@@ -87,6 +87,7 @@ type Op struct {
 	//	*Op_Release
 	//	*Op_Report
 	//	*Op_Turn
+	//	*Op_Outages
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -273,6 +274,15 @@ func (x *Op) GetTurn() *Turn {
 	return nil
 }
 
+func (x *Op) GetOutages() *Outages {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Outages); ok {
+			return x.Outages
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -341,6 +351,10 @@ type Op_Turn struct {
 	Turn *Turn `protobuf:"bytes,27,opt,name=turn,proto3,oneof"`
 }
 
+type Op_Outages struct {
+	Outages *Outages `protobuf:"bytes,28,opt,name=outages,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -372,6 +386,8 @@ func (*Op_Release) isOp_Op() {}
 func (*Op_Report) isOp_Op() {}
 
 func (*Op_Turn) isOp_Op() {}
+
+func (*Op_Outages) isOp_Op() {}
 
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
@@ -1114,7 +1130,9 @@ type Alert struct {
 	FiredAt     int64                  `protobuf:"varint,5,opt,name=fired_at,json=firedAt,proto3" json:"fired_at,omitempty"`
 	KeptSince   int64                  `protobuf:"varint,6,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
 	// The alert's open page. Only a snapshot has it.
-	Page          uint64 `protobuf:"varint,7,opt,name=page,proto3" json:"page,omitempty"`
+	Page uint64 `protobuf:"varint,7,opt,name=page,proto3" json:"page,omitempty"`
+	// From cluster version 9.
+	Hole          *Hole `protobuf:"bytes,24,opt,name=hole,proto3" json:"hole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1216,171 @@ func (x *Alert) GetPage() uint64 {
 	return 0
 }
 
+func (x *Alert) GetHole() *Hole {
+	if x != nil {
+		return x.Hole
+	}
+	return nil
+}
+
+// A Hole holds the page of an alert that may fire for points which are missing through Tidemark's fault.
+type Hole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Until         int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
+	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hole) Reset() {
+	*x = Hole{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hole) ProtoMessage() {}
+
+func (x *Hole) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
+func (*Hole) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Hole) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Hole) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// Outages replace those that a lane knows of. It needs cluster version 9.
+type Outages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outages) Reset() {
+	*x = Outages{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outages) ProtoMessage() {}
+
+func (x *Outages) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outages.ProtoReflect.Descriptor instead.
+func (*Outages) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Outages) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Outages) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Span) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Span) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Early records that alerts start or stop firing in windows that their group has yet to evaluate.
 type Early struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1214,7 +1397,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1409,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1422,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Early) GetGroup() uint64 {
@@ -1294,7 +1477,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1489,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1502,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transition) GetAlert() *Alert {
@@ -1348,7 +1531,7 @@ type RecordAhead struct {
 
 func (x *RecordAhead) Reset() {
 	*x = RecordAhead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1543,7 @@ func (x *RecordAhead) String() string {
 func (*RecordAhead) ProtoMessage() {}
 
 func (x *RecordAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1556,7 @@ func (x *RecordAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
 func (*RecordAhead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordAhead) GetGroup() uint64 {
@@ -1408,7 +1591,7 @@ type Ahead struct {
 
 func (x *Ahead) Reset() {
 	*x = Ahead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1603,7 @@ func (x *Ahead) String() string {
 func (*Ahead) ProtoMessage() {}
 
 func (x *Ahead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1616,7 @@ func (x *Ahead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
 func (*Ahead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ahead) GetRevision() uint64 {
@@ -1472,7 +1655,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1667,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1680,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -1549,7 +1732,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1744,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1757,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -1622,7 +1805,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1817,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1830,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -1710,7 +1893,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1905,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1918,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stamp) GetTenant() string {
@@ -1765,7 +1948,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1960,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1973,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Asker) GetTenant() string {
@@ -1832,7 +2015,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2027,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2040,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -1887,7 +2070,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2082,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2095,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -1962,7 +2145,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2157,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2170,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Discard) GetTenant() string {
@@ -2022,7 +2205,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2217,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2230,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recover) GetGroup() uint64 {
@@ -2075,7 +2258,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2270,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2283,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Release) GetTenant() string {
@@ -2117,7 +2300,7 @@ func (x *Release) GetPages() []uint64 {
 	return nil
 }
 
-// Report opens one page in the place of held pages that have ended. It needs cluster version 9.
+// Report opens one page in the place of held pages. It needs cluster version 9.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -2132,7 +2315,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2327,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2340,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetTenant() string {
@@ -2214,7 +2397,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2409,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2422,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Turn) GetTenant() string {
@@ -2288,7 +2471,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2483,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2496,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -2398,7 +2581,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2593,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2606,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -2450,7 +2633,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2645,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2658,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2507,7 +2690,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2702,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2715,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2589,14 +2772,15 @@ type Group struct {
 	Of    uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
 	Names []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// From cluster version 9.
-	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	DoubtedUntil  int64   `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	Outages       []*Span `protobuf:"bytes,25,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2792,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2805,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2729,6 +2913,13 @@ func (x *Group) GetDoubtedUntil() int64 {
 	return 0
 }
 
+func (x *Group) GetOutages() []*Span {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
 type Rule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2748,7 +2939,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2951,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2964,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2869,16 +3060,19 @@ type Page struct {
 	External []byte `protobuf:"bytes,11,opt,name=external,proto3" json:"external,omitempty"`
 	Stamped  bool   `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// The rest is from cluster version 9.
-	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
-	Held          bool  `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
-	Listed        bool  `protobuf:"varint,26,opt,name=listed,proto3" json:"listed,omitempty"`
+	DoubtedUntil  int64  `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	Held          bool   `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	Listed        bool   `protobuf:"varint,26,opt,name=listed,proto3" json:"listed,omitempty"`
+	Hole          *Hole  `protobuf:"bytes,27,opt,name=hole,proto3" json:"hole,omitempty"`
+	Report        uint64 `protobuf:"varint,28,opt,name=report,proto3" json:"report,omitempty"`
+	Awaits        uint32 `protobuf:"varint,29,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3084,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3097,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Page) GetTenant() string {
@@ -3011,6 +3205,27 @@ func (x *Page) GetListed() bool {
 	return false
 }
 
+func (x *Page) GetHole() *Hole {
+	if x != nil {
+		return x.Hole
+	}
+	return nil
+}
+
+func (x *Page) GetReport() uint64 {
+	if x != nil {
+		return x.Report
+	}
+	return 0
+}
+
+func (x *Page) GetAwaits() uint32 {
+	if x != nil {
+		return x.Awaits
+	}
+	return 0
+}
+
 type Delivery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	To       uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -3024,7 +3239,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3251,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3264,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -3086,7 +3301,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xf7\x06\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xb0\a\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -3104,7 +3319,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\arecover\x18\x18 \x01(\v2\x1b.tidemark.rulestate.RecoverH\x00R\arecover\x127\n" +
 	"\arelease\x18\x19 \x01(\v2\x1b.tidemark.rulestate.ReleaseH\x00R\arelease\x124\n" +
 	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06report\x12.\n" +
-	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turnB\x04\n" +
+	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turn\x127\n" +
+	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutagesB\x04\n" +
 	"\x02op\"\xf2\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
@@ -3168,7 +3384,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aearlier\x18\a \x03(\v2\x17.tidemark.rulestate.GapR\aearlier\x12\x16\n" +
 	"\x06failed\x18\b \x01(\x03R\x06failed\x12\x16\n" +
 	"\x06metric\x18\t \x01(\fR\x06metric\x12\x16\n" +
-	"\x06result\x18\f \x01(\x03R\x06result\"\xc2\x01\n" +
+	"\x06result\x18\f \x01(\x03R\x06result\"\xf0\x01\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12\x14\n" +
@@ -3177,7 +3393,17 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bfired_at\x18\x05 \x01(\x03R\afiredAt\x12\x1d\n" +
 	"\n" +
 	"kept_since\x18\x06 \x01(\x03R\tkeptSince\x12\x12\n" +
-	"\x04page\x18\a \x01(\x04R\x04page\"\xc5\x01\n" +
+	"\x04page\x18\a \x01(\x04R\x04page\x12,\n" +
+	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\"0\n" +
+	"\x04Hole\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"O\n" +
+	"\aOutages\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12.\n" +
+	"\x05spans\x18\x02 \x03(\v2\x18.tidemark.rulestate.SpanR\x05spans\"*\n" +
+	"\x04Span\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc5\x01\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -3280,7 +3506,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaa\x03\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xde\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -3296,7 +3522,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x0e\n" +
 	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
 	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
-	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\"\xed\x02\n" +
+	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x122\n" +
+	"\aoutages\x18\x19 \x03(\v2\x18.tidemark.rulestate.SpanR\aoutages\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -3309,7 +3536,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x125\n" +
-	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xa7\x03\n" +
+	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\x85\x04\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3328,7 +3555,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\astamped\x18\f \x01(\bR\astamped\x12#\n" +
 	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12\x16\n" +
-	"\x06listed\x18\x1a \x01(\bR\x06listed\"`\n" +
+	"\x06listed\x18\x1a \x01(\bR\x06listed\x12,\n" +
+	"\x04hole\x18\x1b \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\x12\x16\n" +
+	"\x06report\x18\x1c \x01(\x04R\x06report\x12\x16\n" +
+	"\x06awaits\x18\x1d \x01(\rR\x06awaits\"`\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
@@ -3347,7 +3577,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -3360,82 +3590,90 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Results)(nil),      // 8: tidemark.rulestate.Results
 	(*Gap)(nil),          // 9: tidemark.rulestate.Gap
 	(*Alert)(nil),        // 10: tidemark.rulestate.Alert
-	(*Early)(nil),        // 11: tidemark.rulestate.Early
-	(*Transition)(nil),   // 12: tidemark.rulestate.Transition
-	(*RecordAhead)(nil),  // 13: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),        // 14: tidemark.rulestate.Ahead
-	(*Rewind)(nil),       // 15: tidemark.rulestate.Rewind
-	(*Remove)(nil),       // 16: tidemark.rulestate.Remove
-	(*Deliver)(nil),      // 17: tidemark.rulestate.Deliver
-	(*Stamp)(nil),        // 18: tidemark.rulestate.Stamp
-	(*Asker)(nil),        // 19: tidemark.rulestate.Asker
-	(*Announce)(nil),     // 20: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 21: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 22: tidemark.rulestate.Discard
-	(*Recover)(nil),      // 23: tidemark.rulestate.Recover
-	(*Release)(nil),      // 24: tidemark.rulestate.Release
-	(*Report)(nil),       // 25: tidemark.rulestate.Report
-	(*Turn)(nil),         // 26: tidemark.rulestate.Turn
-	(*Snapshot)(nil),     // 27: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 28: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 29: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 30: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 31: tidemark.rulestate.Group
-	(*Rule)(nil),         // 32: tidemark.rulestate.Rule
-	(*Page)(nil),         // 33: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 34: tidemark.rulestate.Delivery
+	(*Hole)(nil),         // 11: tidemark.rulestate.Hole
+	(*Outages)(nil),      // 12: tidemark.rulestate.Outages
+	(*Span)(nil),         // 13: tidemark.rulestate.Span
+	(*Early)(nil),        // 14: tidemark.rulestate.Early
+	(*Transition)(nil),   // 15: tidemark.rulestate.Transition
+	(*RecordAhead)(nil),  // 16: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 17: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 18: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 19: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 20: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 21: tidemark.rulestate.Stamp
+	(*Asker)(nil),        // 22: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 23: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 24: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 25: tidemark.rulestate.Discard
+	(*Recover)(nil),      // 26: tidemark.rulestate.Recover
+	(*Release)(nil),      // 27: tidemark.rulestate.Release
+	(*Report)(nil),       // 28: tidemark.rulestate.Report
+	(*Turn)(nil),         // 29: tidemark.rulestate.Turn
+	(*Snapshot)(nil),     // 30: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 31: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 32: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 33: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 34: tidemark.rulestate.Group
+	(*Rule)(nil),         // 35: tidemark.rulestate.Rule
+	(*Page)(nil),         // 36: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 37: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
 	2,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
 	4,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
-	11, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	15, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	16, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	17, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	22, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	13, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
-	18, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	20, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	19, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	14, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
+	18, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	19, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	20, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	25, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	16, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	21, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	23, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	22, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
 	5,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
-	23, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
-	24, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
-	25, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
-	26, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
-	3,  // 17: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	7,  // 18: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 19: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
-	10, // 20: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	9,  // 21: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 22: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	9,  // 23: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	12, // 24: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	10, // 25: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	14, // 26: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	21, // 27: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	31, // 28: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	33, // 29: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	21, // 30: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	30, // 31: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	19, // 32: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	28, // 33: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	26, // 34: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	29, // 35: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 36: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	32, // 37: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	14, // 38: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 39: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	10, // 40: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	12, // 41: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	9,  // 42: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 43: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	34, // 44: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
+	27, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
+	28, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
+	29, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
+	12, // 17: tidemark.rulestate.Op.outages:type_name -> tidemark.rulestate.Outages
+	3,  // 18: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	7,  // 19: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 20: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	10, // 21: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	9,  // 22: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 23: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	9,  // 24: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	11, // 25: tidemark.rulestate.Alert.hole:type_name -> tidemark.rulestate.Hole
+	13, // 26: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
+	15, // 27: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	10, // 28: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	17, // 29: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	24, // 30: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	34, // 31: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	36, // 32: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	24, // 33: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	33, // 34: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	22, // 35: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	31, // 36: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	29, // 37: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	32, // 38: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 39: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	35, // 40: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	17, // 41: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 42: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	13, // 43: tidemark.rulestate.Group.outages:type_name -> tidemark.rulestate.Span
+	10, // 44: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	15, // 45: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	9,  // 46: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 47: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	37, // 48: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	11, // 49: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -3460,6 +3698,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Release)(nil),
 		(*Op_Report)(nil),
 		(*Op_Turn)(nil),
+		(*Op_Outages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3467,7 +3706,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

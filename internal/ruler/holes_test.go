@@ -1,0 +1,160 @@
+package ruler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// ordinaryRules are alerts as teams write them. Each fires for a host that has died, or for one that fails requests.
+var ordinaryRules = []string{
+	`{alert: A, expr: 'absent_over_time(requests{host="a"}[30s])'}`,
+	`{alert: A, expr: 'absent_over_time(requests{host="a"}[30s])', keep_firing_for: 5m}`,
+	`{alert: A, expr: 'absent_over_time(requests{host="a"}[30s] offset 4m)'}`,
+	`{alert: A, expr: 'count_over_time(requests[5m]) < 55', for: 30s}`,
+	`{alert: A, expr: 'sum by (host) (rate(requests[1m])) < 0.6'}`,
+	`{alert: A, expr: '(sum(rate(requests{host="a"}[30s])) or vector(0)) == 0'}`,
+	`{alert: A, expr: 'rate(requests[1m]) < 0.6 * rate(requests[1m] offset 3m)'}`,
+	`{alert: A, expr: 'time() - timestamp(requests) > 30'}`,
+	`{alert: A, expr: 'absent(host:requests:rate30s{host="a"})'}`,
+	`{alert: A, expr: 'avg_over_time(all:requests:rate30s[2m]) < 1.6'}`,
+	`{alert: B, expr: 'rate(errors[30s]) > 0.5'}`,
+	`{alert: B, expr: 'rate(errors[30s]) / rate(requests[30s]) > 0.5', for: 3m}`,
+	`{alert: B, expr: 'host:errors:rate30s / host:requests:rate30s > 0.5', for: 1m}`,
+}
+
+const ordinaryRecorders = `{name: r, interval: 10s, rules: [
+	{record: 'host:requests:rate30s', expr: 'sum by (host) (rate(requests[30s]))'},
+	{record: 'host:errors:rate30s', expr: 'sum by (host) (rate(errors[30s]))'},
+	{record: 'all:requests:rate30s', expr: 'sum(host:requests:rate30s) or vector(0)'}]}`
+
+// A holeStory has two SDKs, which export every five seconds. Their points from 600 s to holeEnd are missing. Host a
+// dies, or else fails its requests, from badFrom to badTo.
+type holeStory struct {
+	rule                    string
+	holeEnd, badFrom, badTo int
+	// lost says that a recovery made the hole, and held that a silent source holds the tenant after an outage.
+	lost, held, newLeader bool
+}
+
+// play returns what the Alertmanager hears. Without the hole, nothing happens to Tidemark.
+func (s holeStory) play(t *testing.T, withHole bool) (heard string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		for _, host := range []string{"a", "b"} {
+			requests, errors := 0.0, 0.0
+			for second := -300; second < 1900; second += 5 {
+				bad := host == "a" && s.badFrom <= second && second < s.badTo
+				if requests += 5; bad {
+					errors += 5
+				}
+				if (withHole && 600 <= second && second < s.holeEnd) || (bad && strings.Contains(s.rule, "alert: A")) {
+					continue
+				}
+				for name, value := range map[string]float64{"requests": requests, "errors": errors} {
+					ls := model.FromStrings("__name__", name, "host", host, "otel_scope_name", "s")
+					w.store(w.sent, ls, w.epoch+int64(second)*1000, value)
+				}
+			}
+		}
+		w.load(ordinaryRecorders, 1)
+		w.runTo(200)
+		w.load(`{name: g, interval: 10s, labels: {team: t}, rules: [`+s.rule+`]}`, 0)
+		heard = w.runTo(600)
+		switch {
+		case withHole && s.lost:
+			w.elect(0, 9, false)
+			w.elect(1, 9, false)
+			heard += w.runTo(s.holeEnd)
+			w.recovered[1].Store(time.Now().UnixMilli())
+			w.elect(0, 0, false)
+			w.elect(1, 1, false)
+		case withHole:
+			w.fail("sender", true)
+			heard += w.runTo(s.holeEnd + 20)
+			w.fail("source", s.held)
+			w.fail("only silent series", s.held)
+			if s.held {
+				heard += w.runTo(s.holeEnd + 400)
+			}
+			if s.newLeader {
+				w.elect(0, 2, false)
+			}
+			w.fail("sender", false)
+		}
+		heard += w.runTo(1800)
+	})
+	return heard
+}
+
+// The oracle is the same story without the hole. No page is added to it, and no alert ends early. A page that it has is
+// sent if its breach outlasts the doubt, and is named in a report of its team's otherwise.
+func TestAHoleAddsNoPageAndLosesNone(t *testing.T) {
+	t.Parallel()
+	fires := regexp.MustCompile(`(?m)^a: [AB]{.*} fires`)
+	for seed := range *histories * uint64(len(ordinaryRules)) / 4 {
+		r := rand.New(rand.NewPCG(seed, 0))
+		s := holeStory{
+			rule: ordinaryRules[seed%uint64(len(ordinaryRules))], holeEnd: 640 + 5*r.IntN(40),
+			lost: r.IntN(3) == 0, held: r.IntN(3) == 0, newLeader: r.IntN(2) == 0,
+		}
+		// A breach that lies wholly in the hole leaves no trace.
+		switch s.badFrom = 400 + r.IntN(600); r.IntN(3) {
+		case 0:
+			s.badTo = max(s.badFrom, s.holeEnd) + 240
+		case 1:
+			s.badTo = 2000
+		}
+		truth, heard := s.play(t, false), s.play(t, true)
+		story := fmt.Sprintf("seed %d: %+v\n%s", seed, s, heard)
+		want, got := fires.FindAllString(truth, -1), fires.FindAllString(heard, -1)
+		require.Subset(t, want, got, "a false page in %s", story)
+		if !s.lost {
+			require.LessOrEqual(t, len(got), len(want), "a page is repeated in %s", story)
+		}
+		if len(got) < len(want) {
+			require.NotRegexp(t, `[AB]{.*} fires .*\n$`, rulePages(truth), "a lasting breach is not paged in %s", story)
+			require.Regexp(t, `(Gap|Recovered){.*team="t".*} fires`, heard, "a page is lost in %s", story)
+		}
+		reports := regexp.MustCompile(`(Gap|Recovered){.*} fires`).FindAllString(heard, -1)
+		require.Len(t, regexp.MustCompile(`(Gap|Recovered){.*} resolved`).FindAllString(heard, -1), len(reports), story)
+	}
+}
+
+// The host dies at 700 s, just after a loss. The report fires from then until the page takes over.
+func TestAReportStandsForAHeldPageUntilThatIsSent(t *testing.T) {
+	s := holeStory{rule: `{alert: A, expr: 'count_over_time(requests{host="a"}[10m]) < 100 or absent(requests{host="a"})'}`}
+	s.holeEnd, s.badFrom, s.badTo, s.lost = 660, 700, 2000, true
+	heard := s.play(t, true)
+	assert.Regexp(t, recoveredAlert+`{host="a", .*team="t", tidemark_alert="A"} fires`, heard)
+	assert.Regexp(t, recoveredAlert+`{.*} resolved`, heard)
+	assert.Regexp(t, `A{host="a", team="t"} fires`, heard)
+}
+
+// No window of the group is due during the hold, and its leader changes before the next.
+func TestAGroupWithALongIntervalKnowsOfAnOutageBetweenItsWindows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.load(`{name: g, interval: 10m, rules: [{alert: Few, expr: 'count_over_time(load[10m]) < 580'}]}`, 0)
+		w.runTo(700)
+		from := int(w.nodes[0].replicas[0].state.Group(1).Next-w.epoch)/1000 + 60
+		w.runTo(from)
+		w.send(fmt.Sprintf(`load{otel_scope_name="s"} %d-%d=1 %d-4000=1`, from-700, from, from+50))
+		w.fail("sender", true)
+		w.runTo(from + 140)
+		w.fail("sender", false)
+		w.elect(0, 2, false)
+		pages := w.runTo(from + 1300)
+		assert.NotContains(t, pages, "Few{")
+		assert.Contains(t, pages, gapAlert)
+	})
+}

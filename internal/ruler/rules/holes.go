@@ -1,0 +1,226 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A hole is a time in which points are missing for good, through Tidemark's fault: a recovery has lost them, or an
+// OpenTelemetry SDK dropped them while Tidemark was out of reach.
+//
+// An alert that may fire because it reads a hole still fires, but has a rulestate.Hole, which holds its page. That is
+// cleared in the first window that is in breach without reading one. An alert does not end for an SDK's hole.
+
+// heldAnnotation tells whoever looks at a firing alert why it has not paged.
+const heldAnnotation = "tidemark_held"
+
+// Holes is what a lane knows of its tenant's holes.
+type Holes struct {
+	// Outages are when Tidemark may have failed requests, in order.
+	Outages []watermark.Span
+	// LostUntil returns the time up to which a recovery may have lost points, or 0. It heeds the answers so far.
+	LostUntil   func() int64
+	Dependences *Dependences
+}
+
+// Dependences remembers which selectors can start or end a lane's alerts by lacking points.
+type Dependences struct {
+	Graph *Graph
+	// Group returns one of the graph's groups, or nil.
+	Group func(id uint64) *Group
+	known map[ruleEffect][]dependence
+}
+
+type ruleEffect struct {
+	rule   *Rule
+	effect effect
+}
+
+func (d *Dependences) of(r *Rule, e effect) []dependence {
+	found, ok := d.known[ruleEffect{r, e}]
+	if !ok {
+		groups := map[uint64]*Group{}
+		f := lackFinder{graph: d.Graph, group: func(id uint64) *Group {
+			if groups[id] == nil {
+				groups[id] = d.Group(id)
+			}
+			return groups[id]
+		}}
+		f.walkRule(r, e, dependence{})
+		if found = f.found; d.known == nil {
+			d.known = map[ruleEffect][]dependence{}
+		}
+		d.known[ruleEffect{r, e}] = found
+	}
+	return found
+}
+
+// A holeJudge judges one rule's alerts, in windows whose results have already been read.
+type holeJudge struct {
+	Holes
+	store Store
+	rule  *Rule
+	// gaps has what the SDKs have dropped, by selector and outage.
+	gaps map[gapQuery][]query.LaggingSeries
+}
+
+type gapQuery struct {
+	selector string
+	outage   watermark.Span
+}
+
+// judge adds to a window's breaches the alerts that a hole would end, and sets the Hole of all. It asks the store only
+// if an alert starts or ends while it reads an outage.
+func (j *holeJudge) judge(
+	ctx context.Context, window int64, breaches, before map[string]rulestate.Alert,
+) (map[string]rulestate.Alert, error) {
+	if j.LostUntil == nil { // The cluster still writes version 8.
+		return breaches, nil
+	}
+	// due says that an alert would page in this window.
+	due := func(old rulestate.Alert) bool {
+		if old.Firing() {
+			return old.Hole.Until != 0 && old.Hole.Until < window
+		}
+		return window-cmp.Or(old.ActiveAt, window) >= j.rule.For.Milliseconds()
+	}
+	for key, a := range breaches {
+		old := before[key]
+		if a.Hole = old.Hole; due(old) {
+			var err error
+			if a.Hole, err = j.holeThatStarts(ctx, window, a.Labels); err != nil {
+				return nil, err
+			}
+		}
+		breaches[key] = a
+	}
+	for _, key := range missing(before, breaches) {
+		a := before[string(key)]
+		if a.KeptSince != 0 || len(j.Outages) == 0 {
+			continue
+		}
+		// It has no effect for long on a range that is much longer, and must not keep the alert firing all that time.
+		until, err := j.readsGapUntil(ctx, window, key, absent, func(length, gap int64) int64 { return min(length, gap) })
+		if err != nil {
+			return nil, err
+		}
+		if until == 0 {
+			continue
+		}
+		if !a.Firing() && due(a) {
+			a.Hole.Until = window // Nothing shows that the breach has lasted.
+		}
+		if breaches == nil {
+			breaches = map[string]rulestate.Alert{}
+		}
+		breaches[string(key)] = a
+	}
+	return breaches, nil
+}
+
+// holeThatStarts returns the hole that may be why an alert is in breach, or none.
+func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
+	if lost := j.LostUntil(); lost != 0 {
+		for _, d := range j.Dependences.of(j.rule, present) {
+			if until := lost + (d.offset + d.length).Milliseconds(); window <= until {
+				h = rulestate.Hole{Until: max(h.Until, until), Lost: true}
+			}
+		}
+	}
+	if h.Until == 0 && len(j.Outages) > 0 {
+		h.Until, err = j.readsGapUntil(ctx, window, alert, present, func(length, _ int64) int64 { return length })
+	}
+	return h, err
+}
+
+// readsGapUntil returns the last window in which an SDK's gap may have the effect that it may have on an alert now, or
+// 0. lasts says for how long after a gap that goes on, given the lengths of the range and of the gap.
+func (j *holeJudge) readsGapUntil(
+	ctx context.Context, window int64, alert model.Labels, e effect, lasts func(length, gap int64) int64,
+) (until int64, _ error) {
+	for _, d := range j.Dependences.of(j.rule, e) {
+		// through returns the last window that a gap affects, if it affects this one.
+		through := func(gap watermark.Span) int64 {
+			offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
+			last := gap.To + offset + lasts(d.length.Milliseconds(), gap.To-gap.From)
+			if gap.From+tolerated > min(gap.To+1, window-offset+1) || window > last {
+				return 0
+			}
+			return last
+		}
+		for _, outage := range j.Outages {
+			if through(outage.WidestGap()) == 0 {
+				continue
+			}
+			series, err := j.dropped(ctx, gapQuery{d.selector, outage}, window)
+			if err != nil {
+				return 0, err
+			}
+			for _, s := range series {
+				for _, gap := range s.Dropped {
+					if last := through(gap); last > until && d.kept.agree(s.Labels, alert) {
+						until = last
+					}
+				}
+			}
+		}
+	}
+	return until, nil
+}
+
+// dropped returns the series that have a gap. If the query is beyond a limit there are none, so the alert pages.
+func (j *holeJudge) dropped(ctx context.Context, q gapQuery, window int64) ([]query.LaggingSeries, error) {
+	if series, known := j.gaps[q]; known {
+		return series, nil
+	}
+	expr, err := query.Prepare("count(" + q.selector + ")")
+	if err != nil {
+		return nil, nil
+	}
+	outlook := watermark.AskForDropped(q.outage)
+	_, series, err := j.store.QueryRange(ctx, RangeQuery{Expr: expr, First: window, Last: window, Step: 1, Outlook: outlook})
+	if err != nil && !isFault(err) {
+		return nil, err
+	}
+	if j.gaps == nil {
+		j.gaps = map[gapQuery][]query.LaggingSeries{}
+	}
+	j.gaps[q] = series
+	return series, nil
+}
+
+// withHeldNote returns an alert's annotations, which say so if its page is held.
+func withHeldNote(a rulestate.Alert) model.Labels {
+	if a.Hole.Until == 0 {
+		return a.Annotations
+	}
+	note := fmt.Sprintf("This may be due to points that are missing through Tidemark's fault. "+
+		"It pages if it still fires after %s.", time.UnixMilli(a.Hole.Until).UTC().Format(time.RFC3339))
+	return model.FromPrometheus(labels.NewBuilder(a.Annotations.Prometheus()).Set(heldAnnotation, note).Labels())
+}
+
+// SetHoles tells the window of its tenant's holes.
+func (w *Window) SetHoles(h Holes) { w.holes = h }
+
+func (w *Window) judgeHoles(
+	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
+) (map[string]rulestate.Alert, error) {
+	j := holeJudge{Holes: w.holes, store: store, rule: r}
+	breaches, err := j.judge(ctx, w.state.Next, breaches, before.Alerts)
+	for key, a := range breaches {
+		if a.Hole.Until != 0 {
+			a.Annotations = withHeldNote(a)
+			breaches[key] = a
+		}
+	}
+	return breaches, err
+}
