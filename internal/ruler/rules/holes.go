@@ -152,7 +152,7 @@ func (j *holeJudge) readsGapUntil(
 		through := func(gap watermark.Span) int64 {
 			offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
 			last := gap.To + offset + lasts(d.length.Milliseconds(), gap.To-gap.From)
-			if gap.From+tolerated > min(gap.To+1, window-offset+1) || window > last {
+			if gap.From+tolerated > min(gap.To+1, window-offset) || window > last {
 				return 0
 			}
 			return last
