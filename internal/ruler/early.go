@@ -105,7 +105,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
-	work.restedAt = now + earlyRest*(now-began)
+	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
 	work.retryAt = 0
 	if work.progress.Waiting() {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
@@ -123,6 +123,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !q.Outlook.AsksForLagging() {
+		defer func(began time.Duration) { s.askedForGaps += s.cfg.Clock.Mono() - began }(s.cfg.Clock.Mono())
 	}
 	options.CompleteBeyond = q.CompleteBeyond
 	s.metrics.earlyEvaluations.Inc()

@@ -170,6 +170,21 @@ func TestASecondSilentSourcePagesAnewAndOnce(t *testing.T) {
 	})
 }
 
+// The silent host breaches from 150 s to 170 s. The other does from 300 s, which no late point can undo.
+func TestASpellThatAnInevitablePageHasOvertakenIsReportedAndLeavesThatFiring(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Full, expr: max(disk) > 5, labels: {team: t}}`)
+		w.send(`disk{host="a"} 0-300=1 300-2000=9` + "\n" + `disk{host="b",late="yes"} 0-150=1 150-170=9 170-2000=1`)
+		require.Contains(t, w.runTo(400), `Full{team="t"} fires from 30`)
+		w.restart(0)
+		w.fail("sender", false)
+		pages := w.runTo(1000)
+		assert.NotContains(t, pages, "a: Full")
+		assert.Regexp(t, `TidemarkEarlierBreach{.*team="t".*} fires .*spells="\S+T00:02:3\dZ to \S+T00:02:5\dZ {[^{]*$`,
+			strings.Split(pages, "\n")[0])
+	})
+}
+
 // Host c ends at 130 s, and may have moved to the silent source.
 func TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

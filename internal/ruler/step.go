@@ -90,6 +90,8 @@ type step struct {
 	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
 	gapsAwaited []model.Partition
 	lostGaps    []catalog.DroppedGap
+	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
+	askedForGaps time.Duration
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
 }

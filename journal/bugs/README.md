@@ -83,7 +83,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L100: a mark that a growth had left behind vouched for a restored process](l100-a-mark-that-was-left-behind.md)
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
-- [L374: a long range over the points that a recovery has lost still pages **(open)**](l374-a-long-range-over-lost-points.md)
+- [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
 - [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
 - [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)

@@ -1,19 +1,17 @@
-# L374: a long range over the points that a recovery has lost still pages
+# L374: a long range over the points that a recovery had lost still paged
 
 Area: Joining, replacing and recovering
 
-## Known issue
-
-After `tidemark recover`, a rule whose range is longer than about a minute can page for the points that were lost. Silence such alerts before you recover.
+**Fixed.** After `tidemark recover`, a rule whose range was longer than about a minute, or that had an offset, could page for the points that were lost.
 
 ## The cause
 
 [A held page](../one-report-after-a-recovery.md) is released if it still fires 30 s after its group's first two windows. A longer range still covers the loss by then. One that fires only later, as with an `offset`, is not held at all, and lacks the annotation too. This is what [L56](l56-rules-page-for-lost-points.md) left.
 
-## Why it is not fixed
+## The fix
 
-Holding a whole group for its longest range missed true pages of its other rules. A doubt for each rule, over the times that it reads, would spare those. Such an alert would have to be listed while it still fires, and page if it outlasts the range. A report can list only spells that have ended, so far.
+An alert that can fire for lack of points [is held for as long as it reads the lost time](../pages-that-read-a-hole.md), and a report with its labels stands for it meanwhile. The other rules of its group are not held.
 
 ## The tests
 
-`TestALongRangeOverLostPointsDoesNotPage` is marked as failing.
+`TestALongRangeOverLostPointsDoesNotPage` was marked as failing. `TestAHoleAddsNoPageAndLosesNone` has ranges, offsets and recording rules, and demands the true pages too.

@@ -2,7 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-**Fixed in cluster version 9, for short ranges.** An absence that is over once its group has caught up is [listed in one report](../one-report-after-a-recovery.md). A range of over a minute can still page for lost points, which is [L374](l374-a-long-range-over-lost-points.md). The argument below allows only a page or silence, and overlooks that.
+**Fixed in cluster version 9, for short ranges.** An absence that is over once its group has caught up is [listed in one report](../one-report-after-a-recovery.md). A range of over a minute still paged for lost points, which was [L374](l374-a-long-range-over-lost-points.md). The argument below allows only a page or silence, and overlooks that.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 package rulestate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // While a tenant's watermark is held, the windows of a group wait, but the series of most alerts are complete.
@@ -17,6 +20,9 @@ type Transition struct {
 	// Alert is firing if the transition is a start. At an end, only its labels are set.
 	Alert
 	Window int64
+	// Hides spans the windows in which late points may yet show spells that have not paged. A page of such a spell would
+	// end the alert's later one, so it is held for a report. An Early gives only its end.
+	Hides watermark.Span
 }
 
 // Early records the transitions that one rule's alerts make in windows that the group has yet to evaluate.
@@ -71,7 +77,13 @@ func (r Rule) IsNews(t Transition) bool { return t.Window > r.Early[string(t.Lab
 // recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it at a time.
 func (s *State) recordEarly(g *Group, r *Rule, t Transition, at int64) {
 	key := string(t.Labels)
-	t.page = r.Early[key].page
+	before := r.Early[key]
+	if t.Hides.To == 0 {
+		t.Hides = before.Hides
+	} else {
+		t.Hides.From = cmp.Or(before.Hides.From, max(before.Window+1, g.Next))
+	}
+	t.page = before.page
 	if a, ok := r.Alerts[key]; ok && a.page != 0 {
 		t.page = a.page
 		a.page = 0
@@ -79,6 +91,14 @@ func (s *State) recordEarly(g *Group, r *Rule, t Transition, at int64) {
 	}
 	t.page = s.settlePage(g, r.Key, t.page, t.Alert, at)
 	r.Early[key] = t
+}
+
+// reportIfHidden takes an alert that ends in the group's last window.
+func (s *State) reportIfHidden(g *Group, r *Rule, a Alert) {
+	if hides := r.Early[string(a.Labels)].Hides; a.Firing() && hides.From <= a.FiredAt && g.Last <= hides.To {
+		a.Hole = Hole{Until: g.Last, Cause: Late}
+		s.outbox.resolve(g.Tenant, s.outbox.open(g, r.Key, a), g.Last)
+	}
 }
 
 // settlePage makes an alert's page, or 0 if it has none, agree with its state. It returns the page that is left open.

@@ -206,11 +206,11 @@ func (d *decoder) alert(m *rulestatepb.Alert) Alert {
 }
 
 func (t Transition) toProto() *rulestatepb.Transition {
-	return &rulestatepb.Transition{Alert: t.Alert.toProto(), Window: t.Window}
+	return &rulestatepb.Transition{Alert: t.Alert.toProto(), Window: t.Window, Hides: spanToProto(t.Hides)}
 }
 
 func (d *decoder) transition(m *rulestatepb.Transition) Transition {
-	return Transition{Alert: d.alert(m.Alert), Window: m.Window}
+	return Transition{Alert: d.alert(m.Alert), Window: m.Window, Hides: spanFromProto(m.Hides)}
 }
 
 func (d *decoder) labels(encoded []byte) model.Labels {

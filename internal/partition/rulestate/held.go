@@ -18,9 +18,20 @@ import (
 type Hole struct {
 	// Until is the last window that reads it, or 0 if there is none.
 	Until int64
-	// Lost says that a recovery has lost the points. Otherwise their senders dropped them in an outage.
-	Lost bool
+	Cause Cause
 }
+
+// A Cause says why points are missing.
+type Cause uint32
+
+const (
+	// Dropped points were given up by their senders, in an outage of Tidemark's.
+	Dropped Cause = iota
+	// Lost points were acknowledged before a recovery.
+	Lost
+	// Late points have come after all, and show a spell that a later page of its alert has overtaken. See Transition.
+	Late
+)
 
 // Outages replaces a lane's.
 type Outages struct {
@@ -137,16 +148,24 @@ func (h Hole) toProto() *rulestatepb.Hole {
 	if h == (Hole{}) {
 		return nil
 	}
-	return &rulestatepb.Hole{Until: h.Until, Lost: h.Lost}
+	return &rulestatepb.Hole{Until: h.Until, Cause: uint32(h.Cause)}
 }
 
-func holeFromProto(m *rulestatepb.Hole) Hole { return Hole{Until: m.GetUntil(), Lost: m.GetLost()} }
+func holeFromProto(m *rulestatepb.Hole) Hole {
+	return Hole{Until: m.GetUntil(), Cause: Cause(m.GetCause())}
+}
 
 func spanToProto(s watermark.Span) *rulestatepb.Span {
+	if s == (watermark.Span{}) {
+		return nil
+	}
+
 	return &rulestatepb.Span{From: s.From, To: s.To}
 }
 
-func spanFromProto(m *rulestatepb.Span) watermark.Span { return watermark.Span{From: m.From, To: m.To} }
+func spanFromProto(m *rulestatepb.Span) watermark.Span {
+	return watermark.Span{From: m.GetFrom(), To: m.GetTo()}
+}
 
 func (o Outages) toProto() *rulestatepb.Op {
 	m := &rulestatepb.Outages{Group: o.Group, Spans: codec.Convert(o.Spans, spanToProto)}

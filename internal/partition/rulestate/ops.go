@@ -178,6 +178,7 @@ func (s *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
 	maps.Copy(alerts, old)
 	for _, ls := range c.Drop {
 		s.outbox.resolve(g.Tenant, alerts[string(ls)].page, g.Last)
+		s.reportIfHidden(g, r, alerts[string(ls)])
 		delete(alerts, string(ls))
 	}
 	for _, a := range c.Put {

@@ -17,8 +17,6 @@ import (
 // is itself a page, and is delivered as surely. See rulestate.Report.
 
 const (
-	recoveredAlert = "TidemarkRecovered"
-	gapAlert       = "TidemarkOutageGap"
 	// gathering is how long a report waits for more pages, and for those that are about to be sent after all.
 	gathering = 5 * time.Second
 	// A report waits for the groups that have yet to catch up, but not for longer than this, nor once the pages take so
@@ -30,6 +28,15 @@ const (
 	// maxListBytes bounds each of a report's lists.
 	maxListBytes = 8 << 10
 )
+
+// reportKinds have the name and the summary of a report.
+var reportKinds = map[rulestate.Cause]struct{ name, summary string }{
+	rulestate.Dropped: {"TidemarkOutageGap", "Some OpenTelemetry series have no points for a time in which Tidemark " +
+		"was out of reach. These alerts may be due to that, and have not paged"},
+	rulestate.Lost: {"TidemarkRecovered", "Tidemark was recovered from a loss. These alerts may be new, have paged " +
+		"already, or be due to lost points, and are not sent"},
+	rulestate.Late: {"TidemarkEarlierBreach", "These alerts have paged, and late data shows that they also fired before"},
+}
 
 // hasPassedRecovery reports whether a lane has evaluated all its windows from before a page's recovery.
 func (d *Dispatcher) hasPassedRecovery(lane *rulestate.Group, page *rulestate.Page) bool {
@@ -99,25 +106,28 @@ func (d *Dispatcher) dueReports(tenant string, t *reportTimer, pages []*rulestat
 	if wouldGrow && waited < longestUnreported && bytes < maxUnreportedBytes {
 		return nil
 	}
-	type kind struct{ name, route string }
+	type kind struct {
+		cause rulestate.Cause
+		route string
+	}
 	var kinds []kind
 	listed := map[kind][]*rulestate.Page{}
 	for _, page := range due {
-		k := kind{gapAlert, string(d.Route(page))}
-		if page.DoubtedUntil != 0 || page.Hole.Lost {
-			k.name = recoveredAlert
+		k := kind{page.Hole.Cause, string(d.Route(page))}
+		if page.DoubtedUntil != 0 {
+			k.cause = rulestate.Lost
 		}
 		if listed[k] = append(listed[k], page); len(listed[k]) == 1 {
 			kinds = append(kinds, k)
 		}
 	}
 	for _, k := range kinds {
-		reports = append(reports, d.reportOf(tenant, k.name, listed[k]))
+		reports = append(reports, d.reportOf(tenant, k.cause, listed[k]))
 	}
 	return reports
 }
 
-func (d *Dispatcher) reportOf(tenant, name string, pages []*rulestate.Page) rulestate.Report {
+func (d *Dispatcher) reportOf(tenant string, cause rulestate.Cause, pages []*rulestate.Page) rulestate.Report {
 	now := d.latestTime()
 	report := rulestate.Report{Tenant: tenant, StartsAt: now - rulestate.LeastReported, EndsAt: now}
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
@@ -139,19 +149,13 @@ func (d *Dispatcher) reportOf(tenant, name string, pages []*rulestate.Page) rule
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		names, counted = append(names, name), append(counted, fmt.Sprintf("%s (%d)", name, counts[name]))
 	}
-	ls := labels.NewBuilder(labels.FromMap(shared)).Set(labels.AlertName, name)
+	ls := labels.NewBuilder(labels.FromMap(shared)).Set(labels.AlertName, reportKinds[cause].name)
 	ls.Set(model.StandsForLabel, shared[labels.AlertName])
 	// Each report has labels of its own, or a destination would keep only the last list.
 	ls.Set("report", fmt.Sprintf("%d-%d-%d", d.Partition, now, pages[0].ID))
-	summary := "Some OpenTelemetry series have no points for a time in which Tidemark was out of reach. " +
-		"These alerts may be due to that, and have not paged"
-	if name == recoveredAlert {
-		summary = "Tidemark was recovered from a loss. These alerts may be new, have paged already, " +
-			"or be due to lost points, and are not sent"
-	}
 	report.Labels = model.FromPrometheus(ls.Labels())
 	report.Annotations = model.FromStrings(
-		"summary", fmt.Sprintf("%s: %s.", summary, shortList(counted, ", ")),
+		"summary", fmt.Sprintf("%s: %s.", reportKinds[cause].summary, shortList(counted, ", ")),
 		"not_paged", shortList(names, ", "),
 		"spells", shortList(spells, "\n"),
 		"remedy", `Look for any that you did not know of. The series ALERTS{alertstate="firing"} has them all. `+

@@ -32,6 +32,9 @@ type Holes struct {
 	Dependences *Dependences
 }
 
+// areKept is false while the cluster writes version 8, whose log has no place for a hole.
+func (h Holes) areKept() bool { return h.LostUntil != nil }
+
 // Dependences remembers which selectors can start or end a lane's alerts by lacking points.
 type Dependences struct {
 	Graph *Graph
@@ -69,6 +72,8 @@ type holeJudge struct {
 	Holes
 	store Store
 	rule  *Rule
+	// early has the transitions that have been judged already.
+	early map[string]rulestate.Transition
 	// gaps has what the SDKs have dropped, by selector and outage.
 	gaps map[gapQuery][]query.LaggingSeries
 }
@@ -83,7 +88,7 @@ type gapQuery struct {
 func (j *holeJudge) judge(
 	ctx context.Context, window int64, breaches, before map[string]rulestate.Alert,
 ) (map[string]rulestate.Alert, error) {
-	if j.LostUntil == nil { // The cluster still writes version 8.
+	if !j.areKept() {
 		return breaches, nil
 	}
 	// due says that an alert would page in this window.
@@ -95,7 +100,10 @@ func (j *holeJudge) judge(
 	}
 	for key, a := range breaches {
 		old := before[key]
-		if a.Hole = old.Hole; due(old) {
+		a.Hole = old.Hole
+		if t := j.early[key]; t.Window == window && t.Firing() {
+			a.Hole = t.Hole
+		} else if due(old) {
 			var err error
 			if a.Hole, err = j.holeThatStarts(ctx, window, a.Labels); err != nil {
 				return nil, err
@@ -104,8 +112,8 @@ func (j *holeJudge) judge(
 		breaches[key] = a
 	}
 	for _, key := range missing(before, breaches) {
-		a := before[string(key)]
-		if a.KeptSince != 0 || len(j.Outages) == 0 {
+		a, t := before[string(key)], j.early[string(key)]
+		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 || len(j.Outages) == 0 {
 			continue
 		}
 		// It has no effect for long on a range that is much longer, and must not keep the alert firing all that time.
@@ -132,7 +140,7 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 	if lost := j.LostUntil(); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
 			if until := lost + (d.offset + d.length).Milliseconds(); window <= until {
-				h = rulestate.Hole{Until: max(h.Until, until), Lost: true}
+				h = rulestate.Hole{Until: max(h.Until, until), Cause: rulestate.Lost}
 			}
 		}
 	}
@@ -214,7 +222,7 @@ func (w *Window) SetHoles(h Holes) { w.holes = h }
 func (w *Window) judgeHoles(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) (map[string]rulestate.Alert, error) {
-	j := holeJudge{Holes: w.holes, store: store, rule: r}
+	j := holeJudge{Holes: w.holes, store: store, rule: r, early: before.Early}
 	breaches, err := j.judge(ctx, w.state.Next, breaches, before.Alerts)
 	for key, a := range breaches {
 		if a.Hole.Until != 0 {

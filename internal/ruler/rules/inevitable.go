@@ -83,12 +83,15 @@ func (n *inevitability) advance(
 		n.since[key] = cmp.Or(before[key], window)
 		a.ActiveAt, a.FiredAt, a.Hole = n.since[key], window, breaches[key].Hole
 		t := rulestate.Transition{Alert: a, Window: window}
+		if n.Holes.areKept() {
+			t.Hides.To = window
+		}
 		if window-a.ActiveAt >= n.rule.For.Milliseconds() && n.State.Rule(n.rule.Key).IsNews(t) {
 			n.paged[key] = true
 			found = append(found, t)
 		}
 	}
-	// A page hides all of its alert's earlier spells, so those that have come by now must go first.
+	// A page leaves its alert's earlier spells to a report, so those that have come by now must go first.
 	if len(found) > 0 && n.resumed {
 		return nil, errOldBase
 	}

@@ -1227,7 +1227,7 @@ func (x *Alert) GetHole() *Hole {
 type Hole struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Until         int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
-	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Cause         uint32                 `protobuf:"varint,2,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,11 +1269,11 @@ func (x *Hole) GetUntil() int64 {
 	return 0
 }
 
-func (x *Hole) GetLost() bool {
+func (x *Hole) GetCause() uint32 {
 	if x != nil {
-		return x.Lost
+		return x.Cause
 	}
-	return false
+	return 0
 }
 
 // Outages replace those that a lane knows of. It needs cluster version 9.
@@ -1468,9 +1468,11 @@ func (x *Early) GetWithdraws() bool {
 }
 
 type Transition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alert         *Alert                 `protobuf:"bytes,1,opt,name=alert,proto3" json:"alert,omitempty"`
-	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Alert  *Alert                 `protobuf:"bytes,1,opt,name=alert,proto3" json:"alert,omitempty"`
+	Window int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	// From cluster version 9.
+	Hides         *Span `protobuf:"bytes,24,opt,name=hides,proto3" json:"hides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1519,13 @@ func (x *Transition) GetWindow() int64 {
 		return x.Window
 	}
 	return 0
+}
+
+func (x *Transition) GetHides() *Span {
+	if x != nil {
+		return x.Hides
+	}
+	return nil
 }
 
 // RecordAhead precedes the writing of points for windows that a group has yet to evaluate. It needs cluster version 3.
@@ -3394,10 +3403,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"kept_since\x18\x06 \x01(\x03R\tkeptSince\x12\x12\n" +
 	"\x04page\x18\a \x01(\x04R\x04page\x12,\n" +
-	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\"0\n" +
+	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\"2\n" +
 	"\x04Hole\x12\x14\n" +
-	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"O\n" +
+	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\rR\x05cause\"O\n" +
 	"\aOutages\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12.\n" +
 	"\x05spans\x18\x02 \x03(\v2\x18.tidemark.rulestate.SpanR\x05spans\"*\n" +
@@ -3410,11 +3419,12 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x12\n" +
 	"\x04rule\x18\x04 \x01(\x06R\x04rule\x12@\n" +
 	"\vtransitions\x18\x05 \x03(\v2\x1e.tidemark.rulestate.TransitionR\vtransitions\x12\x1c\n" +
-	"\twithdraws\x18\x06 \x01(\bR\twithdraws\"U\n" +
+	"\twithdraws\x18\x06 \x01(\bR\twithdraws\"\x85\x01\n" +
 	"\n" +
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x03R\x06window\"l\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x12.\n" +
+	"\x05hides\x18\x18 \x01(\v2\x18.tidemark.rulestate.SpanR\x05hides\"l\n" +
 	"\vRecordAhead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06expect\x18\x02 \x01(\x03R\x06expect\x12/\n" +
@@ -3648,32 +3658,33 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	13, // 26: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
 	15, // 27: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
 	10, // 28: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	17, // 29: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	24, // 30: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	34, // 31: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	36, // 32: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	24, // 33: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	33, // 34: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	22, // 35: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	31, // 36: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	29, // 37: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	32, // 38: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 39: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	35, // 40: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	17, // 41: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 42: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	13, // 43: tidemark.rulestate.Group.outages:type_name -> tidemark.rulestate.Span
-	10, // 44: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	15, // 45: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	9,  // 46: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 47: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	37, // 48: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	11, // 49: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	13, // 29: tidemark.rulestate.Transition.hides:type_name -> tidemark.rulestate.Span
+	17, // 30: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	24, // 31: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	34, // 32: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	36, // 33: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	24, // 34: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	33, // 35: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	22, // 36: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	31, // 37: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	29, // 38: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	32, // 39: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 40: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	35, // 41: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	17, // 42: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 43: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	13, // 44: tidemark.rulestate.Group.outages:type_name -> tidemark.rulestate.Span
+	10, // 45: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	15, // 46: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	9,  // 47: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 48: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	37, // 49: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	11, // 50: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
