@@ -23,7 +23,7 @@ const (
 )
 
 // knownOutages are the latest spans in which Tidemark may have failed a tenant's requests, in order. An outlook shows
-// one only while it holds the tenant, so each lane keeps them in its log.
+// one only while it holds the tenant, so the partitions of its groups keep them in their logs.
 type knownOutages []watermark.Span
 
 // with returns the outages with some more. It changes nothing in place.
@@ -81,7 +81,7 @@ func (s *step) holes() rules.Holes {
 		}}
 	}
 	return rules.Holes{
-		Outages: s.outages.with(state.Outages), Dependences: s.work.dependences,
+		Outages: s.outages.with(s.owner.Rules().Outages(s.tenantID)), Dependences: s.work.dependences,
 		LostUntil: func() int64 {
 			if until := max(s.doubtedUntil(), state.DoubtedUntil); !s.hasWrongDate(until - longestDoubt.Milliseconds()) {
 				return until
@@ -93,13 +93,12 @@ func (s *step) holes() rules.Holes {
 
 // logOutages follows each step, so that the lane's next leader knows of the outages that this one has seen.
 func (s *step) logOutages(ctx context.Context) error {
-	state := s.state()
-	if state == nil || len(s.outages) == 0 {
+	if len(s.outages) == 0 || s.state() == nil {
 		return nil
 	}
-	all := s.outages.with(state.Outages)
-	if slices.Equal(all, state.Outages) {
-		return nil
+	logged := s.owner.Rules().Outages(s.tenantID)
+	if all := s.outages.with(logged); !slices.Equal(all, logged) {
+		return s.commit(ctx, rulestate.Outages{Group: s.lane, Spans: all})
 	}
-	return s.commit(ctx, rulestate.Outages{Group: s.lane, Spans: all})
+	return nil
 }

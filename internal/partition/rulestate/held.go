@@ -33,21 +33,25 @@ const (
 	Late
 )
 
-// Outages replaces a lane's.
+// Outages replaces those of a lane's tenant.
 type Outages struct {
 	Group uint64
 	Spans []watermark.Span
 }
 
 func (o Outages) apply(s *State) bool {
-	old := s.groups[o.Group]
-	if old == nil {
-		return false
+	g := s.groups[o.Group]
+	if g != nil {
+		s.outages[g.Tenant] = o.Spans
 	}
-	g := *old
-	g.Outages = o.Spans
-	s.groups[g.ID] = &g
-	return true
+	return g != nil
+}
+
+// Outages returns the latest times at which Tidemark may have failed a tenant's requests, in order.
+func (s *State) Outages(tenant string) []watermark.Span {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.outages[tenant]
 }
 
 // Recover sets a lane's DoubtedUntil, after the recovery of a partition that it reads or lives on.

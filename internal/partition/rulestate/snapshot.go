@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Snapshot encodes the whole state, but for its list of removals. Equal states give equal bytes.
@@ -21,6 +22,9 @@ func (s *State) toProto() *rulestatepb.Snapshot {
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
 	m.Turns = s.turnsToProto()
+	m.Outages = codec.ConvertMap(s.outages, func(tenant string, spans []watermark.Span) *rulestatepb.Outages {
+		return &rulestatepb.Outages{Tenant: tenant, Spans: codec.Convert(spans, spanToProto)}
+	})
 	m.Askers = codec.Convert(s.askers, Asker.message)
 	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
@@ -42,6 +46,9 @@ func Restore(snapshot []byte) (*State, error) {
 	s.askers = codec.Convert(m.Askers, askerFromProto)
 	for _, t := range m.Turns {
 		turnFromProto(t).apply(s)
+	}
+	for _, o := range m.Outages {
+		s.outages[o.Tenant] = codec.Convert(o.Spans, spanFromProto)
 	}
 	var d decoder
 	for _, g := range m.Groups {
@@ -71,7 +78,7 @@ func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
 		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(), Of: g.Of, Names: g.Members.Names,
-		DoubtedUntil: g.DoubtedUntil, Outages: codec.Convert(g.Outages, spanToProto),
+		DoubtedUntil: g.DoubtedUntil,
 	}
 }
 
@@ -80,7 +87,7 @@ func (d *decoder) group(m *rulestatepb.Group) *Group {
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
 		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
 		Rules: codec.Convert(m.Rules, d.rule), Of: m.Of, Members: Members{Names: m.Names, Only: m.Of != 0},
-		DoubtedUntil: m.DoubtedUntil, Outages: codec.Convert(m.Outages, spanFromProto),
+		DoubtedUntil: m.DoubtedUntil,
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)

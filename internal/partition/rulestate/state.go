@@ -47,8 +47,6 @@ type Group struct {
 	Left, SetBack int64
 	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See held.go.
 	DoubtedUntil int64
-	// Outages are the latest times at which Tidemark may have failed the tenant's requests, in order.
-	Outages []watermark.Span
 	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.
@@ -153,6 +151,8 @@ type State struct {
 	announcements map[string]Announcement
 	// turns are by tenant and destination.
 	turns map[string]map[uint64]int64
+	// outages are by tenant.
+	outages map[string][]watermark.Span
 	// askers are in the order of the log.
 	askers []Asker
 	// formerGaps are by group and rule. See former_gaps.go.
@@ -165,7 +165,7 @@ func New() *State {
 	return &State{
 		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
-		sideLanes: map[uint64][]uint64{}, turns: map[string]map[uint64]int64{},
+		sideLanes: map[uint64][]uint64{}, turns: map[string]map[uint64]int64{}, outages: map[string][]watermark.Span{},
 	}
 }
 
@@ -213,6 +213,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
 	delete(s.turns, tenant)
+	delete(s.outages, tenant)
 	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
 	for _, f := range s.allFormerGaps() {
 		if f.Tenant == tenant {

@@ -72,6 +72,8 @@ type holeJudge struct {
 	Holes
 	store Store
 	rule  *Rule
+	// at is a time whose points have all come. The gaps are asked for beside a result of that time, which is not used.
+	at int64
 	// early has the transitions that have been judged already.
 	early map[string]rulestate.Transition
 	// gaps has what the SDKs have dropped, by selector and outage.
@@ -169,7 +171,7 @@ func (j *holeJudge) readsGapUntil(
 			if through(outage.WidestGap()) == 0 {
 				continue
 			}
-			series, err := j.dropped(ctx, gapQuery{d.selector, outage}, window)
+			series, err := j.dropped(ctx, gapQuery{d.selector, outage})
 			if err != nil {
 				return 0, err
 			}
@@ -186,7 +188,7 @@ func (j *holeJudge) readsGapUntil(
 }
 
 // dropped returns the series that have a gap. If the query is beyond a limit there are none, so the alert pages.
-func (j *holeJudge) dropped(ctx context.Context, q gapQuery, window int64) ([]query.LaggingSeries, error) {
+func (j *holeJudge) dropped(ctx context.Context, q gapQuery) ([]query.LaggingSeries, error) {
 	if series, known := j.gaps[q]; known {
 		return series, nil
 	}
@@ -195,7 +197,7 @@ func (j *holeJudge) dropped(ctx context.Context, q gapQuery, window int64) ([]qu
 		return nil, nil
 	}
 	outlook := watermark.AskForDropped(q.outage)
-	_, series, err := j.store.QueryRange(ctx, RangeQuery{Expr: expr, First: window, Last: window, Step: 1, Outlook: outlook})
+	_, series, err := j.store.QueryRange(ctx, RangeQuery{Expr: expr, First: j.at, Last: j.at, Step: 1, Outlook: outlook})
 	if err != nil && !isFault(err) {
 		return nil, err
 	}
@@ -222,7 +224,7 @@ func (w *Window) SetHoles(h Holes) { w.holes = h }
 func (w *Window) judgeHoles(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) (map[string]rulestate.Alert, error) {
-	j := holeJudge{Holes: w.holes, store: store, rule: r, early: before.Early}
+	j := holeJudge{Holes: w.holes, store: store, rule: r, at: w.state.Next, early: before.Early}
 	breaches, err := j.judge(ctx, w.state.Next, breaches, before.Alerts)
 	for key, a := range breaches {
 		if a.Hole.Until != 0 {

@@ -268,7 +268,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	maps.Copy(alerts, from.alerts)
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
-	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, early: committed.Early}
+	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, at: e.Outlook.Tenant, early: committed.Early}
 	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since

@@ -1276,11 +1276,13 @@ func (x *Hole) GetCause() uint32 {
 	return 0
 }
 
-// Outages replace those that a lane knows of. It needs cluster version 9.
+// Outages replace those of a lane's tenant. It needs cluster version 9.
 type Outages struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Spans []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Only a snapshot has it, in place of the group.
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1329,13 @@ func (x *Outages) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *Outages) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type Span struct {
@@ -2473,7 +2482,8 @@ type Snapshot struct {
 	// From cluster version 8. Replicas may differ in it.
 	Removals *Removals `protobuf:"bytes,20,opt,name=removals,proto3" json:"removals,omitempty"`
 	// From cluster version 9.
-	Turns         []*Turn `protobuf:"bytes,27,rep,name=turns,proto3" json:"turns,omitempty"`
+	Turns         []*Turn    `protobuf:"bytes,27,rep,name=turns,proto3" json:"turns,omitempty"`
+	Outages       []*Outages `protobuf:"bytes,28,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2574,6 +2584,13 @@ func (x *Snapshot) GetRemovals() *Removals {
 func (x *Snapshot) GetTurns() []*Turn {
 	if x != nil {
 		return x.Turns
+	}
+	return nil
+}
+
+func (x *Snapshot) GetOutages() []*Outages {
+	if x != nil {
+		return x.Outages
 	}
 	return nil
 }
@@ -2781,8 +2798,7 @@ type Group struct {
 	Of    uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
 	Names []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// From cluster version 9.
-	DoubtedUntil  int64   `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
-	Outages       []*Span `protobuf:"bytes,25,rep,name=outages,proto3" json:"outages,omitempty"`
+	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2920,13 +2936,6 @@ func (x *Group) GetDoubtedUntil() int64 {
 		return x.DoubtedUntil
 	}
 	return 0
-}
-
-func (x *Group) GetOutages() []*Span {
-	if x != nil {
-		return x.Outages
-	}
-	return nil
 }
 
 type Rule struct {
@@ -3406,10 +3415,11 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\"2\n" +
 	"\x04Hole\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\rR\x05cause\"O\n" +
+	"\x05cause\x18\x02 \x01(\rR\x05cause\"g\n" +
 	"\aOutages\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12.\n" +
-	"\x05spans\x18\x02 \x03(\v2\x18.tidemark.rulestate.SpanR\x05spans\"*\n" +
+	"\x05spans\x18\x02 \x03(\v2\x18.tidemark.rulestate.SpanR\x05spans\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc5\x01\n" +
@@ -3490,7 +3500,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04Turn\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"\xfa\x03\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"\xb1\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -3503,7 +3513,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\x121\n" +
 	"\x06askers\x18\f \x03(\v2\x19.tidemark.rulestate.AskerR\x06askers\x128\n" +
 	"\bremovals\x18\x14 \x01(\v2\x1c.tidemark.rulestate.RemovalsR\bremovals\x12.\n" +
-	"\x05turns\x18\x1b \x03(\v2\x18.tidemark.rulestate.TurnR\x05turns\"`\n" +
+	"\x05turns\x18\x1b \x03(\v2\x18.tidemark.rulestate.TurnR\x05turns\x125\n" +
+	"\aoutages\x18\x1c \x03(\v2\x1b.tidemark.rulestate.OutagesR\aoutages\"`\n" +
 	"\bRemovals\x123\n" +
 	"\x06listed\x18\x01 \x03(\v2\x1b.tidemark.rulestate.RemovalR\x06listed\x12\x1f\n" +
 	"\vunlisted_at\x18\x02 \x01(\x04R\n" +
@@ -3516,7 +3527,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xde\x03\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaa\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -3532,8 +3543,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x0e\n" +
 	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
 	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
-	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x122\n" +
-	"\aoutages\x18\x19 \x03(\v2\x18.tidemark.rulestate.SpanR\aoutages\"\xed\x02\n" +
+	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -3668,12 +3678,12 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	22, // 36: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
 	31, // 37: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
 	29, // 38: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	32, // 39: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 40: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	35, // 41: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	17, // 42: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 43: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	13, // 44: tidemark.rulestate.Group.outages:type_name -> tidemark.rulestate.Span
+	12, // 39: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
+	32, // 40: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	9,  // 41: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	35, // 42: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	17, // 43: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	3,  // 44: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
 	10, // 45: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
 	15, // 46: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
 	9,  // 47: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
