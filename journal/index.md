@@ -78,6 +78,7 @@
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
 - [A pager for each of 30,000 teams](pager.md)
 - [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
+- [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
@@ -133,5 +134,6 @@
 - [Watermarks outside the model](watermarks.md)
 - [A UI that shows how far to trust it](web-ui.md)
 - [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
+- [Which known limits of pages are faults?](what-is-left-of-pages.md)
 - [Widening a tenant without moving data](widening.md)
 - [Less work for each write](write-path.md)

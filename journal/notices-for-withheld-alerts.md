@@ -27,6 +27,8 @@ The first version named every alert that was not yet decided. That included a su
 
 ## An SDK's gap
 
+[Held pages](pages-that-read-a-hole.md) have replaced this design, and [a second source now pages anew](what-is-left-of-pages.md#a-second-silent-source).
+
 An OpenTelemetry SDK drops an export after ten seconds, so Tidemark's own outage looks like the sender's. Excusing every gap within an outage would also excuse a host that really was down then,
 whose agent would have kept its points. So a series remembers, in a spare bit of its source, that it came by OTLP, and only such a gap is excused.
 

@@ -24,6 +24,8 @@ A lane learns of a recovery from the answer that might show its hole, and logs t
 
 ## What it costs
 
+[A later design](pages-that-read-a-hole.md) gave the report its team's labels, and holds long ranges too.
+
 A true breach during the outage reaches the team as a line of a critical report, and not by its own route. One that still fires is paged up to 90 s of windows after the recovery, or eleven minutes if its group cannot get that far.
 A range of over a minute can still page for lost points, with an annotation that says so only if it began in time. A report that a second reset forgets fires until it lapses.
 Until an upgrade is finalized, pages go out as before.

@@ -1,0 +1,12 @@
+# The tests of an SDK's gap
+
+An alert that reads a hole now [fires with its page held](../pages-that-read-a-hole.md), where it was taken out of the result. The tests are in `internal/ruler`.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestOnlyAnAlertThatFiresForLackOfPointsIsListedInsteadOfPaged` | Ends in `IsHeld`, and looks at the transition's hole. It has the same 13 expressions and verdicts, and five more | The list that it read is gone. |
+| `TestWhateverTheStoredValuesProvePagesDespiteAGap` | A held spell must be in breach with other values too, as before, or else filling the gap must be able to undo it. A spell may already be firing at its start | It demanded the page of a rate or a sum that is low only for the gap, which is the false page that was to be mended. A gap no longer ends an alert. |
+| `TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged` | Expects one report from each of its two partitions, where it had one notice for both | A report is now a page in its partition's log. Which alerts page is unchanged. |
+| `TestALongRangeOverLostPointsDoesNotPage` | Lost its mark | It passes. |
+
+Second reading: pending.

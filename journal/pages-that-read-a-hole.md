@@ -1,0 +1,61 @@
+# What is paged when points are missing through Tidemark's fault?
+
+**Problem.** Two things leave a *hole* that no wait can fill. `tidemark recover` loses points, and an OpenTelemetry SDK drops those that it cannot send during Tidemark's outage.
+Each had a mechanism of its own, and each paged falsely.
+
+| Mechanism | What it left |
+|---|---|
+| [Holding a lane's pages](one-report-after-a-recovery.md) for two windows after a recovery | A longer range or an offset paged ([L374](bugs/l374-a-long-range-over-lost-points.md)). The report had no team's labels |
+| [Excusing an alert](notices-for-withheld-alerts.md#an-sdks-gap) in the windows of a gap, with the list in the leader's memory | A range that counts, a low rate and a recording rule paged. A gap ended firing alerts and restarted `for`. A new leader paged, or lost the notice |
+
+**Invariant.** An alert that may fire because it reads a hole has its page held in the log. The page is sent in the first window that is in breach and reads no hole.
+If the alert ends first, or the hold lasts for more than a few seconds, a report with the alert's labels names it, and fires for as long as the page is held. So no spell goes untold.
+
+## The options
+
+Only the last was built. The first is in d4e525f4.
+
+| Option | Why not |
+|---|---|
+| Take the alert out of the rule's result | The only record of the spell is then outside the log. Covering a whole range would restart every `for` |
+| Fill the hole by interpolation, and page if the alert still fires | The exact question, but every kernel and every recorded series would need a second version. A recovery does not say where its holes are |
+| Send each held page under another name | Every route and silence by a series' label would work. But 101 false pages would be 101 notices |
+| **Let the alert fire, and hold its page** | The rule state, `ALERTS` and the delivery stay as they are. The doubt is one field of the alert, which windows and early passes set and clear alike |
+
+## Which alerts a hole can change
+
+Holding every alert that reads a hole would hold a six-hour error ratio for six hours. So `rules/lack.go` walks down the expression with the effects that would start the alert, or end it: present, absent, low, high.
+It goes on through recording rules and `ALERTS`, and ends with the selectors whose missing points have that effect. What is missing on both sides of a ratio has none. A function that it does not know has none, so the alert pages.
+
+For an outage there must also be evidence: an SDK's series, in the alert's group of labels, with a gap that lies within the outage. That takes one query for each selector, and only when such an alert starts or ends while it reads an outage.
+A recovery leaves no evidence, so every time before it counts as a hole.
+
+An alert that a gap would end is kept, for twice the gap at most. If a pending one comes to fire that way, it is held too. After a recovery nothing is kept, since its hole has no start.
+
+## What we guessed wrong
+
+- **That the outages belong in each lane's state.** The simulation takes any change of a lane for a window, and failed four seeds of six. They are the tenant's, which also gives them to a new group.
+- **That the query for gaps costs nothing that matters.** An early pass rests for twenty times as long as it took. In the scenario `catching-up` one such query of 2 s made a true page 40 s late. It is now made once for a transition, and earns no rest.
+- **That a failing oracle was too strict.** Seed 86 held `changes(g[30s]) < 2`, which its values proved. We twice gave the oracle more ways to fill the gap before we printed the window. It was the one before the gap: a bound was off by a millisecond.
+
+Reading the old design for ordinary cases found two more. A group whose interval is longer than the hold never saw the outage, even under one leader, since outlooks were fetched only for windows that were due.
+And a series' interval was its shortest step, so one export out of turn, as after a retry, hid all its gaps. It is now the median.
+
+## What it costs
+
+- A true alert of the kind that a hole can start reaches its team as the report, until its range has passed the hole. With `offset 1w` that is a week after a recovery. The report has the labels that all its alerts share, so a route by `alertname` does not take it.
+- Each partition sends its own report, where the old notice was one for the tenant. A route that groups by `alertname` makes one notification of them.
+
+## What no design can mend
+
+These are limits in [the guarantees](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed). Second reading: pending.
+
+| Limit | The two histories that look alike | Test |
+|---|---|---|
+| An SDK's process that is down for just the outage is reported, and not paged | It dropped its points, or it had none. A restart may reset its counters, but a pause or a gauge shows nothing | `TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged` |
+| An alert that the stored values prove pages, though the missing ones might have undone it. One that only they would have proved does not | The missing values were like the others, or unlike. Holding for that doubt would keep back every alert whose range has a hole, and so the true pages of an incident | `TestOnlyAnAlertThatFiresForLackOfPointsIsHeld`, by `avg_over_time` |
+
+## The tests
+
+`TestAHoleAddsNoPageAndLosesNone` plays 13 ordinary rules with a random hole, breach, hold and change of leader. Its oracle is the same story without the hole.
+`TestWhateverTheStoredValuesProvePagesDespiteAGap` does so for random expressions against Prometheus. `TestTheGapOfARealSDKPagesNobodyAndItsDeathDoes` uses the Go SDK and a real node.
