@@ -109,6 +109,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Where is what all nodes must know?](catalog.md) | In one log, with a whole copy on each node | Keeping leaders in it |
 | [Who is a node, and where do replicas go?](membership.md) | The disk has the identity; replicas are spread | Refilling under the old identity; copysets |
 | [Who founds a cluster?](founding.md) | Only an operator, with `tidemark init` | Empty nodes that deduce their past (until 8159ec6b) |
+| [Which limits of storage can lose data?](judging-the-storage-limits.md) | Three could, and now refuse or keep the survivor's points | Hashing all blocks; a second volume for the chart; a version 9 without heads |
 | [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; fixed margins of time (aee6398) |
 | [How do the nodes get even, and stay so?](even-nodes.md) | A large tenant is sized by its limit, and partitions and leaders are weighed from the first poll | Always 8 partitions; resharding by series alone |
 | [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |

@@ -52,6 +52,7 @@
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
 - [How long should an alert wait for its data?](late-data.md)

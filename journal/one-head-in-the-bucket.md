@@ -106,7 +106,7 @@ With these fixes the stricter oracle held in 2,000 of 2,000 histories.
 
 ## What is left
 
-These are the author's doubts. They come from reasoning, unless a run is named.
+These are the author's doubts. They come from reasoning, unless a run is named. [A later page](judging-the-storage-limits.md) judges them, and mends two.
 
 - `reopenFrom` drops the survivor's own shard and keeps no files aside, though `recover` checks only that the head's blocks exist, and not their hashes. Any new field of `Shard` that follows the log must be reset there. A resharding's fences have not been tested across it.
 - Marks hash `sh.clock`, `serial` and `period.points`. If one of them ever differs between replicas, a new leader takes its own head for foreign, and marks answers.

@@ -152,7 +152,7 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 
 ### Remainders that no test shows
 
-These pages admit a further case that has no marked test of its own, and is not counted as a bug of its own. Most were found by reading or in random histories.
+These pages admit a further case that has no marked test of its own, and is not counted as a bug of its own. Most were found by reading or in random histories. [A later page](judging-the-storage-limits.md#the-remainders) says which still hold at cluster version 9.
 
 - **Until a cluster is finalized at version 8,** bugs that count as fixed remain. A moved recorder's readers can page falsely or lose a page ([W81](bugs/w81-a-failing-recorder-moves.md), [W85](bugs/w85-a-successor-without-series-holds-its-readers.md)). Rules wait for a revived catalog that fails again ([W90](bugs/w90-rules-wait-for-a-revived-catalog.md)), and it does not get back the gap of a metric with a very long name ([W57](bugs/w57-a-revived-catalog-forgets-a-gap.md)). A recovered partition can delete a later block ([D61](bugs/d61-a-stale-leader-sets-the-pointer-back.md), [D64](bugs/d64-a-block-of-a-former-id.md)). Short outages in a row keep ended series in memory ([F36](bugs/f36-short-outages-held-every-tenant-for-good.md)). Before version 7, a partition that has left its ID in doubt also salvages nothing ([D60](bugs/d60-no-salvage-after-a-new-id.md)). The known issues say which open bugs are wider until then.
 - **Until an upgrade from 0.1.0 is finalized,** a group that is too slow ever to catch up cannot be edited, but only deleted by force ([W25](bugs/w25-an-edit-without-a-kept-revision.md)). A write for a tenant's name that has been used before gets 503 while its leader cannot call its intake ([P11](bugs/p11-request-outlives-tenant.md)).

@@ -95,6 +95,13 @@ type Store struct {
 	fetching   map[pieceID]*fetch
 }
 
+// InBucket returns a partition's objects in a bucket, for a command that only reads them there.
+func InBucket(b bucket.Bucket, cluster uint64, id model.Partition) *Partition {
+	s := &Store{cfg: Config{Bucket: b, Cluster: cluster}}
+	s.metrics = newMetrics(nil, s)
+	return &Partition{store: s, id: id}
+}
+
 // New returns a Store with no blocks.
 func New(cfg Config) (*Store, error) {
 	if err := errors.Join(cfg.FS.RemoveAll("."), cfg.FS.MkdirAll(".")); err != nil {

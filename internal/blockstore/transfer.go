@@ -375,6 +375,12 @@ func (p *Partition) HasObject(ctx context.Context, ref Ref) (bool, error) {
 	return err == nil, err
 }
 
+// HasWholeObject is HasObject, but reads all of the block and checks its hash.
+func (p *Partition) HasWholeObject(ctx context.Context, ref Ref) (bool, error) {
+	lost, err := (&Block{Ref: ref, store: p.store, partition: p}).IsLost(ctx)
+	return !lost && err == nil, err
+}
+
 // WriteRecord stores a small object beside the partition's blocks.
 func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) error {
 	if !p.store.HasBucket() {

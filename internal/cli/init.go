@@ -17,6 +17,7 @@ import (
 
 type initOptions struct {
 	nodes    int
+	beside   bool
 	wait     time.Duration
 	certFile string
 }
@@ -31,11 +32,13 @@ func InitCommand() *cobra.Command {
 
 Every node that --join names must answer that it is empty. Run this once, and
 never from a script that runs at each start: if those nodes had lost their
-disks, it would found a second cluster. Exits with 3 if there is a cluster.`
+disks while the rest of their cluster was down, it would found a second one.
+Exits with 3 if there is a cluster.`
 	cmd.Example = "  tidemark init --url http://a:9400"
 	c.bind(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.nodes, "nodes", 0, "wait for at least this many nodes, if --join does not name them all")
+	f.BoolVar(&o.beside, "beside", false, "go on though a running cluster has members at these nodes' addresses")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to wait for the nodes")
 	f.StringVar(&o.certFile, "tls-cert", "", "trust only a node with the certificate in this PEM `file`, by any name")
 	return cmd
@@ -50,10 +53,11 @@ func (c *invocation) found(o initOptions) (err error) {
 			return misuse("--tls-cert: %w", err)
 		}
 	}
+	path := fmt.Sprintf("/admin/init?nodes=%d&beside=%t", o.nodes, o.beside)
 	var founded adminapi.Founded
 	waiting := func(reason error) { fmt.Fprintln(c.log, "Waiting:", reason) }
 	err = client.Retry(c.ctx, o.wait, waiting, func() (err error) {
-		founded, err = call[adminapi.Founded](c, http.MethodPost, fmt.Sprint("/admin/init?nodes=", o.nodes), nil)
+		founded, err = call[adminapi.Founded](c, http.MethodPost, path, nil)
 		return err
 	})
 	if client.StatusOf(err) == http.StatusConflict {

@@ -16,9 +16,11 @@ import (
 )
 
 // hasInit reports whether a program has "tidemark init". Releases before 0.3.0 found their cluster by --expect instead.
-func hasInit(binary string) bool {
+func hasInit(binary string) bool { return strings.Contains(helpOfInit(binary), "tidemark init") }
+
+func helpOfInit(binary string) string {
 	help, _ := exec.Command(binary, "init", "--help").Output() // Start reports a program that does not run.
-	return strings.Contains(string(help), "tidemark init")
+	return string(help)
 }
 
 // isNew reports whether no node's disk has been part of a cluster.
@@ -47,6 +49,10 @@ func (c *Cluster) Init(ctx context.Context) error {
 
 func (n *Node) runInit(ctx context.Context, nodes int) (id string, err error) {
 	cmd := exec.CommandContext(ctx, n.Command[0], "init", "--url", n.URL, "--nodes", strconv.Itoa(nodes), "--wait", "1h")
+	// Another cluster on this machine may have had these ports.
+	if strings.Contains(helpOfInit(n.Command[0]), "--beside") {
+		cmd.Args = append(cmd.Args, "--beside")
+	}
 	cmd.Env = append(n.environment(), "TIDEMARK_TOKEN="+n.adminToken())
 	var complaint strings.Builder
 	cmd.Stderr = &complaint

@@ -7,6 +7,8 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -19,6 +21,8 @@ type Traces struct {
 	FirstFence map[string]int
 	// FencedAtDeletion has the shard size to which each name had been widened before its latest deletion.
 	FencedAtDeletion map[string]int
+	// Blocks are those that the replica read from at its last snapshot, or nil if that cannot be decoded.
+	Blocks *block.List
 
 	largestFence map[string]int
 }
@@ -26,6 +30,7 @@ type Traces struct {
 // OpenTraces is Set.Open for a *Traces.
 func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 	t := &Traces{DeletedAt: map[string]uint64{}, FirstFence: map[string]int{}, FencedAtDeletion: map[string]int{}, largestFence: map[string]int{}}
+	t.Blocks = &block.List{}
 	if len(from.State) == 0 {
 		return t, nil
 	}
@@ -40,6 +45,7 @@ func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft
 	for _, f := range snapshot.Fences {
 		t.noteFence(f.Tenant, int(f.ShardSize))
 	}
+	t.Blocks, _ = shard.SnapshotBlocks(snapshot.Shard)
 	return t, nil
 }
 

@@ -160,6 +160,7 @@ func (n *Network) checkHello(h hello) error {
 	}
 	listed, known := n.cfg.Resolve(h.from)
 	if h.to != 0 && (!known || h.cluster != n.cluster.Load()) {
+		n.lastUnknown.Store(&unknownCall{h.address, time.Now()})
 		select {
 		case n.unknown <- h.address:
 		default: // A caller that matters calls again.
@@ -206,6 +207,19 @@ func (n *Network) Duplicate() <-chan Refusal { return n.duplicate }
 // node does not know as members of its own. The callers report these addresses themselves, so they are
 // only hints.
 func (n *Network) UnknownCallers() <-chan string { return n.unknown }
+
+type unknownCall struct {
+	address string
+	at      time.Time
+}
+
+// UnknownCaller returns the latest of the UnknownCallers if it has called within some time, and otherwise "".
+func (n *Network) UnknownCaller(within time.Duration) string {
+	if last := n.lastUnknown.Load(); last != nil && time.Since(last.at) <= within {
+		return last.address
+	}
+	return ""
+}
 
 func writeHandshakeFrame(conn net.Conn, f frame) error {
 	w := bufio.NewWriterSize(conn, 512)

@@ -37,13 +37,14 @@ type Config struct {
 
 // Network is one node's connections to the others. It is safe for concurrent use.
 type Network struct {
-	cfg       Config
-	cluster   atomic.Uint64
-	unknown   chan string
-	duplicate chan Refusal
-	ctx       context.Context
-	stop      context.CancelFunc
-	running   sync.WaitGroup
+	cfg         Config
+	cluster     atomic.Uint64
+	unknown     chan string
+	lastUnknown atomic.Pointer[unknownCall]
+	duplicate   chan Refusal
+	ctx         context.Context
+	stop        context.CancelFunc
+	running     sync.WaitGroup
 
 	handshakes handshakes
 

@@ -46,8 +46,9 @@ func (l leadership) Confirm(ctx context.Context, p model.Partition) (shard.Stand
 	// The term is read first, or it could be that of entries which come after the index.
 	term := r.Status().Term
 	generations, err := l.appliedGenerations(ctx, p)
+	status := r.Status()
 	return shard.Standing{
-		Generations: generations, RecoveredAt: r.RecoveredAt(), Term: term, Index: r.Status().Applied,
+		Generations: generations, RecoveredAt: r.RecoveredAt(), Term: term, Index: status.Applied, Terms: status.Terms,
 	}, err
 }
 

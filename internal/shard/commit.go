@@ -35,7 +35,12 @@ type Standing struct {
 	RecoveredAt int64
 	// Term and Index are a place in the log that the shard has applied.
 	Term, Index uint64
+	// Terms are the latest ones of that log.
+	Terms []TermStart
 }
+
+// A TermStart says that a log's entries from Index on are of Term, until the next TermStart.
+type TermStart = struct{ Term, Index uint64 }
 
 // A Leadership is what the leaders of a node's partitions need of that node, to keep their heads.
 type Leadership interface {

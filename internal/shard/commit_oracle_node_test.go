@@ -179,7 +179,7 @@ func (n *sagaNode) Confirm(context.Context, model.Partition) (Standing, error) {
 		return Standing{}, err
 	}
 	n.catchUp()
-	return Standing{Term: n.log.id, Index: uint64(n.applied)}, nil
+	return Standing{Term: n.log.id, Index: uint64(n.applied), Terms: n.log.terms}, nil
 }
 
 func (n *sagaNode) NoteLoss(context.Context, model.Partition) error {

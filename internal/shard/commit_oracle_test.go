@@ -93,7 +93,9 @@ type sagaLog struct {
 	entries []sagaEntry
 	// inherited counts the entries that it began with, which any leader has applied.
 	inherited int
-	nodes     []*sagaNode
+	// terms has the ID of each log that its entries are from.
+	terms []TermStart
+	nodes []*sagaNode
 	// A log that is lost commits nothing more. One that has been recovered from may only be cut off, and go on.
 	isLost bool
 }
@@ -223,12 +225,14 @@ func (s *saga) goBack(d sagaDisk) {
 	s.note(how, true)
 	s.t.Logf("%s from %d entries of log %d", how, len(d.entries), d.from.id)
 	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries)}
+	isOnDisk := func(start TermStart) bool { return start.Index <= uint64(len(d.entries)) }
+	l.terms = slices.DeleteFunc(slices.Clone(d.from.terms), func(start TermStart) bool { return !isOnDisk(start) })
 	life := uint64(s.now.Add(1))
 	switch how {
 	case "recovery":
 		l.entries = append(l.entries, s.recoveryEntries(d, life, head)...)
 	case "reset":
-		d, l.entries = sagaDisk{files: vfstest.NewMemory()}, nil
+		d, l.entries, l.terms = sagaDisk{files: vfstest.NewMemory()}, nil, nil
 		fallthrough
 	case "recovery without the bucket":
 		l.add(func(sh *Shard) { sh.Recover(life, nil, func() {}) })
@@ -253,9 +257,14 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 	if s.oneIn(4) {
 		entries, isOrdinary = append(entries, sagaEntry{s.newCut(), func(*expectation) {}}), false
 	}
-	inHead, sealed := expectation{}, maps.Clone(s.sealed)
+	inHead := expectation{}
 	if isOrdinary {
 		inHead = expectation{kept: s.pointsOf(head), deleted: expectationOf(d.from.entries[:head.Index]).deleted}
+	}
+	if d.life == head.Life && head.IsOfAFork(uint64(len(d.entries)), d.from.terms) {
+		require.False(s.t, isOrdinary, "the head of the disk's own log is taken for a fork's")
+		s.note("declined the head of a fork", true)
+		head = nil
 	}
 	return append(entries, sagaEntry{func(sh *Shard) {
 		hasCut, isCovered := sh.standsTo(head)
@@ -263,11 +272,6 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 		s.note("opened a shard from the head", isCovered)
 		sh.Recover(life, head, func() {})
 	}, func(e *expectation) {
-		if d.from.id < head.Term && d.life == head.Life {
-			// Old disks have gone on in its place without a recovery, and the head cannot show where they parted.
-			maps.DeleteFunc(e.kept, func(f fact, _ bool) bool { return !sealed[f] })
-			clear(e.deleted)
-		}
 		maps.Copy(e.kept, inHead.kept)
 		maps.Copy(e.deleted, inHead.deleted)
 	}})
@@ -275,6 +279,7 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 
 func (s *saga) begin(l *sagaLog, d sagaDisk) {
 	s.live, l.inherited = l, len(l.entries)
+	l.terms = append(l.terms, TermStart{Term: l.id, Index: uint64(len(d.entries)) + 1})
 	for id := range rpc.NodeID(1 + 2*min(1, s.rng.IntN(4))) {
 		n := &sagaNode{saga: s, log: l, id: id, Bucket: s.bucket(), serve: map[rpc.Method]rpc.Handler{}}
 		l.nodes, s.nodes = append(l.nodes, n), append(s.nodes, n)

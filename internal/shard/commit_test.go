@@ -327,3 +327,54 @@ func TestADiskFromBeforeARecoveryKeepsThePointsThatTheRecoveredLogLacked(t *test
 	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1)
 	require.Contains(t, r[1].objects(t), head.Blocks.AsideName())
 }
+
+// This is a limit. Two runs from the same disks that hold the same elections leave nothing by which their logs differ.
+func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T) {
+	theirs := []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
+	for name, c := range map[string]struct {
+		commit uint64
+		terms  []TermStart
+		kept   int
+	}{
+		"the old term went on":     {15, theirs[:1], 1},
+		"a leap in term":           {15, []TermStart{theirs[0], {Term: 700, Index: 10}}, 1},
+		"more than the head's log": {99, []TermStart{{Term: 1, Index: 5}, {Term: 2, Index: 30}}, 1},
+		"the same terms":           {15, theirs, 0},
+	} {
+		shared := emptyBucket()
+		r := replicasWithAHead(t, shared, shared)
+		sealValue(t, r, longAgo, 1)
+		appendNamed(r[1].Shard, "red", longAgo, "only here")
+		sealValue(t, r[:1], longAgo+1, 1)
+		head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: theirs})
+		require.NoError(t, err)
+		require.False(t, head.IsOfAFork(9, theirs[:1]), "a log that is only behind")
+		if head.IsOfAFork(c.commit, c.terms) {
+			head = nil
+		}
+		r[1].Recover(1, head, func() {})
+		require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), c.kept, name)
+	}
+}
+
+// The bucket loses the head twice, and then carries out the write that made the first.
+func TestALateHeadOfAnEarlierLineCostsAHealthyPartitionNoPoint(t *testing.T) {
+	r := replicasWithAHead(t, emptyBucket())
+	sealValue(t, r, longAgo, 1)
+	late := r[0].head(t)
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))
+	sealValue(t, r, longAgo+1, 1)
+	mergeAt(t, r, 0, 1)
+	saveAndCollect(t, r[0])
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))
+	sealValue(t, r, longAgo+2, 1)
+	require.NoError(t, r[0].blocks.WriteRecord(t.Context(), blockstore.HeadName, late.State))
+
+	sealValue(t, r, longAgo+3, 1)
+	saveAndCollect(t, r[0])
+	require.Equal(t, 4, r[0].points(t))
+	require.False(t, r[0].isMarked())
+	for _, m := range r[0].head(t).Blocks.Blocks {
+		require.Contains(t, r[0].objects(t), m.Name)
+	}
+}

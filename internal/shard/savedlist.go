@@ -57,6 +57,9 @@ func (sh *Shard) newHeadFor(list *block.List, s Standing) (*SavedList, error) {
 	// A store's tag is a hash of the content, so no two heads may be alike.
 	h.HeadNonce = 1 + rand.Uint64N(math.MaxUint64)
 	h.AppliedTerm, h.AppliedIndex = s.Term, s.Index
+	for _, start := range s.Terms {
+		h.Terms, h.TermStarts = append(h.Terms, start.Term), append(h.TermStarts, start.Index)
+	}
 	head, err := DecodeSavedList(encodeSaved(h))
 	return &head, err
 }

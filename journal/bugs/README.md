@@ -6,6 +6,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Joining, replacing and recovering
 
+- [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -396,7 +397,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
-- [D330: a list of version 8 keeps a block that only a copy of the bucket has **(open)**](d330-a-list-of-version-8-keeps-a-copys-block.md)
+- [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
+- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
+- [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)

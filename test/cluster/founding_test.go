@@ -140,6 +140,20 @@ func TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer(t *testing.
 	askUntilComplete(t, f, founders[0])
 }
 
+// A script runs init at each start, and so as soon as the seeds answer.
+func TestInitFoundsNoSecondClusterWhileTheFirstRuns(t *testing.T) {
+	t.Parallel()
+	_, f, founders, rest := startZoned(t)
+	time.Sleep(20 * time.Second) // The rest have long been calling in vain.
+	for _, n := range founders {
+		dropFlags(n, "--cluster-id")
+		require.NoError(t, n.Start())
+	}
+	shell{node: founders[0]}.run(t, "init --wait 2m", 3, "--cluster-id")
+	require.Equal(t, http.StatusServiceUnavailable, f.send(founders[0].URL, time.Now().UnixMilli()).status)
+	f.check(t, rest[0])
+}
+
 // Without the ID, the calls of the rest could be those of any cluster that once had these addresses.
 func TestFoundersThatReturnEmptyWithoutTheIDWaitUntilOneIsGivenIt(t *testing.T) {
 	t.Parallel()
@@ -278,7 +292,8 @@ func foundOnAddressesOfAnother(t *testing.T, reused int, args ...string) {
 			time.Sleep(20 * time.Second)
 		}
 	}
-	shell{node: old.Nodes[0]}.run(t, "init --wait 2m --url "+urls[0], 0)
+	shell{node: old.Nodes[0]}.run(t, "init --wait 2m --url "+urls[0], 3, "runs in a cluster", "--beside")
+	shell{node: old.Nodes[0]}.run(t, "init --beside --wait 2m --url "+urls[0], 0)
 	for _, url := range urls {
 		eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", url+"/-/ready", "").status) })
 	}

@@ -5,7 +5,9 @@ package cluster
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -188,4 +190,87 @@ func TestRulesGoOnAfterSeveralSurvivorsAreRecoveredFromTheHead(t *testing.T) {
 		}
 	}
 	requireNothingSetAside(t, root)
+}
+
+// runWith starts some nodes, which are stopped, with another --block-duration.
+func runWith(t *testing.T, blockDuration string, nodes ...*localcluster.Node) {
+	for _, n := range nodes {
+		n.Command[slices.Index(n.Command, "--block-duration")+1] = blockDuration
+		require.NoError(t, n.Start())
+	}
+}
+
+// Two machines are rolled back, and go on while the third is down. The operator chooses the third's side of the fork.
+func TestARecoveryFromOneSideOfAForkKeepsThatSidesUnsealedPoints(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	c := clustertest.Start(t, sealingInto("file://"+root, 3))
+	sealMore(t, c.Nodes[0], "file://"+root, "a")
+	writeHosts(t, c.Nodes[0], "later", "first", 1, time.Now())
+	c.Kill()
+	runWith(t, "1h", c.Nodes...)
+	require.NoError(t, c.WaitReady(patiently(t)))
+	c.Kill()
+	rollBack := []func(){snapshotMachine(t, c.Nodes[0]), snapshotMachine(t, c.Nodes[1])}
+	runWith(t, "1h", c.Nodes[1:]...)
+	writeHosts(t, c.Nodes[2], "a", "unsealed", 10, time.Now())
+	require.Equal(t, 10, countPoints(t, c.Nodes[2], "a", "unsealed"))
+	c.Nodes[2].Stop()
+	c.Kill()
+
+	for _, each := range rollBack {
+		each()
+	}
+	runWith(t, "2s", c.Nodes[:2]...)
+	sealLater(t, c.Nodes[0], root)
+	c.Kill()
+	n := c.Nodes[2]
+	n.Command[slices.Index(n.Command, "--block-duration")+1] = "2s"
+	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
+	require.Equal(t, 10, countPoints(t, n, "a", "unsealed"))
+
+	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, logLines(n, "which are set aside")) })
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "restore --from-bucket file://"+root, 0) })
+	acceptLoss(t, c.Nodes[2:])
+	require.Equal(t, 10, countPoints(t, n, "later", "m"), "the other side's points")
+	require.Equal(t, 20, countPoints(t, n, "a", `{host!=""}`))
+}
+
+// sealLater waits until the head has ten more points, of the tenant "later".
+func sealLater(t *testing.T, n *localcluster.Node, root string) {
+	writeHosts(t, n, "later", "m", 10, time.Now())
+	probe := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	defer probe.Kill()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		shell{node: probe}.run(t, "restore --tenant later --from-bucket file://"+root, 0, "11 points")
+	}, waitLimit, time.Second)
+}
+
+// The survivor has the only good copy of some points, which the others have sealed without it.
+func TestARecoveryKeepsThePointsOfABlockThatIsDamagedInTheBucket(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	c := clustertest.Start(t, sealingInto("file://"+root, 3))
+	sealMore(t, c.Nodes[0], "file://"+root, "a")
+	writeHosts(t, c.Nodes[0], "later", "first", 1, time.Now())
+	c.Kill()
+	runWith(t, "1h", c.Nodes...)
+	writeHosts(t, c.Nodes[2], "a", "unsealed", 10, time.Now())
+	eventually(t, func(t *assert.CollectT) { require.EqualValues(t, 21, ownMetric(c.Nodes[2], "tidemark_shard_series")) })
+	c.Nodes[2].Stop()
+	writeHosts(t, c.Nodes[0], "a", "missed", 1, time.Now())
+	c.Kill()
+	before, _ := filepath.Glob(root + "/*/0000/*.block")
+
+	runWith(t, "2s", c.Nodes[:2]...)
+	sealLater(t, c.Nodes[0], root)
+	c.Kill()
+	all, _ := filepath.Glob(root + "/*/0000/*.block")
+	for _, name := range slices.DeleteFunc(all, func(name string) bool { return slices.Contains(before, name) }) {
+		info, err := os.Stat(name)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(name, make([]byte, info.Size()), 0o644))
+	}
+	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
+	require.Equal(t, 10, countPoints(t, c.Nodes[2], "a", "unsealed"))
 }

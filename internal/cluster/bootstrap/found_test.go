@@ -237,7 +237,7 @@ func (s *site) initEverywhereAtOnce() {
 	var successes atomic.Int32
 	for _, m := range s.machines {
 		calls.Go(func() {
-			if m.node.Found(s.t.Context(), 0).Refusal == nil {
+			if m.node.Found(s.t.Context(), Wish{}).Refusal == nil {
 				successes.Add(1)
 			}
 		})
@@ -270,13 +270,16 @@ func (s *site) disturb(o *oracle, random *rand.Rand) {
 func (s *site) compare(o *oracle) {
 	time.Sleep(settleTime)
 	o.spread()
-	want := make([]uint64, len(s.machines))
+	want, isRunning := make([]uint64, len(s.machines)), false
+	for i := range s.machines {
+		isRunning = isRunning || o.serves(i)
+	}
 	for i, m := range s.machines {
 		if o.belongs[i] {
 			want[i] = 1
 		}
-		if o.runs[i] && !o.looksNew(i, map[int]bool{}) {
-			require.NotNil(s.t, m.node.Found(s.t.Context(), 0).Refusal, "machine %d of %+v", i, o)
+		if o.runs[i] && (isRunning || !o.looksNew(i, map[int]bool{})) {
+			require.NotNil(s.t, m.node.Found(s.t.Context(), Wish{}).Refusal, "machine %d of %+v", i, o)
 		}
 	}
 	require.Equal(s.t, want, s.clusters(), "%+v", o)
@@ -299,7 +302,7 @@ func TestWhatKeepsAClusterFromBeingFounded(t *testing.T) {
 		onSite(t, slices.Repeat([][]int{{0, 1, 2}}, 3), func(t *testing.T, s *site) {
 			c.change(&s.machines[2].cfg)
 			s.startAll()
-			refusal := s.machines[1].node.Found(t.Context(), 4).Refusal
+			refusal := s.machines[1].node.Found(t.Context(), Wish{Nodes: 4}).Refusal
 			require.NotNil(t, refusal, says)
 			assert.Contains(t, refusal.Reason, says)
 			assert.Equal(t, c.kind, refusal.Kind, says)
@@ -311,7 +314,7 @@ func TestWhatKeepsAClusterFromBeingFounded(t *testing.T) {
 func TestSeedsThatLeadToNoCommonNodeFoundNothing(t *testing.T) {
 	onSite(t, [][]int{{1, 2}, {1}, {2}}, func(t *testing.T, s *site) {
 		s.startAll()
-		require.Contains(t, s.machines[0].node.Found(t.Context(), 0).Refusal.Reason, "no common node")
+		require.Contains(t, s.machines[0].node.Found(t.Context(), Wish{}).Refusal.Reason, "no common node")
 	})
 }
 
@@ -319,7 +322,7 @@ func TestEmptyNodesThatNoSeedNamesAreFirstMembersToo(t *testing.T) {
 	onSite(t, slices.Repeat([][]int{{2, 3}}, 6), func(t *testing.T, s *site) {
 		s.startAll()
 		s.machines[5].stop()
-		require.Equal(t, Outcome{Cluster: 1}, s.machines[3].node.Found(t.Context(), 5))
+		require.Equal(t, Outcome{Cluster: 1}, s.machines[3].node.Found(t.Context(), Wish{Nodes: 5}))
 		require.Len(t, s.machines[2].disk.Load().Members, 5)
 	})
 }
@@ -331,9 +334,25 @@ func TestAnotherClustersCallsSwallowNoNode(t *testing.T) {
 		s.machines[3].cfg.ClusterID = 2
 		s.startAll()
 		require.Equal(t, []uint64{1, 0, 0, 0}, s.clusters())
-		require.Equal(t, Outcome{Cluster: 2}, s.machines[1].node.Found(t.Context(), 0))
+		s.machines[1].start() // Neither has been called yet when the operator's call comes.
+		s.machines[2].start()
+		refusal := s.machines[1].node.Found(t.Context(), Wish{}).Refusal
+		require.NotNil(t, refusal)
+		require.Equal(t, Exists, refusal.Kind)
+		require.Contains(t, refusal.Reason, "machine-0 runs in a cluster")
+		require.Equal(t, Outcome{Cluster: 2}, s.machines[1].node.Found(t.Context(), Wish{Beside: true}))
 		time.Sleep(4 * settleTime)
 		require.Equal(t, []uint64{1, 2, 2, 2}, s.clusters())
+	})
+}
+
+func TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes(t *testing.T) {
+	onSite(t, [][]int{nil, {1, 2}, {1, 2}}, func(t *testing.T, s *site) {
+		s.machines[0].cfg.FoundsItself = true
+		s.startAll()
+		s.machines[0].stop()
+		time.Sleep(callerLifetime)
+		require.Equal(t, Outcome{Cluster: 2}, s.machines[1].node.Found(t.Context(), Wish{}))
 	})
 }
 

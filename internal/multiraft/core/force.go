@@ -96,6 +96,25 @@ func (n *Node) Survey() map[Group]Remains {
 	return all
 }
 
+// A History names what a replica has committed: the entries up to Commit, of which Terms says where the latest began.
+type History struct {
+	Commit uint64
+	Terms  []snapshot.TermStart
+}
+
+// Histories describes the committed logs of a node that has just been opened.
+func (n *Node) Histories() map[Group]History {
+	all := map[Group]History{}
+	for _, r := range n.replicaList {
+		if r.raft != nil {
+			manifest, _ := r.folder.Read() // Without one, the terms begin with the log.
+			r.machine.terms = manifest.Terms
+			all[r.group] = History{Commit: r.commit, Terms: r.termsThrough(r.commit)}
+		}
+	}
+	return all
+}
+
 // Replay returns a group's machine as Force would leave it, with all of the log applied. It is for a node that has just been opened.
 func (n *Node) Replay(g Group, open opener) (StateMachine, error) {
 	r := n.replicas[g]

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -16,6 +17,8 @@ type Status struct {
 	Leading bool
 	// TermStart is the index of the first entry of this node's term as leader, or 0.
 	TermStart uint64
+	// Terms says where the latest terms began in the log, if this node leads. It is shared, like Voters.
+	Terms []snapshot.TermStart
 	// HandedBy is the leader that transferred this term to this node, or 0 if there was none.
 	HandedBy rpc.NodeID
 	// Serving says that the replica's position counts, and that its machine is
@@ -187,7 +190,7 @@ func (r *replica) publish() {
 		v.status.Leader = r.leader
 	}
 	if r.leading != nil {
-		v.status.TermStart = r.leading.termStart
+		v.status.TermStart, v.status.Terms = r.leading.termStart, r.leading.terms
 		v.status.Unannounced = r.leading.unannounced()
 	}
 	if founder := r.members.Founder(); founder != 0 {

@@ -52,7 +52,7 @@ type Manifest struct {
 }
 
 // A TermStart says that the entries from Index on are of Term, until the next TermStart.
-type TermStart struct{ Term, Index uint64 }
+type TermStart = struct{ Term, Index uint64 }
 
 // TermAt returns the term of an entry that the snapshot covers, if Terms goes back that far.
 func (m Manifest) TermAt(index uint64) (term uint64, known bool) {

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -35,11 +33,9 @@ func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
 	if b == nil || err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), readBucketTimeout)
-	defer cancel()
 	var mu sync.Mutex
 	heads := map[multiraft.Group]*shard.SavedList{}
-	all, ctx := errgroup.WithContext(ctx)
+	all, ctx := errgroup.WithContext(context.Background()) // Each request has a timeout of its own.
 	all.SetLimit(concurrentHeads)
 	for g, c := range plan.Choices {
 		p := model.Partition(g)
@@ -53,7 +49,7 @@ func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
 			continue
 		}
 		all.Go(func() error {
-			head, err := readWholeHead(ctx, b, blockstore.PartitionFolder(s.report.Cluster, p))
+			head, err := s.readUsableHead(ctx, blockstore.InBucket(b, s.report.Cluster, p), g, c.Node == s.report.Node)
 			mu.Lock()
 			defer mu.Unlock()
 			if head != nil {
@@ -65,34 +61,36 @@ func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion,
 	return heads, all.Wait()
 }
 
-// readWholeHead returns none if the bucket has lost the head or one of its blocks, whose points the replica may have.
-func readWholeHead(ctx context.Context, b bucket.Bucket, folder string) (*shard.SavedList, error) {
-	data, err := bucket.ReadRecord(ctx, b, path.Join(folder, blockstore.HeadName))
-	if err != nil {
-		return nil, unlessLost(err)
+// readUsableHead returns none if the replica that is kept may have points that the head cannot give: if the bucket has
+// lost the head or one of its blocks, or if the head is from the other side of a fork.
+func (s *survivor) readUsableHead(ctx context.Context, in *blockstore.Partition, g multiraft.Group, isKeptHere bool,
+) (*shard.SavedList, error) {
+	data, err := in.ReadRecord(ctx, blockstore.HeadName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	head, err := shard.DecodeSavedList(data)
 	if err != nil {
 		return nil, err
 	}
+	// The shard itself knows what to do with a head of another life.
+	isSameLife := multiraft.Status{Term: head.Term}.Life() == s.report.Replicas[g].Life
+	if own := s.histories[g]; isKeptHere && isSameLife && head.IsOfAFork(own.Commit, own.Terms) {
+		return nil, nil
+	}
 	for _, m := range head.Blocks.Blocks {
-		end, err := b.Get(ctx, path.Join(folder, m.Name), m.Size-1, 1)
-		if err == nil {
-			_, err = io.CopyN(io.Discard, end, 1)
-			_ = end.Close()
+		has := in.HasObject
+		// Only a block that is new to the replica can take the place of its points. The rest may be terabytes.
+		if own := s.blocks[g]; isKeptHere && own != nil && !own.Names(m.Name) {
+			has = in.HasWholeObject
 		}
-		if err != nil {
-			return nil, unlessLost(err)
+		if found, err := has(ctx, m.Ref); !found {
+			return nil, err
 		}
 	}
 	return &head, nil
-}
-
-func unlessLost(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) || errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
 }
 
 // replacedTenants returns the deletions of those tenants whose names the heads give to later ones than this node knows

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -75,6 +76,9 @@ type survivor struct {
 	report recovery.Report
 	// saved is its copy of the catalog, and logged what its replica of the catalog's log comes to, if it has one.
 	saved, logged catalog.Snapshot
+	// blocks has the list of each replica that can be read, and histories what each has committed.
+	blocks    map[multiraft.Group]*block.List
+	histories map[multiraft.Group]multiraft.History
 }
 
 // withSurvivor locks a data folder, and reads it.
@@ -139,8 +143,10 @@ func (s *survivor) readTraces() error {
 	partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(s.report.Replicas)), func(g multiraft.Group) bool { return g == catalog.Group })
 	machines, err := multiraft.ReplayEach(s.report.Node, s.logs, partitions, partition.OpenTraces)
 	s.report.Traces = map[multiraft.Group]map[string]recovery.Trace{}
+	s.blocks = map[multiraft.Group]*block.List{}
 	for g, m := range machines {
 		logged := m.(*partition.Traces)
+		s.blocks[g] = logged.Blocks
 		s.report.Traces[g] = map[string]recovery.Trace{}
 		for id, version := range logged.DeletedAt {
 			s.report.Traces[g][id] = recovery.Trace{DeletedAt: version, FirstFence: logged.FirstFence[id], FencedAtDeletion: logged.FencedAtDeletion[id]}
@@ -180,6 +186,9 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 		}
 		var heads map[multiraft.Group]*shard.SavedList
 		if !q.WithoutBucket && !s.saved.Versions.Current.WritesV8() && len(r.Kept[s.report.Node]) > 0 {
+			if s.histories, err = multiraft.Histories(s.report.Node, s.logs); err != nil {
+				return err
+			}
 			if heads, err = s.readHeads(plan, offered); err != nil {
 				return fmt.Errorf("nothing has been changed, as this node's bucket cannot be read: %w; "+
 					"try again, or add --without-bucket", err)

@@ -51,8 +51,11 @@ type Header struct {
 	// In a head, a random number. In a snapshot, that of the head from which the latest recovery went on.
 	HeadNonce uint64 `protobuf:"fixed64,22,opt,name=head_nonce,json=headNonce,proto3" json:"head_nonce,omitempty"`
 	// Only in a head: a place in the log that its writer had applied.
-	AppliedTerm   uint64 `protobuf:"varint,23,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,23,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Only in a head: the latest terms of that log, and the index at which each began.
+	Terms         []uint64 `protobuf:"varint,25,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	TermStarts    []uint64 `protobuf:"varint,26,rep,packed,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +200,20 @@ func (x *Header) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *Header) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Header) GetTermStarts() []uint64 {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 // Period is the stretch of the log since the last cut.
@@ -693,7 +710,7 @@ var File_internal_shard_shardpb_shardpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
-	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\x86\x05\n" +
+	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xbd\x05\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x12R\x05clock\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x127\n" +
@@ -717,7 +734,10 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
 	"head_nonce\x18\x16 \x01(\x06R\theadNonce\x12!\n" +
 	"\fapplied_term\x18\x17 \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\"\xc6\x01\n" +
+	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\x12\x14\n" +
+	"\x05terms\x18\x19 \x03(\x04R\x05terms\x12\x1f\n" +
+	"\vterm_starts\x18\x1a \x03(\x04R\n" +
+	"termStarts\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +

@@ -1,0 +1,25 @@
+# D560: a recovery took the head of a fork's other side, and dropped its own unsealed points
+
+Area: Storage, backups and imports
+
+## How it showed
+
+Two machines are rolled back, and go on while the third is down. When that returns its replicas halt, and the runbook says to choose a side and recover it. With a bucket, the chosen node then lost the very points for which it was chosen, if it had not sealed them.
+[The head's oracle](../one-head-in-the-bucket.md#the-oracle) had an excuse for this history.
+
+## The cause
+
+A log is known by its cuts, and the two sides parted after their last common one. So the survivor's log seemed to end before the head's cut, and its shard was opened from the head.
+
+## The fix
+
+The head records where its log's latest Raft terms began. `recover` declines it if the survivor has another term at the last index that both have committed. The leader then sets it aside, and a restore brings the other side's points.
+A replica that goes on while the others are silent leaps in term at random, which is how a fork is noticed at all.
+
+## The tests
+
+`TestARecoveryFromOneSideOfAForkKeepsThatSidesUnsealedPoints` is the runbook's story on real processes. The oracle has lost its excuse, and also demands that no head of the disk's own log is declined.
+
+## What is left
+
+Two runs from the same cold copies of all disks may hold the same elections at the same indexes. That is [a limit](../judging-the-storage-limits.md#what-is-settled). A head that d4e525f4 wrote has no terms, and is taken as before until its leader replaces it.

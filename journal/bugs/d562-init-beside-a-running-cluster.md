@@ -1,0 +1,19 @@
+# D562: `tidemark init` founded a second cluster while the first ran
+
+Area: Joining, replacing and recovering
+
+## How it showed
+
+Every node of `--join` had lost its disk and lacked `--cluster-id`, and the other members ran. `init` succeeded. The new cluster answered as complete without the old points, and took writes that the first never saw. No partition need have lost its majority for that.
+
+## The cause
+
+The empty nodes ignored the calls of the running members. [K8](k8-a-new-cluster-is-swallowed.md) needs that: a new cluster may have the addresses of another's dead members.
+
+## The fix
+
+K8 forbids following such a caller, but not asking the operator. `init` now waits three seconds, and exits with 3 if a member of any cluster has called one of the nodes in the last ten. `--beside` says that a second cluster is meant.
+
+## The tests
+
+`TestInitFoundsNoSecondClusterWhileTheFirstRuns` has real processes, and calls `init` as soon as they start. The oracle of `TestWipesAndRestartsNeverMakeASecondCluster` now demands a refusal whenever any member runs. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit that is left.
