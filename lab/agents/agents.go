@@ -30,7 +30,7 @@ type Config struct {
 	// Styles are dealt to the senders at random. The default is all of Styles.
 	Styles []Style
 	// Relayed is the fraction of all hosts that send through relays of up to RelayHosts
-	// hosts (500 by default). They are taken from the largest tenants.
+	// hosts (500 by default). They are taken from the largest tenants, or in an irregular fleet from all alike.
 	Relayed    float64
 	RelayHosts int
 	// Pinned is the fraction of senders that know only one node. The others use the balancer.
@@ -48,12 +48,10 @@ type Attempt struct {
 	Reply
 	Sender  *Sender
 	Scrapes []fleet.Scrape // the batch; it may be kept, but not changed
+	Points  int            // in this request, which may have only some of the batch's
 	Try     int            // 1 for a batch's first
 	Dropped bool           // refused, and the sender will not try again
 }
-
-// Points counts the batch's points.
-func (a Attempt) Points() int { return len(a.Scrapes) * fleet.SeriesPerHost }
 
 // Agents are all the senders of a fleet.
 type Agents struct {
@@ -79,6 +77,9 @@ func New(cfg Config) *Agents {
 	now := time.Now().UnixMilli()
 	for _, t := range cfg.Fleet.Tenants {
 		settled := make([]atomic.Int64, len(t.Hosts))
+		if cfg.Fleet.Config.Irregular {
+			relayed = int(cfg.Relayed*float64(len(t.Hosts)) + rng.Float64())
+		}
 		for hosts := t.Hosts; len(hosts) > 0; {
 			n := max(1, min(relayed, cmp.Or(cfg.RelayHosts, 500), len(hosts)))
 			s := newSender(cfg, hosts[:n], &settled[len(a.byTenant[t.Index])], now, rng)
@@ -160,10 +161,31 @@ func (a *Agents) drain(ctx context.Context, s *Sender) {
 	}
 }
 
-// deliver tries until the batch is acknowledged or dropped, or ctx ends.
+// deliver reports whether all of a batch's requests were acknowledged.
 func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape) bool {
 	client := a.cfg.Client
-	req := Request{Tenant: s.Tenant, Body: client.encode(scrapes), Agent: s.Name, Timeout: s.Style.Timeout}
+	if s.queues == 0 {
+		return a.post(ctx, s, scrapes, len(scrapes)*fleet.SeriesPerHost, client.encode(scrapes))
+	}
+	var failed atomic.Bool
+	var queues sync.WaitGroup
+	for _, queue := range s.deal(scrapes) {
+		queues.Go(func() {
+			for points := range slices.Chunk(queue, s.Style.Batch) {
+				if !a.post(ctx, s, scrapes, len(points), client.encodePoints(points)) {
+					failed.Store(true)
+				}
+			}
+		})
+	}
+	queues.Wait()
+	return !failed.Load()
+}
+
+// post tries until a request is acknowledged or dropped, or ctx ends.
+func (a *Agents) post(ctx context.Context, s *Sender, scrapes []fleet.Scrape, points int, body []byte) bool {
+	client := a.cfg.Client
+	req := Request{Tenant: s.Tenant, Body: body, Agent: s.Name, Timeout: s.Style.Timeout}
 	for try := 1; ; try++ {
 		node := s.Node
 		if node == Balanced {
@@ -172,7 +194,7 @@ func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape)
 		reply := client.Post(ctx, node, req)
 		dropped := reply.Status != 0 && !reply.Acknowledged() && !s.Style.Retries(reply.Status)
 		if a.cfg.Observe != nil {
-			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Try: try, Dropped: dropped})
+			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Points: points, Try: try, Dropped: dropped})
 		}
 		if reply.Acknowledged() || dropped || !Sleep(ctx, s.Style.Wait(try, reply.RetryAfter)) {
 			return reply.Acknowledged()

@@ -3,15 +3,19 @@ package agents_test
 import (
 	"context"
 	"io"
+	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -74,7 +78,7 @@ func (s *sink) requireHolds(f *fleet.Fleet, from, to int64) {
 		for scrape := range h.Scrapes(from, to) {
 			for slot := range fleet.Slot(fleet.SeriesPerHost) {
 				p := point{h.Tenant.ID, scrape.Series(slot).String(), scrape.T}
-				if got, ok := s.points[p]; !ok || got != scrape.Value(slot) {
+				if got, ok := s.points[p]; !ok || math.Float64bits(got) != math.Float64bits(scrape.Value(slot)) {
 					s.t.Fatalf("%v is %v (%v), want %v", p, got, ok, scrape.Value(slot))
 				}
 				want++
@@ -93,8 +97,13 @@ func run(a *agents.Agents, d time.Duration) {
 }
 
 func TestEveryPointArrivesAfterAnOutage(t *testing.T) {
+	t.Run("regular", func(t *testing.T) { testOutage(t, false) })
+	t.Run("irregular", func(t *testing.T) { testOutage(t, true) })
+}
+
+func testOutage(t *testing.T, irregular bool) {
 	bubble.Test(t, func(t *testing.T) {
-		f := fleet.New(fleet.Config{Tenants: 3, Hosts: 30, Lifetime: time.Minute, TenantLabel: true})
+		f := fleet.New(fleet.Config{Tenants: 3, Hosts: 30, Lifetime: time.Minute, TenantLabel: true, Irregular: irregular})
 		began := time.Now()
 		from, to := began.UnixMilli(), began.UnixMilli()+120_000
 		f.Hosts[20].Silence(from+30_000, from+70_000)
@@ -115,6 +124,27 @@ func TestEveryPointArrivesAfterAnOutage(t *testing.T) {
 		for _, tenant := range f.Tenants {
 			require.GreaterOrEqual(t, a.Settled(tenant), to)
 		}
+	})
+}
+
+func TestAnIrregularPrometheusSplitsScrapesOverRequests(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := fleet.New(fleet.Config{Tenants: 4, Hosts: 400, Lifetime: time.Minute, Irregular: true})
+		s, client := newSink(t, accept)
+		var split atomic.Bool
+		a := agents.New(agents.Config{
+			Fleet: f, Client: client, Relayed: 1, Styles: []agents.Style{agents.Prometheus()},
+			Observe: func(at agents.Attempt) {
+				assert.LessOrEqual(t, at.Points, agents.Prometheus().Batch)
+				split.CompareAndSwap(false, at.Points%fleet.SeriesPerHost != 0)
+			},
+		})
+		from := time.Now().UnixMilli()
+		a.StopAt(from + 15_000)
+		run(a, 30*time.Second)
+		s.requireHolds(f, from, from+15_000)
+		require.True(t, split.Load())
+		require.True(t, slices.ContainsFunc(slices.Collect(maps.Values(s.points)), value.IsStaleNaN))
 	})
 }
 

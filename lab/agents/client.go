@@ -222,6 +222,13 @@ func (c *Client) Encode(scrapes []fleet.Scrape, slots []fleet.Slot) []byte {
 	return e.Finish()
 }
 
+func (c *Client) encodePoints(points []point) []byte {
+	e := c.encoders.Get().(*Encoder)
+	defer c.encoders.Put(e)
+	e.addPoints(points)
+	return e.Finish()
+}
+
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	timer := time.NewTimer(d)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/lab/fleet"
 )
@@ -36,7 +37,10 @@ vmagent, the OpenTelemetry Collector and Telegraf do. Every value follows from -
 Tenants are named team-0000 (the largest), team-0001 and so on.`,
 		Example: "  tidemark-lab agents --url http://127.0.0.1:9400 --scale 0.01 --fill 1h",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.OutOrStdout()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			DefaultRelayed(cmd.Flags(), o.fleet, &o.relayed)
+			return o.run(cmd.Context(), cmd.OutOrStdout())
+		},
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&o.urls, "url", []string{"http://127.0.0.1:9400"}, "the nodes, or whole remote write URLs, in which {tenant} is replaced")
@@ -45,13 +49,27 @@ Tenants are named team-0000 (the largest), team-0001 and so on.`,
 	f.IntVar(&o.fleet.Tenants, "tenants", 0, "number of tenants (default 1,000 times --scale, at least 5)")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts and values follow from")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes")
-	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays")
+	FleetFlags(f, &o.fleet, &o.relayed)
 	f.Float64Var(&o.pinned, "pinned", 0, "fraction of the senders that know only one node")
 	f.DurationVar(&o.skew, "skew", 0, "how far ahead the clock of every hundredth host is; negative for behind")
 	f.DurationVar(&o.incidentsGap, "incidents", 0, "this often, a host of the largest tenant dies or fills its disk for three minutes")
 	f.DurationVar(&o.fill, "fill", 0, "history to backfill first")
 	f.DurationVar(&o.duration, "duration", 0, "stop after this long (default: at Ctrl-C)")
 	return cmd
+}
+
+// FleetFlags adds the flags that say what kind of fleet it is. DefaultRelayed must follow their parsing.
+func FleetFlags(f *pflag.FlagSet, cfg *fleet.Config, relayed *float64) {
+	f.BoolVar(&cfg.Irregular, "irregular", false,
+		"add long labels, churn, uneven times, failed scrapes, noisy values, and senders that split or shuffle a scrape")
+	f.Float64Var(relayed, "relayed", 0.05, "fraction of the hosts that send through relays (0.5 with --irregular)")
+}
+
+// DefaultRelayed sets the default that depends on another flag.
+func DefaultRelayed(f *pflag.FlagSet, cfg fleet.Config, relayed *float64) {
+	if cfg.Irregular && !f.Changed("relayed") {
+		*relayed = 0.5
+	}
 }
 
 // WriteURLs adds Tidemark's remote write path to those URLs that have no path.
@@ -133,7 +151,7 @@ type counters struct {
 
 func (t *counters) observe(a Attempt) {
 	if a.Acknowledged() {
-		t.points.Add(int64(a.Points()))
+		t.points.Add(int64(a.Points))
 		return
 	}
 	t.lastFailure.Store(&a.Reply)

@@ -94,13 +94,11 @@ func (e *Encoder) addRun(run []fleet.Scrape) {
 		e.times = appendSample(e.times, s.T, 0)
 	}
 	b := e.raw
-	for slot, own := range &e.slots {
-		if e.only != nil && !slices.Contains(e.only, fleet.Slot(slot)) {
+	for slot := range fleet.Slot(fleet.SeriesPerHost) {
+		if e.only != nil && !slices.Contains(e.only, slot) {
 			continue
 		}
-		size := len(own[0]) + len(e.host[0]) + len(own[1]) + len(e.host[1]) + len(e.times)
-		b = protowire.AppendVarint(append(b, tagSeries), uint64(size))
-		b = append(append(append(append(b, own[0]...), e.host[0]...), own[1]...), e.host[1]...)
+		b = e.appendSeriesUntilSamples(b, slot)
 		at := len(b)
 		b = append(b, e.times...)
 		for i := range e.values {
@@ -109,6 +107,33 @@ func (e *Encoder) addRun(run []fleet.Scrape) {
 		}
 	}
 	e.raw = b
+}
+
+// A point is one of a scrape's.
+type point struct {
+	scrape *fleet.Scrape
+	slot   fleet.Slot
+}
+
+// addPoints adds each point as a series of its own, in the order given.
+func (e *Encoder) addPoints(points []point) {
+	var labelled *fleet.Scrape
+	for _, p := range points {
+		if p.scrape != labelled {
+			labelled = p.scrape
+			splitLabels(&e.host, labelled.Labels(), "region")
+		}
+		e.times = appendSample(e.times[:0], p.scrape.T, p.scrape.Value(p.slot))
+		e.raw = append(e.appendSeriesUntilSamples(e.raw, p.slot), e.times...)
+	}
+}
+
+// appendSeriesUntilSamples begins a series of the current host, which e.times must follow.
+func (e *Encoder) appendSeriesUntilSamples(b []byte, slot fleet.Slot) []byte {
+	own := &e.slots[slot]
+	size := len(own[0]) + len(e.host[0]) + len(own[1]) + len(e.host[1]) + len(e.times)
+	b = protowire.AppendVarint(append(b, tagSeries), uint64(size))
+	return append(append(append(append(b, own[0]...), e.host[0]...), own[1]...), e.host[1]...)
 }
 
 // AddPoint adds one point of any series. Its labels must be sorted by name.

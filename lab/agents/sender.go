@@ -27,6 +27,7 @@ type Sender struct {
 	flush    int64 // between a relay's requests; 0 for an agent, which sends after each scrape
 	span     int64 // of the timestamps in one batch
 	parallel int
+	queues   int // among which it divides a batch's series; 0 if it sends each batch as one request in the fleet's order
 	settled  *atomic.Int64
 
 	mu       sync.Mutex
@@ -58,6 +59,9 @@ func newSender(cfg Config, hosts []*fleet.Host, settled *atomic.Int64, now int64
 		s.Name = s.Name + "-relay"
 		s.parallel = max(s.parallel, 8)
 		s.flush = min(1000, interval)
+	}
+	if cfg.Fleet.Config.Irregular {
+		s.chooseQueues(interval, rng)
 	}
 	if !s.Style.Merges {
 		s.span = min(s.span, cmp.Or(s.flush, first.Interval))

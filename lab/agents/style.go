@@ -14,6 +14,9 @@ type Style struct {
 	Batch    int           // the most points in a request
 	Parallel int           // requests under way at once; above 1, a backlog arrives out of order
 	Merges   bool          // a backlog is sent in full batches, not as the requests it would have been
+	// In an irregular fleet, a relay that Shards divides its series among queues, and a sender that Shuffles has a
+	// target's series in a new order each time.
+	Shards, Shuffles bool
 
 	MinBackoff, MaxBackoff time.Duration
 	Growth                 float64 // of the backoff, with each failure
@@ -28,7 +31,7 @@ type Style struct {
 // Prometheus retries in order and eagerly, and drops on anything but a 5xx.
 func Prometheus() Style {
 	return Style{
-		Name: "prometheus", Timeout: 30 * time.Second, Batch: 2000, Parallel: 1, Merges: true,
+		Name: "prometheus", Timeout: 30 * time.Second, Batch: 2000, Parallel: 1, Merges: true, Shards: true,
 		MinBackoff: 30 * time.Millisecond, MaxBackoff: 5 * time.Second, Growth: 2, Impatient: true,
 		Retries: func(status int) bool { return status >= 500 },
 	}
@@ -46,7 +49,7 @@ func VMAgent() Style {
 // Collector is the OpenTelemetry Collector, whose ten consumers retry each on its own.
 func Collector() Style {
 	return Style{
-		Name: "otelcol", Timeout: 30 * time.Second, Batch: 8192, Parallel: 10,
+		Name: "otelcol", Timeout: 30 * time.Second, Batch: 8192, Parallel: 10, Shuffles: true,
 		MinBackoff: 5 * time.Second, MaxBackoff: 30 * time.Second, Growth: 1.5, Spread: 0.5,
 		Retries: func(status int) bool { return slices.Contains([]int{429, 502, 503, 504}, status) },
 	}
@@ -55,7 +58,7 @@ func Collector() Style {
 // Telegraf gives up on an attempt quickly, and tries again at its next flush or later.
 func Telegraf() Style {
 	return Style{
-		Name: "telegraf", Timeout: 5 * time.Second, Batch: 1000, Parallel: 1, Merges: true,
+		Name: "telegraf", Timeout: 5 * time.Second, Batch: 1000, Parallel: 1, Merges: true, Shuffles: true,
 		MinBackoff: 10 * time.Second, MaxBackoff: time.Minute, Growth: 1.1,
 		Retries: func(status int) bool {
 			return status >= 500 || status == http.StatusTooManyRequests ||

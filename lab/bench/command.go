@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
@@ -131,7 +132,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.span, "range", time.Hour, "what a dashboard shows, in 240 steps")
 	f.BoolVar(&o.noCache, "no-cache", false, "have every step of every panel computed, by sending Cache-Control: no-store")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
-	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays, in large requests")
+	agents.FleetFlags(f, &o.fleet, &o.relayed)
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")
 	f.DurationVar(&o.fill, "fill", time.Hour, "history to load first")
 	f.DurationVar(&o.history, "history", 0, "first live through this much time on a fast clock, with a bucket, and measure long queries (needs TAGS=faults)")
@@ -187,6 +188,7 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	size := fleet.StandIn(o.scale)
 	o.fleet.Hosts, o.fleet.Tenants = size.Hosts, cmp.Or(o.fleet.Tenants, size.Tenants)
 	o.token = cmp.Or(o.token, os.Getenv("TIDEMARK_TOKEN"))
+	agents.DefaultRelayed(flags, o.fleet, &o.relayed)
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
 	}

@@ -201,7 +201,7 @@ func (r *run) fillHistory(ctx context.Context) (filled int64, err error) {
 func (r *run) count(points int) { r.points.Add(int64(points)) }
 
 func (r *run) observer(into *record) func(agents.Attempt) {
-	return func(a agents.Attempt) { r.noteWrite(into, a.Sender.Tenant, a.Points(), a.Reply) }
+	return func(a agents.Attempt) { r.noteWrite(into, a.Sender.Tenant, a.Points, a.Reply) }
 }
 
 func (r *run) noteWrite(into *record, t *fleet.Tenant, points int, reply agents.Reply) {

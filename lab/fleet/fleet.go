@@ -31,6 +31,8 @@ type Config struct {
 	// replaced by one with another instance label, and one more in ten restarts as often,
 	// which resets its counters. The default is 4 h.
 	Lifetime time.Duration
+	// Irregular gives the fleet the untidiness of a real one, as irregular.go describes. The default Lifetime is then 1 h.
+	Irregular bool
 
 	// A tenant's ID is Prefix ("team" by default) and its number. Numbers start at FirstNumber.
 	Prefix      string
@@ -78,6 +80,9 @@ func New(cfg Config) *Fleet {
 	cfg.Tenants = max(cfg.Tenants, 1)
 	cfg.Hosts = max(cfg.Hosts, cfg.Tenants)
 	cfg.Interval = cmp.Or(cfg.Interval, 15*time.Second)
+	if cfg.Irregular {
+		cfg.Lifetime = cmp.Or(cfg.Lifetime, time.Hour)
+	}
 	cfg.Lifetime = cmp.Or(cfg.Lifetime, 4*time.Hour)
 	cfg.Prefix = cmp.Or(cfg.Prefix, "team")
 

@@ -31,6 +31,7 @@ type Host struct {
 	jitter    int64 // a scrape is less than this much late
 	lifespan  int64 // scrapes between two restarts
 	head      int64 // how far into a life it was at scrape 0
+	quirks    quirks
 	incidents atomic.Pointer[[]incident]
 }
 
@@ -58,6 +59,9 @@ func newHost(cfg Config, t *Tenant, s *Service, index int, rng *rand.Rand) *Host
 	h.phase = rng.Int64N(h.Interval)
 	if rng.IntN(3) > 0 { // the others align their timestamps, as Prometheus does
 		h.jitter = min(2+rng.Int64N(40), h.Interval)
+	}
+	if cfg.Irregular {
+		h.drawQuirks(cfg, rng)
 	}
 	life := 60 * 24 * time.Hour
 	if h.Churns || rng.IntN(9) == 0 {
@@ -101,6 +105,9 @@ type Scrape struct {
 
 	n         int64 // intervals since the epoch
 	life, age int64 // restarts before it, and scrapes since the last
+	// stale counts its last slots that have a stale marker: all once a container has ended, and all but "up", which is
+	// the agent's own, if the scrape has failed.
+	stale Slot
 }
 
 func (h *Host) timeOf(n int64) int64 {
@@ -130,7 +137,14 @@ func (h *Host) Scrapes(from, to int64) iter.Seq[Scrape] {
 			if h.suffers(true, t) {
 				continue
 			}
-			if !yield(Scrape{Host: h, T: t, n: n, life: (n + h.head) / h.lifespan, age: (n + h.head) % h.lifespan}) {
+			s := Scrape{Host: h, T: t, n: n, life: (n + h.head) / h.lifespan, age: (n + h.head) % h.lifespan}
+			if s.age == 0 && h.quirks.marksEnd && !yield(Scrape{Host: h, T: t, life: s.life - 1, stale: SeriesPerHost}) {
+				return
+			}
+			if h.fails(n, t) {
+				s.stale = SeriesPerHost - 1
+			}
+			if !yield(s) {
 				return
 			}
 		}
@@ -153,12 +167,14 @@ func (s Scrape) Generation() int64 {
 func (s Scrape) Labels() []labels.Label {
 	h := s.Host
 	address := mix(h.seed + uint64(s.Generation()/256))
-	all := append(make([]labels.Label, 0, 8),
+	all := append(make([]labels.Label, 0, 16),
 		labels.Label{Name: "env", Value: "production"},
-		labels.Label{Name: "host", Value: h.Name},
+		labels.Label{Name: "host", Value: h.Name})
+	all = append(s.appendContainerLabels(all),
 		labels.Label{Name: "instance", Value: fmt.Sprintf("10.%d.%d.%d:9100",
 			byte(address), byte(address>>8), byte(h.seed+uint64(s.Generation())))},
-		labels.Label{Name: "job", Value: "agent"},
+		labels.Label{Name: "job", Value: "agent"})
+	all = append(s.appendPodLabels(all),
 		labels.Label{Name: "region", Value: h.Region},
 		labels.Label{Name: "service", Value: h.Service.Name})
 	if h.Tenant.labelled {

@@ -1,7 +1,19 @@
 package fleet
 
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// Stale reports whether the scrape has a stale marker for a slot, in place of a measurement.
+func (s Scrape) Stale(slot Slot) bool { return slot >= SeriesPerHost-s.stale }
+
 // Value returns what the scrape measured for a slot.
 func (s Scrape) Value(slot Slot) float64 {
+	if s.Stale(slot) {
+		return math.Float64frombits(value.StaleNaN)
+	}
 	v := s.own(slot)
 	for cumulative(slot) {
 		slot--
@@ -13,6 +25,10 @@ func (s Scrape) Value(slot Slot) float64 {
 // Values returns every slot's Value, faster than asking for each.
 func (s Scrape) Values(into *[SeriesPerHost]float64) {
 	for slot := range Slot(SeriesPerHost) {
+		if s.Stale(slot) {
+			into[slot] = s.Value(slot)
+			continue
+		}
 		into[slot] = s.own(slot)
 		if cumulative(slot) {
 			into[slot] += into[slot-1]
@@ -44,7 +60,11 @@ func (s Scrape) own(slot Slot) float64 {
 	case gauge:
 		// The less noise a gauge has, the less it wanders.
 		level := 1 + float64(min(0.0005+4*m.noise, 0.6)*(wander(seed, s.n)-0.5))
-		return m.precision.round(size * (level + float64(m.noise*(2*unit(seed+1, s.n)-1)*0.7)))
+		v := size * (level + float64(m.noise*(2*unit(seed+1, s.n)-1)*0.7))
+		if s.Host.quirks.noisy {
+			return v
+		}
+		return m.precision.round(v)
 	case stepwise:
 		return m.precision.round(size * (1 + float64(0.02*unit(seed, (s.n+int64(seed&15))>>4))))
 	case diskUsage:

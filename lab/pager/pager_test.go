@@ -28,7 +28,11 @@ func send(t *testing.T, p *Pager, a alert) {
 
 // judge evaluates every rule with Prometheus's engine, on the points from before dataEnd.
 func judge(t *testing.T, dataEnd time.Time, windows ...time.Duration) Verdict {
-	f := fleet.New(fleet.Config{Tenants: 4, Hosts: 80, Lifetime: 2 * time.Minute, TenantLabel: true})
+	return judgeFleet(t, false, dataEnd, windows...)
+}
+
+func judgeFleet(t *testing.T, irregular bool, dataEnd time.Time, windows ...time.Duration) Verdict {
+	f := fleet.New(fleet.Config{Tenants: 4, Hosts: 80, Lifetime: 2 * time.Minute, TenantLabel: true, Irregular: irregular})
 	p := New(f, 150)
 	for range 2 {
 		p.Kill(noon.Add(20 * time.Second))
@@ -64,9 +68,11 @@ func judge(t *testing.T, dataEnd time.Time, windows ...time.Duration) Verdict {
 }
 
 func TestRulesFireForIncidentsAlone(t *testing.T) {
-	v := judge(t, noon.Add(time.Hour/20), 0, Interval, 2*Interval, 3*Interval)
-	require.Greater(t, v.Expected, 4)
-	require.Equal(t, Verdict{Expected: v.Expected, Pages: v.Pages}, v)
+	for _, irregular := range []bool{false, true} {
+		v := judgeFleet(t, irregular, noon.Add(time.Hour/20), 0, Interval, 2*Interval, 3*Interval)
+		require.Greater(t, v.Expected, 4)
+		require.Equal(t, Verdict{Expected: v.Expected, Pages: v.Pages}, v)
+	}
 }
 
 func TestLateDataMakesFalsePages(t *testing.T) {

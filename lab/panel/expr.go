@@ -99,14 +99,26 @@ func (s source) each(origin, t int64, yield func(fleet.Scrape, fleet.Slot, float
 			for n < len(rest) && rest[n].Generation() == rest[0].Generation() {
 				n++
 			}
-			if n > 1 || s.fn != "rate" {
-				for _, slot := range s.slots {
-					yield(rest[n-1], slot, s.value(rest[:n], slot, t))
+			for _, slot := range s.slots {
+				if run := s.usable(rest[:n], slot); len(run) > 1 || (len(run) == 1 && s.fn != "rate") {
+					yield(rest[n-1], slot, s.value(run, slot, t))
 				}
 			}
 			rest = rest[n:]
 		}
 	}
+}
+
+// usable returns the scrapes that count for a slot. A stale marker ends a bare selector's series, and a range skips it.
+func (s source) usable(run []fleet.Scrape, slot fleet.Slot) []fleet.Scrape {
+	if s.fn == "" {
+		run = run[len(run)-1:]
+	}
+	isStale := func(scrape fleet.Scrape) bool { return scrape.Stale(slot) }
+	if slices.ContainsFunc(run, isStale) {
+		return slices.DeleteFunc(slices.Clone(run), isStale)
+	}
+	return run
 }
 
 func (s source) value(run []fleet.Scrape, slot fleet.Slot, t int64) float64 {

@@ -53,7 +53,12 @@ func answer(t *testing.T, m promql.Matrix) panel.Answer {
 }
 
 func TestCheck(t *testing.T) {
-	f := fleet.New(fleet.Config{Tenants: 2, Hosts: 30, Lifetime: 4 * time.Minute, TenantLabel: true})
+	t.Run("regular", func(t *testing.T) { testCheck(t, false) })
+	t.Run("irregular", func(t *testing.T) { testCheck(t, true) })
+}
+
+func testCheck(t *testing.T, irregular bool) {
+	f := fleet.New(fleet.Config{Tenants: 2, Hosts: 30, Lifetime: 4 * time.Minute, TenantLabel: true, Irregular: irregular})
 	f.Hosts[0].Silence(origin+60_000, origin+420_000)
 	ask := stock(t, f)
 	steps := panel.Range{Start: origin - 30_000, End: end, Step: 15_000}
