@@ -26,7 +26,8 @@ type Config struct {
 	Client *Client
 
 	// From is the oldest timestamp to send. The default is the time of New on each sender's clock.
-	From int64
+	From   int64
+	Format Format
 	// Styles are dealt to the senders at random. The default is all of Styles.
 	Styles []Style
 	// Relayed is the fraction of all hosts that send through relays of up to RelayHosts
@@ -163,16 +164,15 @@ func (a *Agents) drain(ctx context.Context, s *Sender) {
 
 // deliver reports whether all of a batch's requests were acknowledged.
 func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape) bool {
-	client := a.cfg.Client
 	if s.queues == 0 {
-		return a.post(ctx, s, scrapes, len(scrapes)*fleet.SeriesPerHost, client.encode(scrapes))
+		return a.post(ctx, s, scrapes, len(scrapes)*fleet.SeriesPerHost, Request{Body: a.cfg.Client.encode(scrapes)})
 	}
 	var failed atomic.Bool
 	var queues sync.WaitGroup
 	for _, queue := range s.deal(scrapes) {
 		queues.Go(func() {
 			for points := range slices.Chunk(queue, s.Style.Batch) {
-				if !a.post(ctx, s, scrapes, len(points), client.encodePoints(points)) {
+				if !a.post(ctx, s, scrapes, len(points), a.request(points)) {
 					failed.Store(true)
 				}
 			}
@@ -182,10 +182,17 @@ func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape)
 	return !failed.Load()
 }
 
+func (a *Agents) request(points []point) Request {
+	if a.cfg.Format != "" {
+		return a.cfg.Format.request(points)
+	}
+	return Request{Body: a.cfg.Client.encodePoints(points)}
+}
+
 // post tries until a request is acknowledged or dropped, or ctx ends.
-func (a *Agents) post(ctx context.Context, s *Sender, scrapes []fleet.Scrape, points int, body []byte) bool {
+func (a *Agents) post(ctx context.Context, s *Sender, scrapes []fleet.Scrape, points int, req Request) bool {
 	client := a.cfg.Client
-	req := Request{Tenant: s.Tenant, Body: body, Agent: s.Name, Timeout: s.Style.Timeout}
+	req.Tenant, req.Agent, req.Timeout = s.Tenant, s.Name, s.Style.Timeout
 	for try := 1; ; try++ {
 		node := s.Node
 		if node == Balanced {

@@ -2,6 +2,7 @@ package agents
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -120,6 +121,7 @@ type Request struct {
 	Tenant   *fleet.Tenant
 	Body     []byte      // from an Encoder
 	Header   http.Header // says what the Body is instead, if it is not remote write 1.0
+	Path     string      // unless empty, replaces that of the node's URL
 	Agent    string      // the User-Agent
 	Backfill bool
 	Timeout  time.Duration
@@ -190,6 +192,7 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 		"User-Agent":                        {r.Agent},
 	}
 	maps.Copy(req.Header, r.Header)
+	req.URL.Path = cmp.Or(r.Path, req.URL.Path)
 	if r.Backfill {
 		req.Header.Set("X-Tidemark-Backfill", "true")
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
-// chooseQueues is for a sender of an irregular fleet.
-func (s *Sender) chooseQueues(interval int64, rng *rand.Rand) {
-	s.queues = 1
+// makeIrregular is for a sender of an irregular fleet.
+func (s *Sender) makeIrregular(interval int64, rng *rand.Rand) {
+	s.queues, s.shuffles = 1, s.Style.Shuffles
 	if s.Style.Shards && len(s.Hosts) > 1 {
 		s.queues = 1 << rng.IntN(4)
 		// A batch is several requests of each queue, so that most requests begin and end within a scrape.
@@ -29,7 +29,7 @@ func (s *Sender) deal(scrapes []fleet.Scrape) [][]point {
 		order[i] = fleet.Slot(i)
 	}
 	for i := range scrapes {
-		if s.Style.Shuffles {
+		if s.shuffles {
 			rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 		}
 		for _, slot := range order {

@@ -27,6 +27,7 @@ type Sender struct {
 	flush    int64 // between a relay's requests; 0 for an agent, which sends after each scrape
 	span     int64 // of the timestamps in one batch
 	parallel int
+	shuffles bool
 	queues   int // among which it divides a batch's series; 0 if it sends each batch as one request in the fleet's order
 	settled  *atomic.Int64
 
@@ -61,7 +62,9 @@ func newSender(cfg Config, hosts []*fleet.Host, settled *atomic.Int64, now int64
 		s.flush = min(1000, interval)
 	}
 	if cfg.Fleet.Config.Irregular {
-		s.chooseQueues(interval, rng)
+		s.makeIrregular(interval, rng)
+	} else if cfg.Format != "" {
+		s.queues = 1
 	}
 	if !s.Style.Merges {
 		s.span = min(s.span, cmp.Or(s.flush, first.Interval))

@@ -63,6 +63,16 @@ func TestAZoneIsLostInASurgeAndEveryNodeRestarted(t *testing.T) {
 	require.Positive(t, r.Recoveries[1].Figures["query_p99"])
 }
 
+func TestEveryFormatGivesTheSameAnswers(t *testing.T) {
+	for _, flags := range []string{"remote-write-2 --irregular", "otlp --irregular", "otlp-json", "influx"} {
+		r, err := execute(t, "--nodes 1 --replicas 1 --partitions 8 --fill 5s --range 8s --interval 500ms --rules 0"+
+			" --format "+flags+" --binary "+clustertest.Binary(t)+" --data "+t.TempDir())
+		require.NoError(t, err, flags, r.Problems)
+		require.Positive(t, r.Phases[1].PointsPerSecond, flags)
+		require.Positive(t, r.Audits.Count, flags)
+	}
+}
+
 func TestRecoveryEndsWithTheLastBadStretch(t *testing.T) {
 	from, usual := time.Unix(1000, 0), latency{P99: 150}
 	requests := func(spoil func(at time.Duration, e *event)) (events []event) {

@@ -29,6 +29,7 @@ type options struct {
 	scale      float64
 	fleet      fleet.Config
 	relayed    float64
+	format     agents.Format
 	rules      int
 	incidents  int
 	qps        float64
@@ -133,6 +134,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.noCache, "no-cache", false, "have every step of every panel computed, by sending Cache-Control: no-store")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
 	agents.FleetFlags(f, &o.fleet, &o.relayed)
+	f.Var(&o.format, "format", "what agents send after the fill: remote-write-1 (the default), remote-write-2, otlp, otlp-json or influx")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")
 	f.DurationVar(&o.fill, "fill", time.Hour, "history to load first")
 	f.DurationVar(&o.history, "history", 0, "first live through this much time on a fast clock, with a bucket, and measure long queries (needs TAGS=faults)")
@@ -207,6 +209,10 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	switch {
 	case (len(o.writeURLs) == 0) != (len(o.queryURLs) == 0):
 		return errors.New("--write-url and --query-url go together")
+	case o.format != "" && len(o.writeURLs) > 0:
+		return errors.New("another system can only be sent remote write 1: leave out --format")
+	case o.format == agents.LineProtocol && o.fleet.Irregular:
+		return errors.New("the line protocol has no stale markers: leave out --irregular")
 	case o.history > 0 && (o.running() || o.history < minHistory || o.nodes < 3):
 		return errors.New("--history needs at least 48h, and three or more nodes that the benchmark starts itself")
 	case len(o.readyURLs) > 0 && len(o.readyURLs) != len(o.writeURLs):

@@ -120,7 +120,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 		return err
 	}
 	observe := r.observer(&r.writes)
-	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: func(a agents.Attempt) {
+	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Format: r.format, Observe: func(a agents.Attempt) {
 		observe(a)
 		r.attempts.note(a)
 	}})
