@@ -82,7 +82,7 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 		t.vouched.Store(!told.Unvouched)
 	}
 	if !hasReplicas && told.Recorded.Now != 0 {
-		t.recorded.Store(&told.Recorded)
+		t.record(told.Recorded)
 	}
 	if !hasIntake {
 		t.objection.Store(&objection{offset: told.Now - p.mono(), outvotes: true})

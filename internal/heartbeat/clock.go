@@ -17,6 +17,8 @@ const (
 	senderTolerance = 30 * second
 	// longBacklog is how far behind a request must be to count against the senders that agree with a time.
 	longBacklog = 15 * minute
+	// A date that was set back by over farBack rejects no point as too new for laterDateLasts.
+	farBack, laterDateLasts = 10 * minute, 60 * minute
 )
 
 // A testimony is what an intake's senders say of its time, by their timestamps. Those that are behind do not

@@ -16,6 +16,7 @@ var ErrUncompared = errors.New("this node has yet to compare its clock with the 
 var (
 	errDisputed      = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
 	errSetBack       = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
+	errWasLater      = errors.New("this node's clock was set back within the last hour, so it may be the wrong one; check it and the sender's")
 	errBeforeRelease = errors.New("this node's clock shows a date from before Tidemark was released; set it right")
 )
 
@@ -43,6 +44,8 @@ type NodeTime struct {
 	steppedAt atomic.Int64
 	// overtaken is the newest timestamp that the intake has taken by a step forwards which it did not believe.
 	overtaken atomic.Int64
+	// furthest is the latest time that the partitions have shown in this run, and furthestAt when they last did, in monotonic time.
+	furthest, furthestAt atomic.Int64
 	// startedAt is what the machine's clock showed at the start. An earlier run may have taken points up to that time.
 	startedAt int64
 }
@@ -96,6 +99,21 @@ func (t *NodeTime) Earliest() time.Time {
 		return t.Now()
 	}
 	return time.UnixMilli(t.timeline().Then(t.Now().UnixMilli()).Earliest())
+}
+
+// record takes the timeline of the node's partitions, or another node's.
+func (t *NodeTime) record(line timeline.Timeline) {
+	t.recorded.Store(&line)
+	if line.Now >= t.furthest.Load() {
+		t.furthest.Store(line.Now)
+		t.furthestAt.Store(t.mono())
+	}
+}
+
+// wasLater reports whether the partitions have lately been set far back. One agent on the node's own machine is enough
+// to bring that about, so it does not show that senders which keep to the later date are wrong.
+func (t *NodeTime) wasLater() bool {
+	return t.furthest.Load()-t.Now().UnixMilli() > farBack && t.mono()-t.furthestAt.Load() < laterDateLasts
 }
 
 // LeaptOver is that of the cluster's timeline.

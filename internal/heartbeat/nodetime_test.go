@@ -249,3 +249,21 @@ func TestADateThatStaysAheadExpiresPointsOnlyIfSendersShareIt(t *testing.T) {
 		}
 	}
 }
+
+// The node restarts two hours behind, and an agent on its machine is the first sender to return.
+func TestANodeThatHasRunWithALaterDateRejectsNoPointAsTooNew(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		n := c.nodes[0]
+		c.sendToAll(c.nodes, time.Minute)
+		n.restart(-2 * time.Hour)
+		for range 55 * 4 {
+			c.run(15 * sec)
+			require.Error(t, n.sender.CheckRejection(true))
+			n.accept(2 * time.Hour)
+		}
+		require.NoError(t, n.sender.CheckRejection(false))
+		c.run(6 * time.Minute)
+		require.NoError(t, n.sender.CheckRejection(true))
+	})
+}

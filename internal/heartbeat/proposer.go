@@ -181,7 +181,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	replicas := p.cfg.Replicas.All()
 	recorded := p.cfg.Time.timelineOfReplicas()
 	if recorded.Now != 0 {
-		p.cfg.Time.recorded.Store(&recorded)
+		p.cfg.Time.record(recorded)
 	}
 	p.borrowTime(ctx, len(replicas) > 0)
 	p.mu.Lock()

@@ -21,7 +21,7 @@ var (
 )
 
 // A Request is one write, from its headers to its answer. It must end with
-// Accepted, Refused, Deferred, Abandoned, Rejected or Superseded; only the first such call counts. The zero
+// Accepted, Refused, Abandoned, Rejected or Superseded; only the first such call counts. The zero
 // Request does nothing, as befits a backfill.
 type Request struct {
 	sender *Sender
@@ -280,12 +280,6 @@ func (r Request) Refused(reason, detail string) {
 			tr.refuse(r.active, reason, detail, now)
 		}
 	})
-}
-
-// Deferred reports that the request got a 503 because all its points are in the future. It will be taken before they
-// are due, so it holds nothing. Its source does not count as heard, since current points may be stuck behind it.
-func (r Request) Deferred() {
-	r.end(func(*tracker, int64) { r.active.route = route{} })
 }
 
 // Abandoned reports that the sender went away before it had an answer. That is the sender's own

@@ -25,6 +25,8 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 		return ErrUncompared
 	case tooNew && s.cfg.Time.Now().Before(s.cfg.NotBefore):
 		return errBeforeRelease
+	case tooNew && s.cfg.Time.Doubt() == nil && s.cfg.Time.wasLater():
+		return errWasLater
 	}
 	return *s.cfg.Time.doubt.Load()
 }

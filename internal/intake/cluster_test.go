@@ -169,6 +169,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
+		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} },
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{

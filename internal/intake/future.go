@@ -1,34 +1,82 @@
 package intake
 
 import (
-	"net"
+	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// deferFuture returns a refusal that asks for a retry, if a live request has points from the future, and it may be this
-// node's clock that is wrong. Otherwise such points are invalid.
+const (
+	// methodDate asks an intake for its ahead.Word.
+	methodDate rpc.Method = "intake.date"
+	// An intake that has not answered within dateTimeout has no say. The answers are used for dateLasts.
+	dateTimeout, dateLasts = 500 * time.Millisecond, 2 * time.Second
+)
+
+// deferFuture returns a refusal that asks for a retry, if a live request has points from the future, and it may be the
+// cluster's date that is wrong. Otherwise such points are invalid.
 func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
-	oldest, newest, tooNew := b.Dates()
-	if r.Backfill || oldest > newest {
+	if r.Backfill {
 		return nil
 	}
-	sender := ahead.Sender{Tenant: r.Tenant, Source: r.watch.Source(), Tag: r.SenderTag}
-	if sender.Tag == 0 {
-		sender.Host, _, _ = net.SplitHostPort(r.Sender)
+	now, mono := in.now(), in.clock.Mono()
+	if oldest, ok := b.OldestDated(); ok {
+		in.date.judge.Witness(time.UnixMilli(oldest).Sub(now), mono)
 	}
-	now := in.now()
-	points := ahead.Request{
-		Oldest: time.UnixMilli(oldest).Sub(now), Newest: time.UnixMilli(newest).Sub(now), TooNew: tooNew,
-	}
-	if !in.future.MustWait(sender, points, in.clock.Mono()) {
+	if b.Future() == 0 || !in.date.judge.MustWait(mono, in.date.askOthers) {
 		return nil
 	}
 	return limits.Refuse(limits.ClockAhead, 10*time.Second,
-		"its points are too far in the future, by up to %s: this node's time is %s; "+
+		"its points are too far in the future, by up to %s, and other senders do not confirm this node's time of %s; "+
 			"check the sender's clock and the node's",
-		points.Newest.Round(time.Second), now.UTC().Format(time.RFC3339))
+		time.UnixMilli(b.Future()).Sub(now).Round(time.Second), now.UTC().Format(time.RFC3339))
+}
+
+// dateWitnesses shares what senders say of the date among the intakes, since a load balancer may give each only a part
+// of a backlog.
+type dateWitnesses struct {
+	cfg   *Config
+	judge ahead.Judge
+
+	mu      sync.Mutex // held while the others are asked
+	others  ahead.Word
+	expires time.Duration
+}
+
+func newDateWitnesses(cfg *Config) *dateWitnesses {
+	d := &dateWitnesses{cfg: cfg}
+	rpc.HandleJSON(cfg.Network, methodDate, func(context.Context, rpc.NodeID, struct{}) (ahead.Word, error) {
+		return d.judge.Word(cfg.Clock.Mono()), nil
+	})
+	return d
+}
+
+// askOthers returns the greatest word of the other intakes. Requests share the answer, so none of them can cancel it.
+func (d *dateWitnesses) askOthers() ahead.Word {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.cfg.Clock.Mono() < d.expires {
+		return d.others
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), dateTimeout)
+	defer cancel()
+	intakes := d.cfg.Intakes()
+	words := make([]ahead.Word, len(intakes))
+	var calls sync.WaitGroup
+	for i, id := range intakes {
+		if id != d.cfg.Network.Self() {
+			calls.Go(func() {
+				words[i], _ = rpc.CallJSON[ahead.Word](ctx, d.cfg.Network, id, rpc.Control, methodDate, struct{}{})
+			})
+		}
+	}
+	calls.Wait()
+	d.others, d.expires = slices.Max(append(words, ahead.None)), d.cfg.Clock.Mono()+dateLasts
+	return d.others
 }

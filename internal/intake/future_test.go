@@ -5,19 +5,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-func TestASenderWithAFastClockIsDelayedAndHoldsNothing(t *testing.T) {
+func TestASenderWithAFastClockIsAwaitedWhileNobodyConfirmsTheDate(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		early := hosts("up", 0, 5, time.Now().Add(10*time.Minute+20*time.Second), 1)
 		for range 2 {
 			c.post("team", early).is(t, 503, "clock_ahead: its points are too far in the future")
-			require.Empty(t, c.holds("team"))
+			require.Contains(t, c.holds("team"), "clock_ahead")
 		}
 		time.Sleep(20 * time.Second)
 		c.post("team", early).is(t, 204, "")
+		time.Sleep(2 * time.Minute)
+		require.Empty(t, c.holds("team"))
 	})
 }
 
@@ -37,9 +37,6 @@ func TestAFastAgentDoesNotStopTheQueueThatItShares(t *testing.T) {
 
 // A relay has one queue, which a fast agent's batch heads as the node first hears of it.
 func TestTheHostsBehindAFastAgentsBatchGetThroughOrAreAwaited(t *testing.T) {
-	if knownbug.Open(t, "K371", "its hosts can page") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		early := hosts("early", 0, 1, time.Now().Add(24*time.Hour), 9)
 		for range 20 {
@@ -51,11 +48,23 @@ func TestTheHostsBehindAFastAgentsBatchGetThroughOrAreAwaited(t *testing.T) {
 	})
 }
 
+func TestAnotherTenantsSenderConfirmsTheDate(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("other", hosts("up", 0, 1, time.Now(), 1)).is(t, 204, "")
+		c.post("team", hosts("early", 0, 1, time.Now().Add(time.Hour), 9)).is(t, 400, "too far in the future")
+		require.Empty(t, c.holds("team"))
+	})
+}
+
 // holdsAfterAJump has a tenant's only agent scrape 100 hosts, pause, and go on with a clock that is an hour ahead.
-func (c *cluster) holdsAfterAJump(pause time.Duration) string {
+// The cluster's other tenants have right clocks.
+func (c *cluster) holdsAfterAJump(pause time.Duration, others ...string) string {
 	scrape := func(ahead time.Duration) {
 		for range 48 {
 			c.post("team", hosts("up", 0, 100, time.Now().Add(ahead), 1))
+			for _, other := range others {
+				c.post(other, hosts("up", 0, 1, time.Now(), 1))
+			}
 			time.Sleep(5 * time.Second)
 		}
 	}
@@ -66,13 +75,16 @@ func (c *cluster) holdsAfterAJump(pause time.Duration) string {
 }
 
 func TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) { require.Empty(t, c.holdsAfterAJump(0)) })
+	simulate(t, func(t *testing.T, c *cluster) { require.Empty(t, c.holdsAfterAJump(0, "other")) })
+	simulate(t, func(t *testing.T, c *cluster) { require.Empty(t, c.holdsAfterAJump(3*time.Minute, "other")) })
+}
+
+// A node whose clock has stood still gets the same requests.
+func TestAJumpOfTheClustersOnlySenderIsAwaited(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) { require.Contains(t, c.holdsAfterAJump(0), "clock_ahead") })
 }
 
 func TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent(t *testing.T) {
-	if knownbug.Open(t, "K373", "it is called silent") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		require.Regexp(t, "^$|clock", c.holdsAfterAJump(3*time.Minute), "it is called silent")
 	})

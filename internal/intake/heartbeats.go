@@ -92,7 +92,7 @@ func (in *Intake) checkTime(b *decode.Builder, r *request) error {
 		if len(b.Series) > 0 {
 			r.watch.Vouches(b.Newest)
 		}
-		if _, _, pointTooNew := b.Dates(); pointTooNew {
+		if b.Future() != 0 {
 			in.heartbeats.NoteSenderAhead()
 		}
 		return in.heartbeats.CheckRejection(tooNew)
@@ -132,8 +132,6 @@ func (r *request) report(ctx context.Context, err error) error {
 	case !refused || refusal.Final:
 		r.watch.Rejected()
 		return err
-	case refusal.Reason == limits.ClockAhead:
-		r.watch.Deferred()
 	default:
 		r.watch.Refused(refusal.Reason, refusal.Detail)
 	}

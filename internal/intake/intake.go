@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -102,7 +101,7 @@ type Intake struct {
 	scheduler  *scheduler.Scheduler
 	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
-	future     *ahead.Judge
+	date       *dateWitnesses
 	metadata   MetadataStore
 	exemplars  ExemplarStore
 	clock      clock.Clock

@@ -31,7 +31,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -64,6 +63,8 @@ type Config struct {
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
+	// Intakes lists the members that have the intake role.
+	Intakes   func() []rpc.NodeID
 	Leaders   forward.Leaders
 	Network   Network
 	Replicas  *partition.Set
@@ -103,7 +104,7 @@ func (s *Service) Writer() *Writer { return s.writer }
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {
 	return &Intake{
-		future: ahead.NewJudge(),
+		date:   newDateWitnesses(&s.cfg),
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
 		noteRejected: s.cfg.NoteRejected,

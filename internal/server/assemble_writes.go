@@ -16,7 +16,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
-		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget,
+		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
 	})
 	n.tasks = append(n.tasks, service.Run)

@@ -249,7 +249,7 @@ func TestANodeThatIsOutvotedRejectsNoGoodPoint(t *testing.T) {
 	}
 }
 
-func TestAPointFromTheFutureIsRejectedOnceItsSenderShowsASecondClock(t *testing.T) {
+func TestAPointFromTheFutureIsRejectedOnceASenderConfirmsTheDate(t *testing.T) {
 	t.Parallel()
 	n := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4}).Nodes[2]
 	send := func(at time.Time) answer { return post(n.URL, upAt(at), "X-Scope-OrgID", "a") }

@@ -1,108 +1,146 @@
 // Package ahead decides whether points from the future are rejected for good, or are to be sent again.
 //
-// Such a point shows that one of two clocks is wrong, but not which. If it is the node's, a 400 would have the sender
-// drop a good point. If it is that of one agent behind a relay, a 503 would stop the queue that the others share.
+// Such a point shows that one of two clocks is wrong, but not which. If it is the node's, a 400 has the sender drop a
+// good point. If it is that of one agent behind a relay, a 503 stops the queue that the others share. The point cannot
+// settle that, so the cluster's other requests do: each one that can be stored is a witness for the date or against it.
 //
-// The invariant: a sender that has one clock, and whose points reach this node in order and without a gap of many
-// minutes, has none rejected, however wrong the node's clock is, unless it has waited for LongestWait. A point is
-// rejected once its own sender has shown a second clock, by points that are not ahead.
+// The invariant: the greatest Word among the intakes decides for every point, whoever sent it. A point that it does not
+// reject waits, for LongestWait at most.
 package ahead
 
 import (
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/harborlight/tidemark/internal/model"
 )
 
 const (
-	// LongestWait is how long a sender is kept waiting before the first flushSpan of its points is rejected, so that
-	// the requests behind those can show their clocks. Prometheus keeps its points for twice as long.
-	LongestWait, flushSpan = time.Hour, time.Minute
-	// tolerance is how far a point may be ahead of the node's time, and maxAge how far behind, and still be current.
-	tolerance, maxAge = 30 * time.Second, 5 * time.Minute
-	// witnessLasts is how long a sender's current points speak against its points from the future.
-	witnessLasts = 2 * time.Minute
-	// longestBackoff is the longest pause between two tries of a sender that is still waiting.
-	longestBackoff = 10 * time.Minute
-	// maxSenders bounds the memory. Relays send often, so they are the last to be forgotten.
-	maxSenders = 1 << 15
+	// LongestWait is how long a date stays in doubt, since a queue that has a point of next year at its head would stand
+	// for a year. Prometheus keeps its points for twice as long.
+	LongestWait = time.Hour
+	// tolerance is how far ahead a request may be, and still be a witness for the date.
+	tolerance = 2 * time.Minute
+	// memory is how long a witness counts, and how long after the first request one may be part of a backlog. After an
+	// outage each sender brings a backlog that crosses a slow clock, but all have returned within a retry horizon.
+	memory = 2 * time.Minute
+	// sweep is how many requests in a row are ahead when a backlog runs past a clock that has stood still.
+	sweep = 8
+	// glance is how long a cluster without witnesses waits for some, and then how long it is Glancing.
+	glance = time.Minute
+	// longestGap allows for a sender's backoff, and for an intake that gets few of the requests.
+	longestGap = 10 * time.Minute
 )
 
-// A Sender stands for one queue of requests, as well as a node can tell them apart.
-type Sender struct {
-	Tenant string
-	Source uint32
-	// Tag stands for the address that a load balancer has given. If it is zero, Host is the connection's.
-	Tag  model.SenderTag
-	Host string
-}
+// A Word is what an intake's recent requests say of its date. Its values are sent between nodes.
+type Word int
 
-// A Request says how far the oldest and the newest of its points are ahead of the node's time.
-type Request struct {
-	Oldest, Newest time.Duration
-	// TooNew says that the newest is too far ahead to be stored.
-	TooNew bool
-}
+const (
+	// None means that no request could be stored. Points wait.
+	None Word = iota
+	// Current means that no request that could be stored was ahead. Points are rejected.
+	Current
+	// Ahead means that some were, as when a backlog has run past a slow clock. Points wait.
+	Ahead
+	// Glancing means that points are rejected, to see whether witnesses are queued behind them.
+	Glancing
+	// KeptPace means that a request has agreed with the date which was no backlog passing by. Points are rejected.
+	KeptPace
+)
 
-// A history is what is known of one sender. Its times are monotonic.
-type history struct {
-	// witnessUntil is until when the sender counts as having a second clock.
-	witnessUntil time.Duration
-	// wasTooNew says that it has sent a point from the future. Any later point that is not ahead is then out of order,
-	// and so a witness, however long it has waited in the queue.
-	wasTooNew             bool
-	waiting               bool
-	waitingSince, lastTry time.Duration
-	// givenUpTo is the latest timestamp that is rejected for a LongestWait, as the monotonic time at which it is due.
-	givenUpTo time.Duration
-}
-
-// A Judge remembers the latest senders of one intake. It is safe for concurrent use.
+// A Judge keeps one intake's Word. It is safe for concurrent use, and its zero value has seen no request. All times
+// that it is given are monotonic.
 type Judge struct {
-	mu      sync.Mutex
-	senders *simplelru.LRU[Sender, history]
+	mu sync.Mutex
+	// requests is all that it is told of.
+	requests streak
+	// These are when the last witnesses cease to count: for the date, for it and in no backlog, and against it.
+	currentUntil, keptPaceUntil, aheadUntil time.Duration
+	// aheadInARow counts the witnesses against the date since the last one for it.
+	aheadInARow int
+	// waiting is the points that have met a doubt, and unheard those of them that have met None.
+	waiting, unheard streak
+	// glanceEnds is the end of its own glance. After any intake's that has found it no witness, it waits for nextGlance.
+	glanceEnds, nextGlance time.Duration
 }
 
-// NewJudge returns a Judge that knows no sender.
-func NewJudge() *Judge {
-	senders, _ := simplelru.NewLRU[Sender, history](maxSenders, nil) // It fails only for a size below one.
-	return &Judge{senders: senders}
+// A streak is a run of events without a gap of longestGap.
+type streak struct {
+	begun       bool
+	began, last time.Duration
 }
 
-// MustWait reports whether a request is to be sent again for its points from the future. It must be told of every
-// request that has points. now is monotonic.
-func (j *Judge) MustWait(s Sender, r Request, now time.Duration) bool {
+func (s *streak) extend(now time.Duration) {
+	if !s.begun || now-s.last >= longestGap {
+		s.begun, s.began = true, now
+	}
+	s.last = now
+}
+
+func (s *streak) length() time.Duration { return s.last - s.began }
+
+// Witness takes a request that has a point which can be stored. Its oldest is so far ahead of the node's time.
+func (j *Judge) Witness(oldest, now time.Duration) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	h, _ := j.senders.Get(s)
-	h = h.after(r, now)
-	j.senders.Add(s, h)
-	return h.waiting
+	j.requests.extend(now)
+	if oldest > tolerance {
+		j.aheadUntil = now + memory
+		j.aheadInARow++
+		return
+	}
+	j.currentUntil = now + memory
+	if j.requests.length() >= memory || now < j.glanceEnds {
+		j.keptPaceUntil = now + memory
+	}
+	j.aheadInARow, j.nextGlance = 0, 0
+	if j.word(now) != Ahead {
+		j.waiting, j.unheard = streak{}, streak{}
+	}
 }
 
-func (h history) after(r Request, now time.Duration) history {
-	next := h
-	next.wasTooNew = h.wasTooNew || r.TooNew
-	next.waiting, next.waitingSince, next.lastTry = false, now, now
+// Word returns what this intake's requests say.
+func (j *Judge) Word(now time.Duration) Word {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.word(now)
+}
+
+func (j *Judge) word(now time.Duration) Word {
 	switch {
-	case r.Oldest <= tolerance:
-		if r.Newest >= -maxAge || h.wasTooNew {
-			next.witnessUntil = now + witnessLasts
-		}
-	case !r.TooNew:
-		// A backlog that runs past a slow clock comes through here, so its earlier points were no second clock.
-		next.witnessUntil = 0
-	case h.witnessUntil <= now:
-		if h.waiting && now-h.lastTry <= longestBackoff {
-			next.waitingSince = h.waitingSince
-		}
-		if now-next.waitingSince >= LongestWait {
-			next.givenUpTo = now + r.Oldest + flushSpan
-		}
-		next.waiting = now+r.Oldest >= next.givenUpTo
+	case now < j.keptPaceUntil && j.aheadInARow < sweep:
+		return KeptPace
+	case now < j.glanceEnds:
+		return Glancing
+	case now < j.aheadUntil:
+		return Ahead
+	case now < j.currentUntil:
+		return Current
 	}
-	return next
+	return None
+}
+
+// MustWait reports whether a request is to be sent again for its points from the future. others gives the greatest
+// Word of the other intakes, and is called only if that could matter.
+func (j *Judge) MustWait(now time.Duration, others func() Word) bool {
+	word := j.Word(now)
+	if word != KeptPace {
+		word = max(word, others())
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.requests.extend(now)
+	if word != None || now < j.nextGlance {
+		j.unheard = streak{}
+	} else if j.unheard.extend(now); j.unheard.length() >= glance {
+		j.glanceEnds, word = now+glance, Glancing
+	}
+	switch word {
+	case Current, KeptPace:
+		j.waiting = streak{}
+		return false
+	case Glancing:
+		j.nextGlance = now + LongestWait
+		return false
+	}
+	j.waiting.extend(now)
+	return j.waiting.length() < LongestWait
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many histories to replay")
@@ -17,116 +15,186 @@ var seeds = flag.Uint64("seeds", 100, "how many histories to replay")
 const (
 	maxAhead = 10 * time.Minute
 	interval = 15 * time.Second
+	// step is how often a queue tries again.
+	step = 5 * time.Second
 )
 
-// A queue sends its requests in order, and repeats the first for as long as it is told to. Each has one timestamp.
+// A cluster is some intakes behind a load balancer that picks one at random. Their date is slowBy behind the true time.
+type cluster struct {
+	random      *rand.Rand
+	nodes       []*Judge
+	now, slowBy time.Duration
+}
+
+func newCluster(seed uint64, sizes ...int) *cluster {
+	c := &cluster{random: rand.New(rand.NewPCG(seed, 0))}
+	c.nodes = make([]*Judge, sizes[c.random.IntN(len(sizes))])
+	c.restart()
+	return c
+}
+
+func (c *cluster) restart() {
+	for i := range c.nodes {
+		c.nodes[i] = &Judge{}
+	}
+}
+
+func (c *cluster) greatestWord() (word Word) {
+	for _, j := range c.nodes {
+		word = max(word, j.Word(c.now))
+	}
+	return word
+}
+
+// upTo returns a random multiple of the interval.
+func (c *cluster) upTo(most time.Duration) time.Duration {
+	return interval * time.Duration(c.random.Int64N(int64(most/interval)+1))
+}
+
+// anyError is between a minute and a year.
+func (c *cluster) anyError() time.Duration {
+	return time.Duration(float64(time.Minute) * math.Pow(2, 19*math.Pow(c.random.Float64(), 2)))
+}
+
+// A queue sends its agents' requests in order, and repeats the first for as long as it is told to. No request mixes two
+// agents' points.
 type queue struct {
-	sender   Sender
-	unsent   []time.Duration
-	rejected int
+	fastBy    []time.Duration // of each agent's clock
+	awayUntil time.Duration
+	unsent    []request
+	rejected  int
 }
 
-// flush sends up to so many requests to a node whose clock shows a date.
-func (q *queue) flush(j *Judge, date, mono time.Duration, most int) {
-	for ; len(q.unsent) > 0 && most > 0; most-- {
-		ahead := q.unsent[0] - date
-		if j.MustWait(q.sender, Request{ahead, ahead, ahead > maxAhead}, mono) {
-			return
+type request struct{ made, timestamp time.Duration }
+
+// run lets some time pass.
+func (c *cluster) run(d time.Duration, queues ...*queue) {
+	for end := c.now + d; c.now < end; c.now += step {
+		for _, q := range queues {
+			for _, by := range q.fastBy {
+				if c.now%interval == 0 {
+					q.unsent = append(q.unsent, request{c.now, c.now + by})
+				}
+			}
+			for c.now >= q.awayUntil && len(q.unsent) > 0 && c.send(q) {
+				q.unsent = q.unsent[1:]
+			}
 		}
-		if ahead > maxAhead {
-			q.rejected++
-		}
-		q.unsent = q.unsent[1:]
 	}
 }
 
-// randomError is between a minute and a year.
-func randomError(random *rand.Rand) time.Duration {
-	return time.Duration(float64(time.Minute) * math.Pow(2, 19*math.Pow(random.Float64(), 2)))
+func (c *cluster) send(q *queue) (done bool) {
+	j, ahead := c.nodes[c.random.IntN(len(c.nodes))], q.unsent[0].timestamp-(c.now-c.slowBy)
+	switch {
+	case ahead <= maxAhead:
+		j.Witness(ahead, c.now)
+	case j.MustWait(c.now, c.greatestWord):
+		return false
+	default:
+		q.rejected++
+	}
+	return true
 }
 
-// The node is restarted with any date, or suspended while its clocks stand still. An agent on its machine shares them.
-func TestNoWrongClockOfTheNodeCostsASenderAPoint(t *testing.T) {
+// newRelay has a right agent and one to three that are fast, in any order. One is too fast to be stored.
+func (c *cluster) newRelay() *queue {
+	q := &queue{fastBy: []time.Duration{0, maxAhead + c.anyError()}}
+	for range c.random.IntN(3) {
+		q.fastBy = append(q.fastBy, c.anyError())
+	}
+	c.random.Shuffle(len(q.fastBy), func(i, k int) { q.fastBy[i], q.fastBy[k] = q.fastBy[k], q.fastBy[i] })
+	return q
+}
+
+func rightSender() *queue { return &queue{fastBy: []time.Duration{0}} }
+
+// The relay is cut off now and then, and the nodes are restarted in turn.
+func TestFastAgentsNeverStopARelayWhileOtherSendersKeepPace(t *testing.T) {
 	for seed := range *seeds {
-		random := rand.New(rand.NewPCG(seed, 0))
-		j := NewJudge()
-		right, local := queue{sender: Sender{Host: "right"}}, queue{sender: Sender{Host: "local"}}
-		var wrongBy, mono, asleep time.Duration
-		for truth := interval; truth < 12*time.Hour; truth += interval {
-			right.unsent = append(right.unsent, truth)
-			switch {
-			case asleep > 0:
-				asleep -= interval
-				wrongBy -= interval
-				continue
-			case random.IntN(200) == 0:
-				asleep = time.Duration(random.IntN(60)) * time.Minute
-			case random.IntN(200) == 0 || mono >= LongestWait:
-				j, mono = NewJudge(), 0
-				wrongBy = randomError(random) * time.Duration(random.IntN(3)-1)
+		c := newCluster(seed, 1, 3, 10)
+		relay, others := c.newRelay(), []*queue{{fastBy: make([]time.Duration, 10*len(c.nodes))}}
+		for i := range 10 {
+			c.run(memory+interval, append(others, relay)[:1+min(i, 1)]...)
+			relay.awayUntil = c.now + c.upTo(20*time.Minute)
+			c.run(relay.awayUntil-c.now, others[0], relay)
+			if len(c.nodes) > 1 {
+				c.nodes[i%len(c.nodes)] = &Judge{}
 			}
-			mono += interval
-			local.unsent = []time.Duration{truth + wrongBy}
-			local.flush(j, truth+wrongBy, mono, 1)
-			right.flush(j, truth+wrongBy, mono, 1+random.IntN(50))
+			for range memory / step {
+				c.run(step, others[0], relay)
+				require.Empty(t, relay.unsent, "seed %d, at %v", seed, c.now)
+			}
 		}
-		require.Zero(t, right.rejected, "seed %d", seed)
 	}
 }
 
-// No request mixes the two agents' points, and the node has never heard of the relay, which may have a backlog.
-func TestAFastAgentDelaysASharedQueueOnceAtMost(t *testing.T) {
+// The cluster has no other sender, and all its nodes are restarted while the relay is away.
+func TestFastAgentsStopTheOnlyRelayForMinutesAtMost(t *testing.T) {
 	for seed := range *seeds {
-		random := rand.New(rand.NewPCG(seed, 1))
-		j, fastBy := NewJudge(), maxAhead+randomError(random)
-		backlog := time.Duration(random.IntN(2)*random.IntN(30)) * time.Minute
-		fastFirst := random.IntN(2) == 0
-		var relay queue
-		if fastFirst {
-			relay.unsent = append(relay.unsent, fastBy)
-		}
-		for now := time.Duration(0); now < 4*time.Hour; now += interval {
-			relay.unsent = append(relay.unsent, now, now+fastBy, now+fastBy)
-			if now >= backlog {
-				relay.flush(j, now, now, 100)
-			}
-			if mayWait := fastFirst || backlog > 0; !mayWait || now > backlog+LongestWait+5*time.Minute {
-				require.Zero(t, len(relay.unsent), "seed %d, at %v", seed, now)
+		c := newCluster(seed, 1, 3, 10)
+		relay := c.newRelay()
+		for range 3 {
+			c.restart()
+			relay.awayUntil = c.now + c.upTo(30*time.Minute)
+			c.run(relay.awayUntil-c.now+10*time.Minute, relay)
+			for range 100 {
+				c.run(step, relay)
+				require.Empty(t, relay.unsent, "seed %d, at %v: %d nodes, %v", seed, c.now, len(c.nodes), relay.fastBy)
 			}
 		}
 	}
 }
 
-func TestASenderThatIsFarAheadLosesOneMinuteInEachLongestWait(t *testing.T) {
-	j := NewJudge()
-	var q queue
-	for now := time.Duration(0); now < 3*LongestWait; now += interval {
-		q.unsent = append(q.unsent, now+24*time.Hour)
-		q.flush(j, now, now, 100)
-		require.EqualValues(t, now/LongestWait*(flushSpan/interval), q.rejected, now)
-	}
-	q.flush(j, 0, 9*LongestWait, 100)
-	require.Equal(t, 8, q.rejected, "the time that it was away does not count")
-}
-
-// Thirty nodes start an hour slow. A load balancer deals out the requests that have piled up in that hour.
+// The nodes' clocks stood still while they were off. The senders return within a minute, with all that they have kept.
 func TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint(t *testing.T) {
-	if knownbug.Open(t, "K372", "a good point is rejected") {
-		return
-	}
 	for seed := range *seeds {
-		random := rand.New(rand.NewPCG(seed, 2))
-		var nodes [30]*Judge
-		for i := range nodes {
-			nodes[i] = NewJudge()
+		c := newCluster(seed, 1, 3, 10, 30)
+		c.slowBy = maxAhead + interval + c.upTo(2*time.Hour)
+		off := c.slowBy + c.upTo(time.Hour)
+		senders := make([]*queue, 1+c.random.IntN(2)*c.random.IntN(20))
+		for i := range senders {
+			senders[i] = rightSender()
+			senders[i].awayUntil = off + c.upTo(time.Minute)
 		}
-		var q queue
-		for at := -maxAge; at < time.Hour; at += interval {
-			q.unsent = append(q.unsent, at)
+		c.run(off+LongestWait, senders...)
+		for _, q := range senders {
+			require.Zero(t, q.rejected, "seed %d: a good point is rejected", seed)
 		}
-		for range len(q.unsent) {
-			q.flush(nodes[random.IntN(len(nodes))], 0, 0, 1)
-		}
-		require.Zero(t, q.rejected, "seed %d: a good point is rejected", seed)
 	}
+}
+
+// The node was not restarted, and its senders had kept pace with it.
+func TestABacklogThatRunsPastASuspendedNodeLosesNoPoint(t *testing.T) {
+	c, q := newCluster(0, 1), rightSender()
+	c.run(time.Hour, q)
+	c.slowBy = time.Hour
+	for at := c.now - c.slowBy; at < c.now; at += interval {
+		q.unsent = append(q.unsent, request{at, at})
+	}
+	c.run(LongestWait, q)
+	require.Zero(t, q.rejected)
+}
+
+// A relay whose first agent is fast has sent the same until the glance, and must not stand for ever. So this is a limit.
+func TestASlowClusterWithoutWitnessesRejectsOnceAndThenWaitsForAnHour(t *testing.T) {
+	for seed := range *seeds {
+		c, q := newCluster(seed, 1, 3), rightSender()
+		c.slowBy = 24 * time.Hour
+		c.run(glance, q)
+		require.Zero(t, q.rejected, "seed %d", seed)
+		c.run(LongestWait-glance, q)
+		lost := time.Duration(q.rejected) * interval
+		require.GreaterOrEqual(t, lost, 2*glance, "seed %d", seed)
+		require.LessOrEqual(t, lost, time.Duration(len(c.nodes))*2*glance, "seed %d: only an intake that missed the glance takes its own", seed)
+		c.run(5*time.Minute, q)
+		require.Empty(t, q.unsent, "seed %d", seed)
+	}
+}
+
+// A right cluster with one right sender and a fast one gets the same requests. So this is a limit.
+func TestASenderThatSharesASlowClockIsBelieved(t *testing.T) {
+	c, right := newCluster(0, 1), rightSender()
+	c.slowBy = time.Hour
+	c.run(time.Minute, &queue{fastBy: []time.Duration{-c.slowBy}}, right)
+	require.Equal(t, 4, right.rejected)
 }

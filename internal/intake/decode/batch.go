@@ -16,7 +16,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,13 +102,12 @@ type Builder struct {
 	bad            int
 	tooOld, tooNew bool
 	undated        bool
-	// earliestAhead and latestAhead bound the timestamps after Rules.MaxT that a clock could have given, or are zero.
-	earliestAhead, latestAhead int64
-	firstBad                   string
-	wasted                     int   // on the labels of series that were dropped
-	granted                    int   // by Reserve
-	scratch                    int   // what the decoder has taken for itself, and holds until it returns
-	err                        error // ends the request
+	future         int64 // see Future
+	firstBad       string
+	wasted         int   // on the labels of series that were dropped
+	granted        int   // by Reserve
+	scratch        int   // what the decoder has taken for itself, and holds until it returns
+	err            error // ends the request
 }
 
 // A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
@@ -299,17 +297,13 @@ func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNe
 // lastDate is the start of the year 2200. No clock is so wrong as to show it, so a later timestamp has the wrong unit.
 const lastDate = 7_258_118_400_000
 
-// Dates bounds the timestamps that the sender's clocks have given to points, and says whether any is after Rules.MaxT.
-// Points before Rules.MinT are left out. If no point is left, oldest is after newest.
-func (b *Builder) Dates() (oldest, newest int64, tooNew bool) {
-	oldest, newest = math.MaxInt64, math.MinInt64
-	if datedByNode := b.undated && b.Oldest == b.rules.Now; len(b.Series) > 0 && !datedByNode {
-		oldest, newest = b.Oldest, b.Newest
-	}
-	if b.latestAhead == 0 {
-		return oldest, newest, false
-	}
-	return min(oldest, b.earliestAhead), b.latestAhead, true
+// Future returns the latest timestamp of a point after Rules.MaxT that a clock could have given, or zero if there is none.
+func (b *Builder) Future() int64 { return b.future }
+
+// OldestDated returns the oldest timestamp among the valid points, unless there is none or it is the node's own.
+func (b *Builder) OldestDated() (oldest int64, ok bool) {
+	datedByNode := b.undated && b.Oldest == b.rules.Now
+	return b.Oldest, len(b.Series) > 0 && !datedByNode
 }
 
 // Undated reports whether any point came without a timestamp, and was given Rules.Now.
@@ -319,7 +313,7 @@ func (b *Builder) outOfBounds(t int64) {
 	b.tooOld = b.tooOld || t < b.rules.MinT
 	b.tooNew = b.tooNew || t > b.rules.MaxT
 	if t > b.rules.MaxT && t < lastDate {
-		b.earliestAhead, b.latestAhead = min(cmp.Or(b.earliestAhead, t), t), max(b.latestAhead, t)
+		b.future = max(b.future, t)
 	}
 	b.BreaksSettings = b.BreaksSettings || t < b.rules.MinT
 	switch {
