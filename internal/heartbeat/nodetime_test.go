@@ -260,7 +260,7 @@ func TestANodeThatHasRunWithALaterDateRejectsNoPointAsTooNew(t *testing.T) {
 		for range 55 * 4 {
 			c.run(15 * sec)
 			require.Error(t, n.sender.CheckRejection(true))
-			n.accept(2 * time.Hour)
+			n.accept(-2 * time.Hour)
 		}
 		require.NoError(t, n.sender.CheckRejection(false))
 		c.run(6 * time.Minute)
