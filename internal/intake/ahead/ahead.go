@@ -50,8 +50,8 @@ const (
 // that it is given are monotonic.
 type Judge struct {
 	mu sync.Mutex
-	// requests is all that it is told of.
-	requests streak
+	// requests is all that it is told of, and ahead the witnesses against the date.
+	requests, ahead streak
 	// These are when the last witnesses cease to count: for the date, for it and in no backlog, and against it.
 	currentUntil, keptPaceUntil, aheadUntil time.Duration
 	// aheadInARow counts the witnesses against the date since the last one for it.
@@ -83,6 +83,10 @@ func (j *Judge) Witness(oldest, now time.Duration) {
 	defer j.mu.Unlock()
 	j.requests.extend(now)
 	if oldest > tolerance {
+		if j.ahead.extend(now); j.ahead.length() >= LongestWait {
+			j.aheadInARow = 0
+			return // Or one sender that stays a few minutes fast could raise a doubt again and again.
+		}
 		j.aheadUntil = now + memory
 		j.aheadInARow++
 		return

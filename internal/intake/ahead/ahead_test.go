@@ -198,3 +198,16 @@ func TestASenderThatSharesASlowClockIsBelieved(t *testing.T) {
 	c.run(time.Minute, &queue{fastBy: []time.Duration{-c.slowBy}}, right)
 	require.Equal(t, 4, right.rejected)
 }
+
+// One sender is five minutes fast, and its bursts fall between the right sender's requests and those from the future.
+func TestBurstsThatAreAheadDoNotKeepUpADoubtForEver(t *testing.T) {
+	c, bursts, fast := newCluster(0, 1), &queue{}, &queue{fastBy: []time.Duration{24 * time.Hour}}
+	for range 2 * sweep {
+		bursts.fastBy = append(bursts.fastBy, 5*time.Minute)
+	}
+	c.run(LongestWait+interval, rightSender(), fast, bursts)
+	for range 100 {
+		c.run(interval, rightSender(), bursts)
+		require.False(t, c.nodes[0].MustWait(c.now, c.greatestWord))
+	}
+}
