@@ -26,8 +26,8 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 		return nil
 	}
 	now, mono := in.now(), in.clock.Mono()
-	if oldest, ok := b.OldestDated(); ok {
-		in.date.judge.Witness(time.UnixMilli(oldest).Sub(now), mono)
+	if b.IsDated() {
+		in.date.judge.Witness(time.UnixMilli(b.Oldest).Sub(now), time.UnixMilli(b.Newest).Sub(now), mono)
 	}
 	if b.Future() == 0 || !in.date.judge.MustWait(mono, in.date.askOthers) {
 		return nil

@@ -17,8 +17,8 @@ const (
 	// LongestWait is how long a date stays in doubt, since a queue that has a point of next year at its head would stand
 	// for a year. Prometheus keeps its points for twice as long.
 	LongestWait = time.Hour
-	// tolerance is how far ahead a request may be, and still be a witness for the date.
-	tolerance = 2 * time.Minute
+	// tolerance is how far ahead a request may be, and maxAge how far behind, and still be a witness for the date.
+	tolerance, maxAge = 2 * time.Minute, 5 * time.Minute
 	// memory is how long a witness counts, and how long after the first request one may be part of a backlog. After an
 	// outage each sender brings a backlog that crosses a slow clock, but all have returned within a retry horizon.
 	memory = 2 * time.Minute
@@ -54,7 +54,9 @@ type Judge struct {
 	requests, ahead streak
 	// These are when the last witnesses cease to count: for the date, for it and in no backlog, and against it.
 	currentUntil, keptPaceUntil, aheadUntil time.Duration
-	// aheadInARow counts the witnesses against the date since the last one for it.
+	// futureUntil is the same for the last point from the future.
+	futureUntil time.Duration
+	// aheadInARow counts the witnesses against the date since the last request that was none.
 	aheadInARow int
 	// waiting is the points that have met a doubt, and unheard those of them that have met None.
 	waiting, unheard streak
@@ -77,25 +79,29 @@ func (s *streak) extend(now time.Duration) {
 
 func (s *streak) length() time.Duration { return s.last - s.began }
 
-// Witness takes a request that has a point which can be stored. Its oldest is so far ahead of the node's time.
-func (j *Judge) Witness(oldest, now time.Duration) {
+// Witness takes a request that has points which can be stored, and how far the oldest and the newest of those are ahead
+// of the node's time.
+func (j *Judge) Witness(oldest, newest, now time.Duration) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.requests.extend(now)
 	if oldest > tolerance {
-		if j.ahead.extend(now); j.ahead.length() >= LongestWait {
-			j.aheadInARow = 0
-			return // Or one sender that stays a few minutes fast could raise a doubt again and again.
+		j.requests.extend(now)
+		// One sender that stays a few minutes fast must not raise a doubt again and again.
+		if j.ahead.extend(now); j.ahead.length() < LongestWait {
+			j.aheadUntil = now + memory
+			j.aheadInARow++
 		}
-		j.aheadUntil = now + memory
-		j.aheadInARow++
 		return
 	}
-	j.currentUntil = now + memory
+	j.aheadInARow = 0
+	if newest < -maxAge && now >= j.futureUntil {
+		return // An old request says nothing of the date, unless it comes after later ones, and so from a second clock.
+	}
+	j.requests.extend(now)
+	j.currentUntil, j.nextGlance = now+memory, 0
 	if j.requests.length() >= memory || now < j.glanceEnds {
 		j.keptPaceUntil = now + memory
 	}
-	j.aheadInARow, j.nextGlance = 0, 0
 	if j.word(now) != Ahead {
 		j.waiting, j.unheard = streak{}, streak{}
 	}
@@ -132,6 +138,7 @@ func (j *Judge) MustWait(now time.Duration, others func() Word) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.requests.extend(now)
+	j.futureUntil = now + memory
 	if word != None || now < j.nextGlance {
 		j.unheard = streak{}
 	} else if j.unheard.extend(now); j.unheard.length() >= glance {

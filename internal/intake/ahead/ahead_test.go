@@ -65,7 +65,7 @@ type queue struct {
 	rejected  int
 }
 
-type request struct{ made, timestamp time.Duration }
+type request struct{ timestamp time.Duration }
 
 // run lets some time pass.
 func (c *cluster) run(d time.Duration, queues ...*queue) {
@@ -73,7 +73,7 @@ func (c *cluster) run(d time.Duration, queues ...*queue) {
 		for _, q := range queues {
 			for _, by := range q.fastBy {
 				if c.now%interval == 0 {
-					q.unsent = append(q.unsent, request{c.now, c.now + by})
+					q.unsent = append(q.unsent, request{c.now + by})
 				}
 			}
 			for c.now >= q.awayUntil && len(q.unsent) > 0 && c.send(q) {
@@ -87,7 +87,7 @@ func (c *cluster) send(q *queue) (done bool) {
 	j, ahead := c.nodes[c.random.IntN(len(c.nodes))], q.unsent[0].timestamp-(c.now-c.slowBy)
 	switch {
 	case ahead <= maxAhead:
-		j.Witness(ahead, c.now)
+		j.Witness(ahead, ahead, c.now)
 	case j.MustWait(c.now, c.greatestWord):
 		return false
 	default:
@@ -169,7 +169,7 @@ func TestABacklogThatRunsPastASuspendedNodeLosesNoPoint(t *testing.T) {
 	c.run(time.Hour, q)
 	c.slowBy = time.Hour
 	for at := c.now - c.slowBy; at < c.now; at += interval {
-		q.unsent = append(q.unsent, request{at, at})
+		q.unsent = append(q.unsent, request{at})
 	}
 	c.run(LongestWait, q)
 	require.Zero(t, q.rejected)
@@ -209,5 +209,24 @@ func TestBurstsThatAreAheadDoNotKeepUpADoubtForEver(t *testing.T) {
 	for range 100 {
 		c.run(interval, rightSender(), bursts)
 		require.False(t, c.nodes[0].MustWait(c.now, c.greatestWord))
+	}
+}
+
+// The backlog begins hours before the nodes' time, and takes minutes to get there.
+func TestALongBacklogIsNoWitnessBeforeItReachesTheDate(t *testing.T) {
+	for seed := range *seeds {
+		c, q := newCluster(seed, 30), rightSender()
+		c.slowBy = time.Hour
+		for at := -4 * time.Hour; at < -c.slowBy-maxAhead; at += interval {
+			q.unsent = []request{{at}}
+			c.send(q)
+			c.now += time.Second
+		}
+		q.unsent = nil
+		for at := c.now - c.slowBy - maxAhead; at < c.now; at += interval {
+			q.unsent = append(q.unsent, request{at})
+		}
+		c.run(10*time.Minute, q)
+		require.Zero(t, q.rejected, "seed %d", seed)
 	}
 }

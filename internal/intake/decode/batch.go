@@ -300,11 +300,8 @@ const lastDate = 7_258_118_400_000
 // Future returns the latest timestamp of a point after Rules.MaxT that a clock could have given, or zero if there is none.
 func (b *Builder) Future() int64 { return b.future }
 
-// OldestDated returns the oldest timestamp among the valid points, unless there is none or it is the node's own.
-func (b *Builder) OldestDated() (oldest int64, ok bool) {
-	datedByNode := b.undated && b.Oldest == b.rules.Now
-	return b.Oldest, len(b.Series) > 0 && !datedByNode
-}
+// IsDated reports whether there are valid points, and the sender's clock has given Oldest its time.
+func (b *Builder) IsDated() bool { return len(b.Series) > 0 && !(b.undated && b.Oldest == b.rules.Now) }
 
 // Undated reports whether any point came without a timestamp, and was given Rules.Now.
 func (b *Builder) Undated() bool { return b.undated }
