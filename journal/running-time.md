@@ -30,6 +30,8 @@ of two minutes to two years. It fails with the old threshold of 15 minutes.
 
 ## The future: ask the sender's own clocks
 
+[Another design](judging-the-date.md) has replaced this one, which d4e525f4 has.
+
 | Rule for a 400 | Result |
 |---|---|
 | The same request has a point near the node's time, which was the plan | Fails on paper. A relay's batch may hold one fast agent's points alone, and then stops the queue. Its other points grow old meanwhile, so no later batch is near either. |
@@ -66,7 +68,7 @@ All of this ran on fake time.
   a local merge or a leader's block, and it has always gone by the node's own time too. No entry's result depends on it
   (`TestReplicasWithDifferentLeapsApplyALogAlike`), and an old replica that is sent the extra leaps only drops points
   later. Recording them in the old way until finalizing would let short steps add up, now that the proven time is gone.
-- **Points from the future** left three open bugs: [K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md),
+- **Points from the future** left three bugs: [K371](bugs/k371-a-fast-agent-heads-a-relays-queue.md),
   [K372](bugs/k372-a-backlog-over-many-slow-nodes.md) and [K373](bugs/k373-a-fast-source-is-called-silent.md). They have
   one cause: what an intake knows of a sender's clocks stays in that intake.
 

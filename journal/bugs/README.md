@@ -182,7 +182,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F420: finalizing while the load balancer was down ended the wait](f420-finalizing-while-the-balancer-is-down.md)
 - [F421: an outage brought back the wait for a source that had been renamed](f421-an-outage-brought-back-a-renamed-source.md)
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
-- [F423: an outage that begins as the upgrade is finalized is not awaited **(open)**](f423-an-outage-as-the-upgrade-is-finalized.md)
+- [F423: an outage that began as the upgrade was finalized was not awaited](f423-an-outage-as-the-upgrade-is-finalized.md)
 - [F424: a short cut soon after an outage is taken for the senders' backoff](f424-a-short-cut-soon-after-an-outage.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
@@ -454,9 +454,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K31: many senders that stayed behind held their tenant's alerts for good](k31-many-late-senders-hold-for-good.md)
 - [K32: a steady trickle of failed requests held a tenant's alerts for as long as it lasted](k32-a-run-of-failures-holds-for-good.md)
 - [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
-- [K371: a fast agent's batch can stop a relay, whose hosts then page **(open)**](k371-a-fast-agent-heads-a-relays-queue.md)
-- [K372: slow nodes reject a backlog that is spread over many of them **(open)**](k372-a-backlog-over-many-slow-nodes.md)
-- [K373: a source that comes back with a fast clock is called silent **(open)**](k373-a-fast-source-is-called-silent.md)
+- [K371: a fast agent's batch can stop a relay, whose hosts then page](k371-a-fast-agent-heads-a-relays-queue.md)
+- [K372: slow nodes reject a backlog that is spread over many of them](k372-a-backlog-over-many-slow-nodes.md)
+- [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 
@@ -557,7 +557,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
 - [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
-- [Y350: a Collector's full batch of histograms gets 413 on a small node **(open)**](y350-a-collectors-full-batch-of-histograms.md)
+- [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
 
 ## Checking the fixes
 

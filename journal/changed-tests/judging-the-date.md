@@ -1,0 +1,15 @@
+# The tests of a verdict for each sender
+
+[The cluster now judges its date once](../judging-the-date.md), and a `clock_ahead` holds the watermark.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestNoWrongClockOfTheNodeCostsASenderAPoint` | Replaced by three tests of backlogs on slow nodes, by K22's test, and by two that assert limits | **This is less strict.** It demanded an hour's wait for a sender that has only points from the future, even beside a sender that agrees with the node. A relay with a fast agent sends the same, so it demanded K371. |
+| `TestAFastAgentDelaysASharedQueueOnceAtMost` | Replaced by `TestFastAgentsNeverStopARelayWhileOtherSendersKeepPace` and `TestFastAgentsStopTheOnlyRelayForMinutesAtMost` | It allowed 65 minutes. These allow none and ten, with more intakes and more fast agents. |
+| `TestASenderThatIsFarAheadLosesOneMinuteInEachLongestWait` | Became `TestASlowClusterWithoutWitnessesRejectsOnceAndThenWaitsForAnHour` | It asserts the new limit. Its first draft allowed one glance for the whole cluster, and now allows one for each intake. |
+| `TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint` | Lost its mark. The intakes can ask each other | It also has up to 20 senders, and runs for an hour. |
+| `TestASenderWithAFastClockIsDelayedAndHoldsNothing` | Renamed. It demands the hold, and its end | The lack of a hold was K371. |
+| `TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert` | Has a second tenant, whose clock is right | A cluster's only sender cannot be told from a node whose clock stood still. `TestAJumpOfTheClustersOnlySenderIsAwaited` has the old history. |
+| `TestAPointFromTheFutureIsRejectedOnceItsSenderShowsASecondClock` | Renamed | It is otherwise the same. |
+
+Second reading: pending.
