@@ -34,6 +34,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Why should one sender delay every alert?](series-watermarks.md) | Find each series' gaps when it is read, and page ahead for the rest | Holding the whole tenant; a stored cursor for each series (1207c51) |
 | [Which of the watermark's cases are needed?](watermark-cases.md) | All, and they are now in tables | Removing the twelve that no test missed |
 | [Which clock to believe?](clocks.md) | Monotonic time, from the intake on | A speed limit at each partition |
+| [Is a point from the future the sender's fault?](judging-the-date.md) | All intakes' requests witness the date | A verdict for each sender; storing the point |
 | [What of requests that a node has not read?](unread-requests.md) | Ask the kernel before each heartbeat | A fixed sleep; estimates; a canary |
 | [Whose connection is closed?](connections.md) | Charge each to its client, and evict only what cannot hide a write | Ceasing to accept; a limit for each address; freezing at each eviction |
 | [How are late pages caught?](measuring-page-delay.md) | Time real pages, classed by what happened to their points | A rule that fires for every window; the server's own account |

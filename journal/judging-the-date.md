@@ -42,13 +42,15 @@ each, with default settings.
 |---|---|---|---|---|---|
 | One more sender | 8159ec6b | 15 s | 48 | 0 | 65 s |
 | | d4e525f4 | Never | 7 | 3 | 65 s |
-| | This design | 15 s | 48 | 0 | 65 s |
+| | This design | 16 s | 48 | 0 | 65 s |
 | Only the relay | 8159ec6b | 15 s | 48 | 0 | 66 s |
 | | d4e525f4 | Never | 7 | 0 | Never, but a notice |
 | | This design | 78 s | 48 | 0 | 132 s |
 
 The last row's minute is the price of K10's fix. The tests of `intake/ahead` replay queues against the true time, on 1 to
-30 intakes, and passed 3,000 seeds each.
+30 intakes, and passed 3,000 seeds each. `tidemark-lab verify --faults wrong-date,clock-ahead,clock-behind` kept every
+promise with seed 482863, and on an earlier draft with 318118. It has no agent that is over 10 minutes fast, so it only
+shows that nothing else broke.
 
 ## What failed first
 
