@@ -9,8 +9,8 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
-- [The tests of a verdict for each sender](judging-the-date.md)
 - [The tests of an SDK's gap](held-and-not-excused.md)
+- [The tests of a verdict for each sender](judging-the-date.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
