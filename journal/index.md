@@ -54,6 +54,7 @@
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)

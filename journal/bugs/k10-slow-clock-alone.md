@@ -6,7 +6,7 @@ Area: Clocks
 
 ## How it was closed
 
-A point from the future now gets 503 [until its own sender shows a second clock](../running-time.md#the-future-ask-the-senders-own-clocks). That changed promise S1, on which the argument below rested. The marked test passes unchanged. A sender that looks like a relay can still lose points, which is [a limit](../../docs/guarantees.md#limits-of-a-wrong-date) that [K19](k19-wrong-date-that-nobody-contradicts.md) argues.
+A point from the future now gets 503 [while no sender confirms the date](../judging-the-date.md). That changed promise S1, on which the argument below rested. The marked test passes unchanged. A sender that looks like a relay can still lose points, which is [a limit](../../docs/guarantees.md#limits-of-a-wrong-date) that the same page argues.
 
 ## How it shows
 

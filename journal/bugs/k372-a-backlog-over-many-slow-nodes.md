@@ -2,18 +2,22 @@
 
 Area: Clocks
 
-## Known issue
+## How it showed
 
-If all nodes' clocks are over 10 minutes behind, and a load balancer spreads a backlog that reaches back to their time over about ten nodes or more, good points can get 400. Their sender then drops them. Set the clocks right before senders return.
+On a fake clock, 30 nodes were an hour slow, and a load balancer spread a backlog over them that reached back to their time. Of its 260 requests, 37 got 400.
 
 ## The cause
 
-Each node [judges a sender by itself](../running-time.md#the-future-ask-the-senders-own-clocks). One that sees a request of its own time, and none of the next ten minutes', takes the later ones for a fast agent's behind a relay.
+Each node [judged a sender by itself](../running-time.md#the-future-ask-the-senders-own-clocks). One that saw a request of its own time, and none of the next ten minutes', took the later ones for a fast agent's behind a relay.
 
-## Why it is not fixed
+## The fix
 
-The nodes together have seen every request, so this is no limit. A node would have to ask the other intakes for what they know of the sender before it rejects a point, and answer 503 if one cannot say.
+An intake [asks the others](../judging-the-date.md) before it rejects a point, unless senders have kept pace with its date.
 
 ## The tests
 
-`TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint` is marked as failing. Its first history, with 30 nodes that are an hour slow, has 37 of 260 requests rejected.
+`TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint` was the marked test. `TestAnIntakeJudgesTheDateByTheOthersSenders` has real processes.
+
+## What is left
+
+Nodes that are all suspended, and not restarted, had senders that kept pace a moment ago by their clocks. Each then needs to see eight of the backlog's requests, as [the limits](../judging-the-date.md#what-cannot-be-told-apart) say.
