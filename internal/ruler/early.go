@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -77,7 +78,7 @@ func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
 
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.EarlyPass)
 	if err != nil {
 		return // This node no longer leads.
 	}
@@ -87,11 +88,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		DroppedGaps: s.droppedGaps(state, s.work.group),
+		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
-	pass.Outlook.Outages = s.outages
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}
@@ -99,14 +99,13 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
-	s.noteExcused(pass.Excused)
 	if len(s.outlook.Waits) > 0 {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
-	work.restedAt = now + earlyRest*(now-began)
+	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
 	work.retryAt = 0
 	if work.progress.Waiting() {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
@@ -124,6 +123,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !q.Outlook.AsksForLagging() {
+		defer func(began time.Duration) { s.askedForGaps += s.cfg.Clock.Mono() - began }(s.cfg.Clock.Mono())
 	}
 	options.CompleteBeyond = q.CompleteBeyond
 	s.metrics.earlyEvaluations.Inc()

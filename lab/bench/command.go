@@ -14,11 +14,13 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
@@ -27,6 +29,7 @@ type options struct {
 	scale      float64
 	fleet      fleet.Config
 	relayed    float64
+	format     agents.Format
 	rules      int
 	incidents  int
 	qps        float64
@@ -54,6 +57,8 @@ type options struct {
 	binary, data         string
 	nodes, intakes, port int
 	partitions, replicas int
+	zones                int
+	probes               bool
 	serveArgs            []string
 
 	// Or a system that is running.
@@ -84,6 +89,9 @@ false or missed.
 
 On other machines, which it cannot reach, the scenarios kill, lose, add and pause leave the harm to
 you: do it when their phase begins, and undo it when that ends.
+
+Each scenario gets a line of figures. writes_s, dashboards_s and windows_s say how long after its phase
+those were as in the steady phase again. With recovered=0 one was not, within --recovery.
 
 Scenarios, for --scenario:
 ` + describeScenarios(),
@@ -125,7 +133,8 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.span, "range", time.Hour, "what a dashboard shows, in 240 steps")
 	f.BoolVar(&o.noCache, "no-cache", false, "have every step of every panel computed, by sending Cache-Control: no-store")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
-	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays, in large requests")
+	agents.FleetFlags(f, &o.fleet, &o.relayed)
+	f.Var(&o.format, "format", "what agents send after the fill: remote-write-1 (the default), remote-write-2, otlp, otlp-json or influx")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")
 	f.DurationVar(&o.fill, "fill", time.Hour, "history to load first")
 	f.DurationVar(&o.history, "history", 0, "first live through this much time on a fast clock, with a bucket, and measure long queries (needs TAGS=faults)")
@@ -139,7 +148,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.upset, "scenario-duration", time.Minute, "length of each scenario")
 	f.DurationVar(&o.recovery, "recovery", 30*time.Second, "length of the phase after each scenario")
 	f.IntVar(&o.victim, "victim", 1, "the node that suffers faults, or its place in --pids or --url; -1 if it is in neither")
-	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7 (needs taskset)")
+	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7, or each in turn to its own, such as 0-1/2-3/4 (needs taskset)")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON, not a table")
 	f.StringVar(&o.jsonFile, "output", "", "also write the JSON to this file")
 	f.StringVar(&o.profiles, "profiles", "", "save the first node's CPU and heap profiles of each phase in this folder")
@@ -148,6 +157,8 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.nodes, "nodes", 6, "nodes to start")
 	f.IntVar(&o.intakes, "intakes", 0, "how many of the first nodes take the writes and the dashboards (default all)")
+	f.IntVar(&o.zones, "zones", 0, "divide them into so many zones, in order (default 3 if a scenario loses one)")
+	f.BoolVar(&o.probes, "probes", false, "give them the agents' load balancer as --external-url (default true with the scenario rolling)")
 	f.StringVar(&o.binary, "binary", "", "the tidemark program that they run (default: the one beside this program)")
 	f.StringVar(&o.data, "data", "", "where to keep their data during the run (default the temporary folder)")
 	f.IntVar(&o.port, "port", 0, "their first port (default any free ones)")
@@ -179,8 +190,15 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	size := fleet.StandIn(o.scale)
 	o.fleet.Hosts, o.fleet.Tenants = size.Hosts, cmp.Or(o.fleet.Tenants, size.Tenants)
 	o.token = cmp.Or(o.token, os.Getenv("TIDEMARK_TOKEN"))
+	agents.DefaultRelayed(flags, o.fleet, &o.relayed)
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
+	}
+	if !flags.Changed("zones") && (slices.Contains(o.scenarios, "zone") || slices.Contains(o.scenarios, "surge")) {
+		o.zones = defaultZones
+	}
+	if !flags.Changed("probes") {
+		o.probes = slices.Contains(o.scenarios, "rolling")
 	}
 	if !flags.Changed("warmup") {
 		o.warmup = 10 * time.Second
@@ -191,6 +209,10 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	switch {
 	case (len(o.writeURLs) == 0) != (len(o.queryURLs) == 0):
 		return errors.New("--write-url and --query-url go together")
+	case o.format != "" && len(o.writeURLs) > 0:
+		return errors.New("another system can only be sent remote write 1: leave out --format")
+	case o.format == agents.LineProtocol && o.fleet.Irregular:
+		return errors.New("the line protocol has no stale markers: leave out --irregular")
 	case o.history > 0 && (o.running() || o.history < minHistory || o.nodes < 3):
 		return errors.New("--history needs at least 48h, and three or more nodes that the benchmark starts itself")
 	case len(o.readyURLs) > 0 && len(o.readyURLs) != len(o.writeURLs):
