@@ -164,6 +164,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A newcomer follows the docs](newcomer.md): what tripped a first reader, and how the pages were rearranged.
 - [Taking stock](taking-stock.md): how much the code has grown, its feedback loops, and what its next maintainer should simplify first.
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
+- [A wide benchmark of reads](read-benchmark.md), and where it found us slow.
 - [Earlier benchmarks](earlier-benchmarks.md): the baseline, the rivals, five kinds of fault, floods and overload, each on the commit of its day.
 - [Failed runs that had no cause](failures-without-a-cause.md): three that were traced, and those that were not.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.

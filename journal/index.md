@@ -95,6 +95,7 @@
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)

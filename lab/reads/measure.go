@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -110,7 +111,18 @@ func text(err error) string {
 // check accepts the answer of either half of a pair.
 func (r *run) check(ctx context.Context, q query) (result, error) {
 	res := result{Name: q.name, Expr: q.Expr}
-	body, _, refusal := r.ours.call(ctx, http.MethodGet, ourURL(q)+"&stats=all", "")
+	var (
+		body    []byte
+		refusal error
+	)
+	// On a crowded machine a node may ask for another try, which is no refusal of the query.
+	_ = await(ctx, func() error {
+		body, _, refusal = r.ours.call(ctx, http.MethodGet, ourURL(q)+"&stats=all", "")
+		if strings.HasPrefix(text(refusal), "503") {
+			return refusal
+		}
+		return nil
+	})
 	got, path, malformed := parseAnswer(q, body)
 	for i, ref := range r.references {
 		want, err := ref.prepared(q)

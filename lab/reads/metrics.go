@@ -200,7 +200,12 @@ func (e *exporter) kubeState(p *pod) {
 
 func (e *exporter) application(p *pod) {
 	e.scrape(p.seed, p, p.workload.name, p.ip+":8080", "namespace", p.namespace, "pod", p.name, "service", p.workload.name, "container", "application", "endpoint", "http-metrics")
-	e.add("up", state(0, 2, p.seed))
+	up := state(0, 2, p.seed)
+	if e.pair {
+		// A pair's up is 0 only once neither half reaches the target, so as it changes the answer is neither half's.
+		up = constant(float64(min(1, p.seed%24)))
+	}
+	e.add("up", up)
 	e.add("target_info", constant(1), "service_version", "2."+strconv.Itoa(int(p.workload.seed%9))+".0", "cloud_availability_zone", p.node.zone)
 	e.add("go_goroutines", gauge(200, 1))
 	e.add("go_memstats_heap_inuse_bytes", gauge(120<<20, 1./8192))

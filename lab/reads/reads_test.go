@@ -32,7 +32,9 @@ func execute(t *testing.T, args ...string) (results []result, printed string, er
 }
 
 func TestEveryQueryGetsPrometheussAnswer(t *testing.T) {
-	results, printed, err := execute(t, "--binary", clustertest.Build(t), "--sets=small", "--rounds=0")
+	dir := t.TempDir()
+	args := []string{"--binary", clustertest.Build(t), "--keep", dir, "--sets=small", "--rounds=0"}
+	results, printed, err := execute(t, args...)
 	require.NoError(t, err, printed)
 	require.True(t, strings.HasSuffix(printed, "refused=0 wrong=0\n"), printed)
 	require.Greater(t, len(results), 300)
@@ -40,20 +42,8 @@ func TestEveryQueryGetsPrometheussAnswer(t *testing.T) {
 		// A rule may well find nothing at its one moment.
 		assert.True(t, r.Rows > 0 || strings.HasSuffix(r.Name, "/rule"), "%s has an empty answer, which checks little", r.Name)
 	}
-}
 
-func TestAKeptPairIsTimedBesideAPeerAndAWrongAnswerFails(t *testing.T) {
-	binary, dir := clustertest.Build(t), t.TempDir()
-	args := []string{"--binary", binary, "--keep", dir, "--match", "pair/rate-(un)?even/rule", "--rounds=1"}
-	peer := fmt.Sprintf("%s serve --data {data} --listen {listen} --peer-listen %s --partitions 8", binary, localcluster.FreeAddress())
-	results, printed, err := execute(t, append(args, "--peer", peer, "--profile", dir, "--profile-for=1s")...)
-	require.NoError(t, err, printed)
-	require.Len(t, results, 2)
-	require.Positive(t, results[0].gap())
-	require.Contains(t, printed, "pair_lead=")
-	require.FileExists(t, filepath.Join(dir, "pair.pprof"))
-
-	// With one query's kept answer in every place, the other query must be found wrong.
+	// The kept folder is used again. With one answer in the place of all, a query must be found wrong.
 	answers, err := filepath.Glob(filepath.Join(dir, "*", "answers", "*"))
 	require.NoError(t, err)
 	first, err := os.ReadFile(answers[0])
@@ -61,9 +51,21 @@ func TestAKeptPairIsTimedBesideAPeerAndAWrongAnswerFails(t *testing.T) {
 	for _, file := range answers {
 		require.NoError(t, os.WriteFile(file, first, 0o644))
 	}
-	_, printed, err = execute(t, args...)
+	_, printed, err = execute(t, append(args, "--match=rate-(un)?even/rule")...)
 	require.ErrorContains(t, err, "some answers were wrong")
 	require.NotContains(t, printed, "loading")
+}
+
+func TestAPairIsTimedBesideAPeerAndProfiled(t *testing.T) {
+	binary, dir := clustertest.Build(t), t.TempDir()
+	args := []string{"--binary", binary, "--match", "pair/rate-(un)?even/rule", "--rounds=1"}
+	peer := fmt.Sprintf("%s serve --data {data} --listen {listen} --peer-listen %s --partitions 8", binary, localcluster.FreeAddress())
+	results, printed, err := execute(t, append(args, "--peer", peer, "--profile", dir, "--profile-for=1s")...)
+	require.NoError(t, err, printed)
+	require.Len(t, results, 2)
+	require.Positive(t, results[0].gap())
+	require.Contains(t, printed, "pair_lead=")
+	require.FileExists(t, filepath.Join(dir, "pair.pprof"))
 }
 
 func TestBadFlagsAreExplained(t *testing.T) {

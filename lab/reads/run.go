@@ -33,6 +33,7 @@ type run struct {
 	cluster    *cluster
 	references []reference
 	ours, peer *server // peer may be nil
+	started    []*server
 }
 
 func (r *run) say(format string, args ...any) {
@@ -52,12 +53,8 @@ func measureSet(ctx context.Context, o options, log io.Writer, set dataSet, entr
 			return nil, err
 		}
 	}
-	if err := r.prepareAnswers(ctx, queries); err != nil {
-		return nil, err
-	}
-	stop, err := r.startServers(ctx)
-	defer stop()
-	if err != nil {
+	defer r.stopServers()
+	if err := r.prepare(ctx, queries); err != nil {
 		return nil, err
 	}
 	r.say("%s: timing %d queries", set.name, len(queries))
@@ -97,8 +94,24 @@ func (r *run) begin() error {
 	return os.WriteFile(filepath.Join(r.dir, "end"), strconv.AppendInt(nil, r.cluster.end, 10), 0o644)
 }
 
+// prepare works out the answers while the servers load, and returns once all is quiet.
+func (r *run) prepare(ctx context.Context, queries []query) error {
+	var both errgroup.Group
+	both.Go(func() error { return r.prepareAnswers(ctx, queries) })
+	both.Go(func() error { return r.startServers(ctx) })
+	if err := both.Wait(); err != nil {
+		return err
+	}
+	// Collecting the series' labels again and again would take the servers' cores.
+	r.cluster.series = nil
+	debug.FreeOSMemory()
+	for _, s := range r.started {
+		s.settle(ctx, r.settle)
+	}
+	return nil
+}
+
 func (r *run) prepareAnswers(ctx context.Context, queries []query) error {
-	r.say("%s: working out the answers", r.cluster.name)
 	r.references = []reference{{r.cluster, 0, filepath.Join(r.dir, "answers")}}
 	if r.cluster.pair {
 		r.references = append(r.references, reference{r.cluster, 1, r.references[0].dir})
@@ -114,13 +127,7 @@ func (r *run) prepareAnswers(ctx context.Context, queries []query) error {
 }
 
 // startServers always starts them afresh after loading, so that a first run times the same state as a later one.
-func (r *run) startServers(ctx context.Context) (stop func(), err error) {
-	var started []*server
-	stop = func() {
-		for _, s := range started {
-			s.stop()
-		}
-	}
+func (r *run) startServers(ctx context.Context) (err error) {
 	open := func(name string, sys system) (*server, error) {
 		dir := filepath.Join(r.dir, name)
 		if err := r.fillOnce(ctx, sys, dir); err != nil {
@@ -128,7 +135,7 @@ func (r *run) startServers(ctx context.Context) (stop func(), err error) {
 		}
 		s, err := sys.start(ctx, r.cluster, dir)
 		if err == nil {
-			started = append(started, s)
+			r.started = append(r.started, s)
 		}
 		return s, err
 	}
@@ -136,13 +143,13 @@ func (r *run) startServers(ctx context.Context) (stop func(), err error) {
 	if command := r.options.peer + r.victoriaMetrics; err == nil && command != "" {
 		r.peer, err = open(fmt.Sprintf("peer-%08x", uint32(xxh3.HashString(command))), peer{r.options})
 	}
-	// Collecting the series' labels again and again would take the servers' cores.
-	r.cluster.series = nil
-	debug.FreeOSMemory()
-	for _, s := range started {
-		s.settle(ctx, r.settle)
+	return err
+}
+
+func (r *run) stopServers() {
+	for _, s := range r.started {
+		s.stop()
 	}
-	return stop, err
 }
 
 func (r *run) fillOnce(ctx context.Context, sys system, dir string) error {

@@ -15,9 +15,17 @@ const neverSeal = "100000h"
 // tidemark is the system under test.
 type tidemark struct{ options }
 
-func (t tidemark) start(ctx context.Context, _ *cluster, dir string) (*server, error) {
-	s, _, err := t.startSealing(ctx, dir, neverSeal)
-	return s, err
+// start waits for the blocks, since a node builds again those that no snapshot has yet recorded.
+func (t tidemark) start(ctx context.Context, c *cluster, dir string) (*server, error) {
+	s, urls, err := t.startSealing(ctx, dir, neverSeal)
+	if err != nil || c.only != "" {
+		return s, err
+	}
+	if err := awaitSealed(ctx, urls, 2); err != nil {
+		s.stop()
+		return nil, err
+	}
+	return s, nil
 }
 
 func (t tidemark) startSealing(ctx context.Context, dir, blockDuration string) (*server, []string, error) {
@@ -62,7 +70,7 @@ func (t tidemark) fill(ctx context.Context, c *cluster, dir string) error {
 		if err := c.loadHistory(ctx, s.url, senders); err != nil || c.only != "" {
 			return err
 		}
-		return awaitSealed(ctx, urls)
+		return awaitSealed(ctx, urls, 30)
 	})
 	if err != nil {
 		return err
@@ -75,9 +83,8 @@ func (t tidemark) fill(ctx context.Context, c *cluster, dir string) error {
 
 var sealingMetrics = regexp.MustCompile(`(?m)^tidemark_shard_(block_bytes|unsealed_periods) (\S+)$`)
 
-// awaitSealed returns once the nodes have had the same blocks, and nothing left to seal, for some seconds.
-func awaitSealed(ctx context.Context, urls []string) error {
-	const steadyLooks = 30
+// awaitSealed returns once the nodes have had the same blocks, and nothing left to seal, at so many looks in a row.
+func awaitSealed(ctx context.Context, urls []string, steadyLooks int) error {
 	var (
 		last   string
 		steady int
