@@ -30,7 +30,7 @@ type Format string
 
 const (
 	remoteWrite1 = "remote-write-1"
-	// LineProtocol has no stale markers, and so cannot carry an irregular fleet.
+	// LineProtocol is the exception. It has no stale markers, and "up" arrives as "up_value".
 	LineProtocol Format = "influx"
 )
 

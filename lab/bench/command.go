@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
+	"github.com/harborlight/tidemark/lab/panel"
 )
 
 type options struct {
@@ -211,8 +212,9 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 		return errors.New("--write-url and --query-url go together")
 	case o.format != "" && len(o.writeURLs) > 0:
 		return errors.New("another system can only be sent remote write 1: leave out --format")
-	case o.format == agents.LineProtocol && o.fleet.Irregular:
-		return errors.New("the line protocol has no stale markers: leave out --irregular")
+	case o.format == agents.LineProtocol && (o.fleet.Irregular || o.rules > 0 || o.mix[string(panel.Million)] > 0):
+		return errors.New("the line protocol has no stale markers, and no name such as up: " +
+			"give --rules 0, and neither --irregular nor the class million")
 	case o.history > 0 && (o.running() || o.history < minHistory || o.nodes < 3):
 		return errors.New("--history needs at least 48h, and three or more nodes that the benchmark starts itself")
 	case len(o.readyURLs) > 0 && len(o.readyURLs) != len(o.writeURLs):
