@@ -17,4 +17,4 @@ The ten minutes for all heads are gone, since a survivor that was long down has 
 
 ## The tests
 
-`TestARecoveryKeepsThePointsOfABlockThatIsDamagedInTheBucket`, on real processes.
+`TestARecoveryKeepsThePointsOfABlockThatIsDamagedInTheBucket`, on real processes. Without the fix its read never gets a complete answer.

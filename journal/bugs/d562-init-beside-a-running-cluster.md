@@ -16,4 +16,4 @@ K8 forbids following such a caller, but not asking the operator. `init` now wait
 
 ## The tests
 
-`TestInitFoundsNoSecondClusterWhileTheFirstRuns` has real processes, and calls `init` as soon as they start. The oracle of `TestWipesAndRestartsNeverMakeASecondCluster` now demands a refusal whenever any member runs. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit that is left.
+`TestInitFoundsNoSecondClusterWhileTheFirstRuns` has real processes, and calls `init` as soon as they start. Without the fix that succeeds. The oracle of `TestWipesAndRestartsNeverMakeASecondCluster` now demands a refusal whenever any member runs, and held in 200 histories. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit that is left.
