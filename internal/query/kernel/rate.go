@@ -2,13 +2,12 @@ package kernel
 
 import (
 	"math"
-	"time"
 )
 
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
-	resets := s.findResets(s.window.Func != "delta")
+	resets := s.findResets()
 	if len(resets) > maxEffort/len(row) {
 		s.findBounds()
 		if err := s.spend(1); err != nil {
@@ -18,10 +17,7 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 	every := s.stepsPerScrape()
 	regular := regularWindows{
 		t: s.t, v: s.v, row: row, every: every, step: s.grid.Step * int64(every), width: s.window.Range,
-		per: 1, high: thousandthHigh, low: thousandthLow,
-	}
-	if s.window.Func == "rate" {
-		regular.per = (time.Duration(s.window.Range) * time.Millisecond).Seconds()
+		per: s.per, high: thousandthHigh, low: thousandthLow,
 	}
 	for first := range every {
 		s.extrapolateEvery(&regular, first, resets)
@@ -31,10 +27,10 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 
 // findResets returns the indexes at which a counter fell, and then one beyond any point. That is done once for
 // the series, and not once for each window.
-func (s *WindowEvaluator) findResets(counter bool) []int32 {
+func (s *WindowEvaluator) findResets() []int32 {
 	v := s.v
 	resets := s.indexes[:0]
-	for i := max(1, s.rising); counter && i < len(v); i++ {
+	for i := max(1, s.rising); s.isCounter && i < len(v); i++ {
 		if v[i] < v[i-1] {
 			resets = append(resets, int32(i))
 		}
@@ -61,7 +57,6 @@ func (s *WindowEvaluator) stepsPerScrape() int {
 // extrapolateEvery fills step i, and from there on every so many steps. It leaves to w the windows that are regular.
 func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []int32) {
 	t, v, row, width := w.t, w.v, w.row, w.width
-	counter := s.window.Func != "delta"
 	mayBeRegular := len(s.skipped) == 0 && width <= maxShortMillis
 	for lo, hi := 0, 0; i < len(row); i += w.every {
 		end := s.grid.At(i) - s.window.Offset
@@ -86,15 +81,23 @@ func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []in
 				continue
 			}
 		}
-		toZero := math.Inf(1)
-		for r := 0; int(resets[r]) < hi; r++ {
-			rise += v[resets[r]-1]
-		}
-		if counter && first >= 0 && first < 2*rise {
-			toZero = first / rise
-		}
-		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / w.per)
+		row[i] = s.extrapolateOne(lo, hi, end, resets)
 	}
+}
+
+// extrapolateOne is the value of the points from lo to before hi, in the window with some end. No reset is until lo.
+func (s *WindowEvaluator) extrapolateOne(lo, hi int, end int64, resets []int32) float64 {
+	t, v := s.t, s.v
+	first, rise := v[lo], v[hi-1]-v[lo]
+	for r := 0; int(resets[r]) < hi; r++ {
+		rise += v[resets[r]-1]
+	}
+	toZero := math.Inf(1)
+	if s.isCounter && first >= 0 && first < 2*rise {
+		toZero = first / rise
+	}
+	before := t[lo] - (end - s.window.Range)
+	return rise * (extrapolationFactor(before, t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / s.per)
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the

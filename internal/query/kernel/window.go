@@ -99,6 +99,9 @@ type WindowEvaluator struct {
 	window Window
 	grid   Grid
 	loop   func(*WindowEvaluator, []float64) error
+	// These are for a window that extrapolates. per is the seconds by which a rate is divided, and otherwise 1.
+	isCounter bool
+	per       float64
 
 	t       []int64
 	v       []float64
@@ -119,7 +122,11 @@ type bounds struct{ lo, hi int32 }
 
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
 func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
-	return &WindowEvaluator{window: w, grid: g, loop: w.loop()}
+	s := &WindowEvaluator{window: w, grid: g, loop: w.loop(), isCounter: w.Func != "delta", per: 1}
+	if w.Func == "rate" {
+		s.per = (time.Duration(w.Range) * time.Millisecond).Seconds()
+	}
+	return s
 }
 
 // Evaluate fills row from a series' points, which it may change. It returns the
@@ -166,6 +173,9 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 	err = p.EachRun(ctx, steps, func(from, to int, points chunk.Points) error {
 		s.grid = Grid{Start: g.At(from), Step: g.Step, Count: to - from}
 		more, err := s.Evaluate(points.T, points.V, row[from:to])
+		if end := g.At(from) - w.Offset; points.Len() > 0 && points.T[0] <= end-w.Range {
+			row[from] = s.extrapolateOne(0, points.Until(end), end, s.findResets())
+		}
 		effort += more + points.Len()
 		if err == nil && effort > maxEffort {
 			return ctx.Err() // This gives up the core if that is due.

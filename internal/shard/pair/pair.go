@@ -56,6 +56,8 @@ type Pair struct {
 
 // A half is what one server has sent.
 type half struct {
+	// rank is its place among the halves. The preferred one has 0.
+	rank int
 	// stored has its points and stale markers.
 	stored chunk.Points
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
@@ -83,9 +85,10 @@ func (p *Pair) Reset(l model.Labels) {
 // order of time, before it adds another.
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
-	stored := &p.halves[len(p.halves)-1].stored
-	stored.Reset()
-	return stored
+	h := &p.halves[len(p.halves)-1]
+	h.rank = len(p.halves) - 1
+	h.stored.Reset()
+	return &h.stored
 }
 
 // Halves yields the stored points of each half, the preferred first.
@@ -143,7 +146,7 @@ func contradict(a, b float64) bool {
 
 // valueAt is a float, a histogram's count, or a stale marker.
 func valueAt(points *chunk.Points, i int) float64 {
-	if len(points.H) == 0 || points.H[i] == nil {
+	if !isHistogram(points, i) {
 		return points.V[i]
 	}
 	if model.IsStaleHistogram(points.H[i]) {
@@ -152,10 +155,12 @@ func valueAt(points *chunk.Points, i int) float64 {
 	return model.HistogramCount(points.H[i])
 }
 
+func isHistogram(points *chunk.Points, i int) bool { return len(points.H) > 0 && points.H[i] != nil }
+
 func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }
 
 func copyPoint(into, from *chunk.Points, i int) {
-	if len(from.H) > 0 && from.H[i] != nil {
+	if isHistogram(from, i) {
 		into.AddHistogram(from.T[i], from.H[i])
 	} else {
 		into.AddFloat(from.T[i], from.V[i])

@@ -18,7 +18,7 @@ type Steps struct {
 
 // EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as
 // it takes a plain series. A healthy pair is one run. visit gets the steps from one up to another, and must not change
-// their points.
+// their points. If those begin before the run's first window, that window has been led in, and has them too.
 func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, points chunk.Points) error) error {
 	w := &p.windows
 	first := 0
@@ -70,6 +70,9 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 // extendRun adds a window's points to the run, if both have the same points from the window's start until the run's
 // end.
 func (w *windows) extendRun(chosen []Stretch, minT, runEnd int64) bool {
+	if len(chosen) > 0 && chosen[0].Points.T[chosen[0].Lo] < minT {
+		return false
+	}
 	shared := len(w.run)
 	for shared > 0 && w.run[shared-1].Points.T[w.run[shared-1].Hi-1] >= minT {
 		shared--

@@ -41,7 +41,8 @@ type ref struct {
 	at int
 }
 
-func (r ref) time() int64 { return r.measured.T[r.at] }
+func (r ref) time() int64    { return r.measured.T[r.at] }
+func (r ref) value() float64 { return valueAt(r.measured, r.at) }
 
 // spacing is the shortest of the gaps near a point, two on either side, as far as the window may know of them.
 func (r ref) spacing() int64 {
@@ -96,6 +97,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
 	}
+	isRate := f.byEdges && f.ofCounter && !p.isUp && len(w.present) > 1
 	var start *half
 	for _, h := range w.present {
 		if err := w.spend(ctx); err != nil {
@@ -106,6 +108,9 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		}
 		if _, _, leaves := w.leave(ref{h, h.lo}); !leaves {
 			w.chosen = append(w.chosen, Stretch{h.measured, h.lo, h.hi})
+			if isRate {
+				w.widen()
+			}
 			return w.chosen, nil
 		}
 		if start == nil {
@@ -116,13 +121,17 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		return nil, nil
 	}
 	err := w.join(ctx, ref{start, start.lo})
-	if f.ofCounter && !p.isUp {
-		w.keepOwnCountersApart()
+	if err != nil || (f.ofCounter && !p.isUp && w.keepOwnCountersApart()) {
+		return w.chosen, err
 	}
 	if f.byEdges {
 		w.dropBesideCut()
 	}
-	return w.chosen, err
+	if isRate {
+		w.widen()
+		w.leadIn()
+	}
+	return w.chosen, nil
 }
 
 // spend accounts for comparing one half with all others. That adds up only if a series has thousands of halves.
