@@ -87,6 +87,7 @@ func TestComparePairDesigns(t *testing.T) {
 
 func comparePairDesigns(t *testing.T, r *rand.Rand, name string, skew float64, hosts int) {
 	p := newPairedNode(t)
+	told := map[string]string{}
 	models := map[string]pairedNode{}
 	for _, plain := range []string{"third", "A", "B"} {
 		models[plain] = newPairedNode(t)
@@ -131,6 +132,10 @@ func comparePairDesigns(t *testing.T, r *rand.Rand, name string, skew float64, h
 			return out
 		}
 		p.Write("t", series(sent...)...)
+		told[fmt.Sprint(host)] = fmt.Sprint("burst ", moment)
+		for _, s := range sent {
+			told[fmt.Sprint(host)] += fmt.Sprintf(" | %s %v %.1f", s.name, s.skew, slices.DeleteFunc(slices.Clone(s.scrapes), func(at float64) bool { return math.Abs(at-moment) > 50 }))
+		}
 		for design, servers := range map[string][]server{"third": {c}, "A": {a}, "B": {b}} {
 			models[design].Write("t", series(servers...)...)
 		}
@@ -208,12 +213,15 @@ func comparePairDesigns(t *testing.T, r *rand.Rand, name string, skew float64, h
 			}
 			note(fmt.Sprint("gone", w), gone)
 			brief := 0
-			for _, values := range ask(design, fmt.Sprintf(`increase(step[%ds])`, w), 3) {
+			for host, values := range ask(design, fmt.Sprintf(`increase(step[%ds])`, w), 3) {
 				shown := 0
 				for _, v := range values {
 					shown += map[bool]int{true: 3}[v > 0]
 				}
 				brief += map[bool]int{true: 1}[shown < w-15]
+				if shown < w-15 && w <= 60 {
+					fmt.Println("BRIEF", name, w, shown, p.preferred, told[host])
+				}
 			}
 			note(fmt.Sprint("brief", w), brief)
 			note(fmt.Sprint("over", w), over)

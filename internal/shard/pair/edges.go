@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"strconv"
@@ -27,15 +28,17 @@ func (w *windows) widen() {
 		return
 	}
 	from, until := first, last
+	// Two points that are closer than this would show no rate to speak of.
+	notAfter, notBefore := last.time()-interval/2, first.time()+interval/2
 	for _, o := range w.present {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}
 		_, wasRunning := earliest.previous()
 		opens := o.rank < first.rank || (wasRunning && first.hasJustCome(interval))
-		if opens && earliest.time() < from.time() && isOneCounter(earliest, first) {
+		if opens && earliest.time() < min(from.time(), notAfter) && isOneCounter(earliest, first) {
 			from = earliest
 		}
 		closes := o.rank < last.rank && !latest.hasJustCome(interval)
-		if closes && latest.time() > until.time() && isOneCounter(last, latest) {
+		if closes && latest.time() > max(until.time(), notBefore) && isOneCounter(last, latest) {
 			until = latest
 		}
 	}
@@ -45,6 +48,31 @@ func (w *windows) widen() {
 	if until != last {
 		w.endAt(until)
 	}
+}
+
+var tryOwn = os.Getenv("PAIR_OWN") == "1"
+
+func (w *windows) preferredHasBothEdges() bool {
+	h := w.present[0]
+	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
+	if !tryOwn || first == last {
+		return false
+	}
+	interval := min(first.spacing(), last.spacing())
+	for _, o := range w.present {
+		interval = min(interval, ref{o, o.lo}.spacing())
+	}
+	if first.time()-w.minT >= interval || w.maxT-last.time() >= interval {
+		return false
+	}
+	for _, o := range w.present {
+		for i := o.lo + 1; i < o.hi; i++ {
+			if valueAt(o.measured, i) < valueAt(o.measured, i-1) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // leadIn has a joined window begin before its range, if its points span less than one server's would. Each edge can
@@ -62,8 +90,12 @@ func (w *windows) leadIn() {
 	from, notBefore := first, max(due-interval, w.minT-History)
 	for _, o := range w.present {
 		before := ref{o, countUntil(o.measured.T, due+jitter) - 1}
-		if before.at >= 0 && before.time() >= notBefore && (o == first.half || isOneCounter(before, first)) {
-			from, notBefore = before, before.time()+1
+		if before.at < 0 || before.time() < notBefore || (o != first.half && !isOneCounter(before, first)) {
+			continue
+		}
+		// Values tell better than wrong clocks which is later. The earlier would show a burst that has left the window.
+		if from == first || cmp.Or(cmp.Compare(before.value(), from.value()), cmp.Compare(before.time(), from.time())) > 0 {
+			from = before
 		}
 	}
 	if from != first {

@@ -98,6 +98,12 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		return w.chosen, nil
 	}
 	isRate := f.byEdges && f.ofCounter && !p.isUp && len(w.present) > 1
+	if isRate && w.preferredHasBothEdges() {
+		h := w.present[0]
+		w.chosen = append(w.chosen, Stretch{h.measured, h.lo, h.hi})
+		w.widen()
+		return w.chosen, nil
+	}
 	var start *half
 	for _, h := range w.present {
 		if err := w.spend(ctx); err != nil {
