@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // A Filter repeats each selector up to maxFilterParts times, and all of them together may then have maxNarrowedBytes.
@@ -111,9 +112,17 @@ func (f Filter) String() string {
 }
 
 // fetch has each task fetched once for each part of the filter.
-func (f Filter) fetch(tasks []scan.Task, fetch func([]scan.Task) ([][][]byte, error)) ([][][]byte, error) {
+func (f Filter) fetch(
+	tasks []scan.Task, replicaLabel string, fetch func([]scan.Task) ([][][]byte, error),
+) ([][][]byte, error) {
 	if f.IsZero() {
 		return fetch(tasks)
+	}
+	for _, part := range f.parts {
+		if shard.NamesHalves(part, replicaLabel) != shard.NamesHalves(f.parts[0], replicaLabel) {
+			return nil, failure{ErrBadQuery, fmt.Errorf("the filters would read halves of pairs beside whole pairs, "+
+				"and so count them twice; let every filter require %s, or none name it", replicaLabel)}
+		}
 	}
 	selectors := make([][]*labels.Matcher, len(tasks))
 	for i, t := range tasks {

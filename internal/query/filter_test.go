@@ -83,3 +83,34 @@ func TestAFilteredPanelReusesNoStepOfAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAFilterNeverCountsAHalfBesideItsPair(t *testing.T) {
+	p := newPairedNode(t)
+	for _, half := range []string{"a", "b"} {
+		p.send("n", "h", half, risingCounter, scrapeTimes(15, 0, 300)...)
+	}
+	const refused = -1
+	for _, c := range []struct {
+		selector string
+		anyOf    []string
+		want     int
+	}{
+		{`n`, []string{`{__replica__="a"}`}, 1},
+		{`n`, []string{`{__replica__="a"}`, `{__replica__=~".+"}`}, 2},
+		{`n{__replica__=~".+"}`, []string{`{job="j"}`, `{host="h"}`}, 2},
+		{`n`, []string{`{__replica__="a"}`, `{host="h"}`}, refused},
+		{`n`, []string{`{__replica__!="a",job=""}`, `{host="h"}`}, refused},
+	} {
+		selectors, err := query.ParseSelectors(c.anyOf)
+		require.NoError(t, err)
+		filter, err := query.Filter{}.And(selectors)
+		require.NoError(t, err)
+		a, err := p.Nodes[0].Instant(t.Context(), "t", c.selector, time.UnixMilli(afterEpoch(300)), query.Options{Filter: filter})
+		if c.want == refused {
+			require.ErrorIs(t, err, query.ErrBadQuery, c)
+			continue
+		}
+		require.NoError(t, err, c)
+		require.Len(t, a.Value, c.want, c)
+	}
+}

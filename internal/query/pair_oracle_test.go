@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -32,10 +33,20 @@ var pairSeeds = flag.Int("pair.seeds", 1, "how many histories of a pair to compa
 type witness struct {
 	floats, histograms promql.Series
 	missed             []int64
+	interval           int64
+	rank               uint64
 }
 
 func (w *witness) isWhole(minT, maxT int64) bool {
 	return !slices.ContainsFunc(w.missed, func(t int64) bool { return minT <= t && t <= maxT })
+}
+
+// hasNoChangeOfHalf reports whether a whole half was running just before a window, and no more preferred one has a point
+// in it. TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer has the rates of the other windows.
+func hasNoChangeOfHalf(witnesses []*witness, whole *witness, minT, maxT int64) bool {
+	isIn := func(p promql.FPoint) bool { return minT <= p.T && p.T <= maxT }
+	outranks := func(w *witness) bool { return w.rank < whole.rank && slices.ContainsFunc(w.floats.Floats, isIn) }
+	return whole.isWhole(minT-whole.interval, maxT) && !slices.ContainsFunc(witnesses, outranks)
 }
 
 func (w *witness) selected(matchers []*labels.Matcher) (found promql.Matrix) {
@@ -75,6 +86,7 @@ func (p pairedNode) sendWitnesses(r *rand.Rand, interval int64) (witnesses []*wi
 		}
 		p.Write("t", floats, histograms)
 		witnesses = append(witnesses, w)
+		w.interval, w.rank = interval, model.NewHasher(1, "t").ID(floats.Labels).Rank()
 	}
 	return witnesses
 }
@@ -113,6 +125,7 @@ func (p pairedNode) requireAWholeHalfsAnswer(
 	a, err := p.Nodes[0].Range(p.t.Context(), "t", q.expr, q.start, q.end, q.step, o)
 	require.NoError(p.t, err, q)
 	got := valuesByTime(p.t, a.Value, nil)
+	isRate := regexp.MustCompile(`\b(rate|increase)\(`).MatchString(q.expr)
 	alone := make([]map[int64]float64, len(witnesses))
 	for i, w := range witnesses {
 		result := q.askPrometheus(p.t.Context(), defaultEngine(), querytest.Queryable(w.selected))
@@ -125,7 +138,7 @@ func (p pairedNode) requireAWholeHalfsAnswer(
 		}
 		var allowed []string
 		for i, w := range witnesses {
-			if w.isWhole(at-width+1, at) {
+			if w.isWhole(at-width+1, at) && (!isRate || hasNoChangeOfHalf(witnesses, w, at-width+1, at)) {
 				allowed = append(allowed, describe(alone[i]))
 			}
 		}

@@ -101,15 +101,14 @@ func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
 			for host := range hosts {
 				p.sendCounter(p.newRollingRestart(r, interval, (r.Float64()*2-1)*mostSkew*interval), "n", fmt.Sprint(host), risingCounter)
 			}
-			for _, intervals := range []float64{3, 3.5, 4} {
+			for _, intervals := range []float64{2, 2.5, 3, 3.5, 4} {
 				for _, expr := range waysToIncrease("n", intervals*interval) {
 					all := p.ruleValues(expr, 10*interval, 55*interval, interval/stepsPerInterval)
 					require.Len(t, all, hosts, expr)
 					for _, s := range all {
 						require.Equal(t, 45*stepsPerInterval+1, len(s.Floats), "the steps of %s", expr)
 						for _, point := range s.Floats {
-							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-2),
-								expr)
+							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+1.021*mostSkew/(math.Floor(intervals)-1), expr)
 						}
 					}
 				}
@@ -132,21 +131,20 @@ func burstsInRollingRestarts(t *testing.T, hosts int, interval float64) pairedNo
 	return p
 }
 
-// One server shows a burst for all of a window but one interval, and stretches it by as much. Joined halves can
-// leave out two intervals. A rule must not miss the burst,
-// nor see it for longer than the window, by which a `for` tells it from a lasting rise.
+// One server shows a burst for all of a window but one interval, and stretches it by as much. A rule must not see it for
+// less, nor for longer than the window, by which a `for` tells it from a lasting rise.
 func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
 	const hosts, interval, stepsPerInterval = 12, 15, 10
 	p := burstsInRollingRestarts(t, hosts, interval)
-	for _, intervals := range []float64{4, 12} {
+	for _, intervals := range []float64{2, 3, 4, 12} {
 		for _, expr := range waysToIncrease("n", intervals*interval) {
 			all := p.ruleValues(expr+" > 0", 10*interval, 58*interval, float64(interval)/stepsPerInterval)
 			require.Len(t, all, 4*hosts, expr)
 			for _, s := range all {
-				require.InDelta(t, intervals-1, float64(len(s.Floats))/stepsPerInterval, 1,
+				require.InDelta(t, intervals-0.5, float64(len(s.Floats))/stepsPerInterval, 0.5,
 					"the intervals for which %s has it", expr)
 				for _, point := range s.Floats {
-					require.LessOrEqual(t, point.F, 100*intervals/(intervals-2), expr)
+					require.LessOrEqual(t, point.F, 102.1*intervals/(intervals-1), expr)
 				}
 			}
 		}
@@ -235,14 +233,6 @@ func TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding(t *testing.T) {
 	}
 }
 
-// The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1.
-func TestAPairsRateIsEvenThoughItsClocksDiffer(t *testing.T) {
-	p := newPairedNode(t)
-	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
-	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, scrapeTimes(15, 4, 900)...)
-	require.InDelta(t, 1, p.at(`max_over_time(rate(n[1m])[8m:1s])`, 600)[0], 0.01, "the highest rate")
-}
-
 // A hundred requests come in each second, and thirty in all are slow, just before the preferred half ends. The counters come from
 // the same scrapes, so a wrong clock puts their rates off alike. A fix of that must keep the share of slow requests.
 func TestAPairsWrongClockCancelsInARatioOfRates(t *testing.T) {
@@ -275,32 +265,52 @@ func TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock(t *testi
 	}
 }
 
-// The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1, also for the counter whose steps are uneven.
-// Only halves that do not overlap must be joined, and the rate is then off by the clock's error at most.
-func TestAWrongClockPutsAPairsRateOffOnlyIfNoHalfIsWhole(t *testing.T) {
+// Either half alone has a rate of exactly 1, also for the counter whose steps are uneven. The pair's is off by the error
+// of the other half's clock, over one server's span, and only while the window has the change of half.
+func TestAWrongClockPutsAPairsRateOffOnlyAcrossAChangeOfHalf(t *testing.T) {
 	uneven := func(at float64) float64 { return risingCounter(at) + 2*math.Sin(2*math.Pi*at/45) }
 	for name, c := range map[string]struct {
 		preferred, other []float64
 		valueAt          func(float64) float64
-		mostError        float64
+		// A wider window also has other steps of the uneven counter.
+		unevenness float64
 	}{
-		"the halves do not overlap": {scrapeTimes(15, 0, 300), scrapeTimes(15, 305.5, 900), risingCounter, 1.5 / 30},
-		"the preferred half begins": {scrapeTimes(15, 300, 900), scrapeTimes(15, 5.5, 900), risingCounter, 1e-6},
-		"the steps are uneven":      {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), uneven, 1e-6},
+		"the halves do not overlap": {scrapeTimes(15, 0, 300), scrapeTimes(15, 305.5, 900), risingCounter, 0},
+		"the preferred half ends":   {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), risingCounter, 0},
+		"the preferred half begins": {scrapeTimes(15, 300, 900), scrapeTimes(15, 5.5, 900), risingCounter, 0},
+		"the steps are uneven":      {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), uneven, 1.5},
 	} {
 		p := newPairedNode(t)
 		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: c.preferred, p.other: c.other}, skew: -1.5}, "n", "h", c.valueAt)
-		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), c.mostError,
-			"the largest error if %s", name)
+		for _, point := range p.ruleValues(`rate(n[1m])`, 120, 600, 1)[0].Floats {
+			mostError := 1e-6
+			if point.T >= afterEpoch(315) && point.T < afterEpoch(360) {
+				mostError = (1.5 + c.unevenness) / 45
+			}
+			assert.InDelta(t, 1, point.F, mostError, "at %d if %s", point.T-epoch, name)
+		}
 	}
 }
 
 // The other half's clock is a minute slow, which is a fifth of the interval. Either half alone has a rate of exactly 1.
-func TestAPairsRateOverAnHourIsEvenThoughItsClocksDiffer(t *testing.T) {
+func TestAPairsRateOverAnHourIsOffByNoMoreThanItsClocksDiffer(t *testing.T) {
 	p := newPairedNode(t)
 	scrapes := map[string][]float64{p.preferred: scrapeTimes(300, 0, 6000), p.other: scrapeTimes(300, 160, 12_000)}
 	p.sendCounter(rollingRestart{scrapes: scrapes, skew: -60}, "n", "h", risingCounter)
-	require.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1h]) - 1)[2h:20s])`, 11_400), 0.01, "the largest error")
+	require.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1h]) - 1)[2h:20s])`, 11_400), 60.0/3300, "the largest error")
+}
+
+// The other half's clock is 7 s ahead, and the burst comes between its last scrape and the preferred half's first. Each
+// half's value never changes, as if each had a counter of its own, so the burst is shown for less time, by up to that error at each end.
+func TestAWrongClockShortensABurstByTwiceItsErrorAtMost(t *testing.T) {
+	p := newPairedNode(t)
+	scrapes := map[string][]float64{p.preferred: scrapeTimes(15, 302, 900), p.other: scrapeTimes(15, 0, 300)}
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/301)) }
+	p.sendCounter(rollingRestart{scrapes: scrapes, skew: 7}, "n", "h", burst)
+	for _, window := range []int{30, 60, 300} {
+		seconds := len(p.graph(fmt.Sprintf(`increase(n[%ds]) > 0`, window), 200.5, 800, 1))
+		require.GreaterOrEqual(t, seconds, window-15-2*7, "the seconds of the burst over %d", window)
+	}
 }
 
 // If both halves miss a scrape at about the same time, nobody has scraped for over an interval. PromQL then dips, and stretches a
@@ -357,7 +367,7 @@ func TestAPairsRateDoesNotLeapToTheOtherHalfsCounterForOneScrape(t *testing.T) {
 }
 
 // The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300
-// s from after it. One server shows a burst for 45 s. A pair may lose an interval of that, and the clock's error.
+// s from after it. One server shows a burst for 45 s. A pair may lose the clock's error.
 func TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer(t *testing.T) {
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
 	for name, c := range map[string]struct{ preferredFrom, otherUntil float64 }{"the preferred half comes": {300, 900}, "the other goes": {285, 298}} {
@@ -366,7 +376,7 @@ func TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer(t *testing.T) {
 		p.sendCounter(rollingRestart{scrapes: scrapes, skew: 6}, "n", "h", burst)
 		for _, expr := range waysToIncrease("n", 60) {
 			seconds := len(p.graph(expr+" > 0", 200.5, 500, 1))
-			require.GreaterOrEqual(t, seconds, 45-15-6, "%s: %s", name, expr)
+			require.GreaterOrEqual(t, seconds, 45-6, "%s: %s", name, expr)
 			require.LessOrEqual(t, seconds, 60, "%s: %s", name, expr)
 		}
 	}
@@ -516,7 +526,7 @@ func TestAPairDoesNotShowABurstAgainForAClockThatIsAhead(t *testing.T) {
 		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}, skew: 3}, "n", "h", burst)
 		for _, expr := range waysToIncrease("n", 60) {
 			shown := p.ruleValues(expr+" > 0", 200.5, 500, 1)[0].Floats
-			assert.GreaterOrEqual(t, len(shown), 45-15-3, "%s: %s", name, expr)
+			assert.GreaterOrEqual(t, len(shown), 45-3, "%s: %s", name, expr)
 			assert.Less(t, shown[len(shown)-1].T, afterEpoch(301+60), "%s: %s", name, expr)
 		}
 	}

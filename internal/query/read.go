@@ -172,13 +172,22 @@ func (r *read) probe(ctx context.Context) (err error) {
 // fetch runs the tasks on all of the tenant's partitions. For each task it
 // returns the results of the nodes. It adds their lagging series to the coverage.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
-	return r.options.Filter.fetch(tasks, func(tasks []scan.Task) ([][][]byte, error) {
+	return r.options.Filter.fetch(tasks, r.replicaLabel(), func(tasks []scan.Task) ([][][]byte, error) {
 		results, lagging, err := r.fetchWithLagging(ctx, tasks)
 		if err != nil {
 			return nil, err
 		}
 		return results, r.noteLagging(lagging)
 	})
+}
+
+// replicaLabel is the label by which the read may select halves of pairs. A rule has none, because what holds a rule
+// back for late data knows only whole pairs.
+func (r *read) replicaLabel() string {
+	if r.tenant == nil || r.options.Background {
+		return ""
+	}
+	return r.tenant.Settings.HAReplicaLabel
 }
 
 // fetchWithLagging also returns the nodes' lagging series, still encoded. With laggingByTask, there are some for each task.
@@ -417,14 +426,11 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
+		ReplicaLabel:  r.replicaLabel(),
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
 	if r.writesV8 {
 		q.Tasks = v8Tasks(tasks)
-	}
-	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
-	if !r.options.Background {
-		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel
 	}
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)

@@ -10,10 +10,11 @@ import (
 	"github.com/harborlight/tidemark/internal/model/regex"
 )
 
-// namesHalves reports whether a matcher requires the replica label. One that would also accept its absence selects pairs
+// NamesHalves reports whether a matcher requires the replica label. One that would also accept its absence selects pairs
 // as a whole, since they do not have it.
-func (sel *Selection) namesHalves() bool {
-	return sel.ReplicaLabel != "" && slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool { return m.Name == sel.ReplicaLabel && !m.Matches("") })
+func NamesHalves(matchers []*labels.Matcher, replicaLabel string) bool {
+	requires := func(m *labels.Matcher) bool { return m.Name == replicaLabel && !m.Matches("") }
+	return replicaLabel != "" && slices.ContainsFunc(matchers, requires)
 }
 
 // selectHalves is Select for matchers that require the replica label. The index has it under two names, because series

@@ -49,7 +49,7 @@ type incarnation struct {
 // Select finds series. It fails, and never answers short, if a partition is not open
 // or is closed or found damaged on the way.
 func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
-	if sel.namesHalves() {
+	if NamesHalves(sel.Matchers, sel.ReplicaLabel) {
 		return s.selectHalves(ctx, sel)
 	}
 	f, err := s.findSeries(ctx, sel)

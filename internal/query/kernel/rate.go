@@ -81,12 +81,12 @@ func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []in
 				continue
 			}
 		}
-		row[i] = s.extrapolateOne(lo, hi, end, resets)
+		row[i] = s.extrapolateOne(lo, hi, s.rawPoints(lo, hi)-1, end, resets)
 	}
 }
 
 // extrapolateOne is the value of the points from lo to before hi, in the window with some end. No reset is until lo.
-func (s *WindowEvaluator) extrapolateOne(lo, hi int, end int64, resets []int32) float64 {
+func (s *WindowEvaluator) extrapolateOne(lo, hi, gaps int, end int64, resets []int32) float64 {
 	t, v := s.t, s.v
 	first, rise := v[lo], v[hi-1]-v[lo]
 	for r := 0; int(resets[r]) < hi; r++ {
@@ -97,7 +97,7 @@ func (s *WindowEvaluator) extrapolateOne(lo, hi int, end int64, resets []int32) 
 		toZero = first / rise
 	}
 	before := t[lo] - (end - s.window.Range)
-	return rise * (extrapolationFactor(before, t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / s.per)
+	return rise * (extrapolationFactor(before, t[hi-1]-t[lo], end-t[hi-1], gaps, toZero) / s.per)
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the

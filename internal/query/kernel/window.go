@@ -170,13 +170,16 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 	defer func() { s.grid = g }()
 	steps := pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count}
 	steps.Function = pair.FunctionNamed(w.Func)
-	err = p.EachRun(ctx, steps, func(from, to int, points chunk.Points) error {
-		s.grid = Grid{Start: g.At(from), Step: g.Step, Count: to - from}
-		more, err := s.Evaluate(points.T, points.V, row[from:to])
-		if end := g.At(from) - w.Offset; points.Len() > 0 && points.T[0] <= end-w.Range {
-			row[from] = s.extrapolateOne(0, points.Until(end), end, s.findResets())
+	err = p.EachRun(ctx, steps, func(run pair.Run) (err error) {
+		s.grid = Grid{Start: g.At(run.From), Step: g.Step, Count: run.To - run.From}
+		more := 0
+		if run.Gaps > 0 {
+			s.t, s.v, s.rising = run.T, run.V, 0
+			row[run.From] = s.extrapolateOne(0, run.Len(), run.Gaps, s.grid.Start-w.Offset, s.findResets())
+		} else {
+			more, err = s.Evaluate(run.T, run.V, row[run.From:run.To])
 		}
-		effort += more + points.Len()
+		effort += more + run.Len()
 		if err == nil && effort > maxEffort {
 			return ctx.Err() // This gives up the core if that is due.
 		}

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"bytes"
 	"math"
 	"slices"
 )
@@ -14,7 +15,7 @@ func (w *windows) keepOwnCountersApart() (replaced bool) {
 		before, after := w.chosen[i-1], w.chosen[i]
 		if w.disagree(before, before.Hi-1, after) || w.disagree(after, after.Lo, before) {
 			fullest := slices.MaxFunc(w.present, func(a, b *half) int { return (a.hi - a.lo) - (b.hi - b.lo) })
-			w.chosen = append(w.chosen[:0], Stretch{fullest.measured, fullest.lo, fullest.hi})
+			w.chosen = append(w.chosen[:0], fullest.inWindow())
 			return true
 		}
 	}
@@ -47,25 +48,49 @@ func (w *windows) disagree(own Stretch, cut int, other Stretch) bool {
 	return false
 }
 
-// isOneCounter reports whether the step from one half's point to another's later one may be taken for a rise. A half
-// that has scraped on both sides of that step must have seen it too, or half of it, since its clock may be wrong. If none
-// has, only a fall is refused. It is stricter than disagree, since a window that refuses a step still has a rate.
+// isOneCounter reports whether the step from one half's point to another's may be taken for a rise. A half that has
+// scraped on both sides of that step must have seen as much. If none has, only a fall is refused. This is stricter
+// than disagree, since a window that refuses a step still has a rate.
 func isOneCounter(from, to ref) bool {
-	if isHistogram(from.measured, from.at) != isHistogram(to.measured, to.at) {
+	isNative := isHistogram(from.measured, from.at)
+	if isNative != isHistogram(to.measured, to.at) {
 		return false
+	}
+	if from.half == to.half {
+		return true
+	}
+	if isNative && from.value() == to.value() {
+		return bytes.Equal(from.measured.H[from.at], to.measured.H[to.at]) // A bucket that is lower would be a reset.
 	}
 	seen := math.Inf(1)
 	if before, ok := to.previous(); ok && before.time() <= from.time() {
-		seen = increase(before, to)
+		seen = before.mostRise(before.at - 1)
 	}
-	if next := (ref{from.half, from.at + 1}); next.at < next.hi && next.time() >= to.time() {
-		seen = min(seen, increase(from, next))
+	if from.at+1 < from.hi && from.next().time() >= to.time() {
+		seen = min(seen, from.mostRise(from.at+1))
 	}
 	if math.IsInf(seen, 1) {
 		return from.value() <= to.value()
 	}
-	return increase(from, to) <= 2*seen
+	return increase(from, to) <= seen
 }
+
+// mostRise bounds what another half can see of the step from this point to the next. A wrong clock can add some of the
+// step that begins at a neighbouring point, which is taken to be no smaller. A reset in an outage bounds nothing.
+func (r ref) mostRise(neighbour int) float64 {
+	next, beside := r.next(), ref{r.half, neighbour}
+	if next.value() < r.value() && r.beginsOutage() {
+		return math.Inf(1)
+	}
+	rise := increase(r, next)
+	if neighbour < 0 || neighbour+1 >= r.hi || beside.time() < r.knownFrom || beside.beginsOutage() {
+		return 2 * rise
+	}
+	return rise + max(rise, increase(beside, beside.next()))
+}
+
+func (r ref) next() ref          { return ref{r.half, r.at + 1} }
+func (r ref) beginsOutage() bool { return r.next().time()-r.time() > r.spacing()*3/2 }
 
 // increase takes a fall for a reset, as PromQL does.
 func increase(from, to ref) float64 {
@@ -73,4 +98,19 @@ func increase(from, to ref) float64 {
 		return to.value()
 	}
 	return to.value() - from.value()
+}
+
+// fallsIn lists those of the half's measured points after lo and before hi that are below the one before, or beside a NaN.
+func (h *half) fallsIn(lo, hi int) []int {
+	if len(h.falls) == 0 {
+		h.falls = append(h.falls, 0) // This says that the search has been made.
+		for i := 1; i < h.measured.Len(); i++ {
+			if !(valueAt(h.measured, i) >= valueAt(h.measured, i-1)) {
+				h.falls = append(h.falls, i)
+			}
+		}
+	}
+	from, _ := slices.BinarySearch(h.falls, lo+1)
+	to, _ := slices.BinarySearch(h.falls, hi)
+	return h.falls[from:to]
 }

@@ -2,43 +2,57 @@ package pair
 
 import (
 	"cmp"
-	"os"
 	"slices"
-	"strconv"
 )
 
-var tryMost, _ = strconv.Atoi(os.Getenv("PAIR_MOST"))
-var tryLead = os.Getenv("PAIR_LEAD") != "0"
-
 // A counter's rate is its rise between a window's first and last points. One server's window begins at the very point
-// at which an earlier one ended, a range less an interval before, so no rise falls between them. The halves scrape at
-// different moments, so a window that is simply the other half's can begin after that point.
+// at which an earlier one ended, a range less an interval before, so no rise falls between the two. But the halves scrape
+// at different moments, and a window that is simply the other half's can begin after that point.
 //
-// So whichever half a window has, it reaches at both edges as far as the most preferred half that is running there. Each
+// So whichever half a window has, it reaches at each edge as far as the most preferred half that is running there. Each
 // moment then has one point at which windows both end and begin, and no window needs to know what another has chosen.
+
+// hasBothEdges reports whether a half that has missed scrapes still has the rise that it would have had. It may not have
+// if a counter was reset.
+func (w *windows) hasBothEdges(h *half, interval int64) bool {
+	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
+	hasReset := func(o *half) bool { return len(o.fallsIn(o.lo, o.hi)) > 0 }
+	return first != last && first.time()-w.minT < interval && w.maxT-last.time() < interval &&
+		!slices.ContainsFunc(w.present, hasReset)
+}
+
+// moveEdges gives a rate the edges by which it misses no rise, and stretches none further than one server does.
+func (p *Pair) moveEdges(interval int64, isPreferredsOwn bool) {
+	w := &p.windows
+	p.widen(interval)
+	if w.movedEdge || !isPreferredsOwn {
+		p.leadIn(interval)
+	}
+	// Two points of one scrape would show a rate of next to nothing, where one server has none.
+	if first, last := w.edges(); w.movedEdge && last.time()-first.time() < interval/2 {
+		w.chosen, w.movedEdge = append(w.chosen[:0], last.until(last.at+1)), false
+	}
+}
 
 // widen moves the edges of the chosen points out to those of more preferred halves.
 //
-// A half that has just come counts as running only from its second point, because until then nothing shows whether
-// its counter is the others'. In return, a window that begins with its first point reaches back to any other half's.
-func (w *windows) widen() {
+// A half that has just come counts as running only from its second point, if another is, because until then nothing
+// shows whether its counter is the others'. In return, a window that begins with its first point reaches back to any
+// other half's.
+func (p *Pair) widen(interval int64) {
+	w := &p.windows
 	first, last := w.edges()
-	interval := min(first.spacing(), last.spacing())
-	if tryMost > 0 && (w.maxT-w.minT+1+interval/50)/interval >= int64(tryMost) {
-		return
-	}
+	takesOver := first.hasJustCome(interval) && p.wasRunning()
 	from, until := first, last
-	// Two points that are closer than this would show no rate to speak of.
-	notAfter, notBefore := last.time()-interval/2, first.time()+interval/2
 	for _, o := range w.present {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}
-		_, wasRunning := earliest.previous()
-		opens := o.rank < first.rank || (wasRunning && first.hasJustCome(interval))
-		if opens && earliest.time() < min(from.time(), notAfter) && isOneCounter(earliest, first) {
+		opens := o.rank < first.rank || takesOver
+		isAtEdge := earliest.time() < max(from.time(), w.minT+interval) && earliest.time() < min(until.time(), last.time())
+		if opens && isAtEdge && precedes(earliest, from, interval) {
 			from = earliest
 		}
-		closes := o.rank < last.rank && !latest.hasJustCome(interval)
-		if closes && latest.time() > max(until.time(), notBefore) && isOneCounter(last, latest) {
+		closes := (o.rank < last.rank && !latest.hasJustCome(interval)) || w.maxT-last.time() >= interval
+		if closes && precedes(until, latest, interval) && latest.time() > max(from.time(), first.time()) {
 			until = latest
 		}
 	}
@@ -50,51 +64,35 @@ func (w *windows) widen() {
 	}
 }
 
-var tryOwn = os.Getenv("PAIR_OWN") == "1"
-
-func (w *windows) preferredHasBothEdges() bool {
-	h := w.present[0]
-	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
-	if !tryOwn || first == last {
-		return false
-	}
-	interval := min(first.spacing(), last.spacing())
-	for _, o := range w.present {
-		interval = min(interval, ref{o, o.lo}.spacing())
-	}
-	if first.time()-w.minT >= interval || w.maxT-last.time() >= interval {
-		return false
-	}
-	for _, o := range w.present {
-		for i := o.lo + 1; i < o.hi; i++ {
-			if valueAt(o.measured, i) < valueAt(o.measured, i-1) {
-				return false
-			}
-		}
-	}
-	return true
+// precedes reports whether one half read a counter before another did. If they did so within half an interval, a lower
+// value shows that too, since a wrong clock may have swapped them.
+func precedes(a, b ref, interval int64) bool {
+	isSwapped := a.time()-b.time() < interval/2 && a.value() < b.value()
+	return (a.time() < b.time() || isSwapped) && isOneCounter(a, b)
 }
 
-// leadIn has a joined window begin before its range, if its points span less than one server's would. Each edge can
-// leave out nearly an interval, where one server's leave out one between them, and PromQL would stretch a burst over both.
-func (w *windows) leadIn() {
+// leadIn has a window begin before its range, if its points span less than one server's would. Edges of different
+// halves can each leave out nearly an interval, and PromQL would stretch a burst over both.
+func (p *Pair) leadIn(interval int64) {
+	w := &p.windows
 	first, last := w.edges()
-	interval := min(first.spacing(), last.spacing())
 	jitter := interval / partsOfJitter
 	span := ((w.maxT-w.minT+1+jitter)/interval - 1) * interval
 	due := last.time() - span
 	hasEnded := w.maxT-last.time() > interval+jitter
-	if !tryLead || span <= 0 || hasEnded || first.time() <= due+span/partsOfJitter {
+	if span <= 0 || hasEnded || first.time() <= due+span/partsOfJitter {
 		return
 	}
-	from, notBefore := first, max(due-interval, w.minT-History)
-	for _, o := range w.present {
+	from := first
+	for i := range p.halves {
+		o := &p.halves[i]
 		before := ref{o, countUntil(o.measured.T, due+jitter) - 1}
-		if before.at < 0 || before.time() < notBefore || (o != first.half && !isOneCounter(before, first)) {
+		if before.at < 0 || before.time() < max(due-interval, o.knownFrom) {
 			continue
 		}
 		// Values tell better than wrong clocks which is later. The earlier would show a burst that has left the window.
-		if from == first || cmp.Or(cmp.Compare(before.value(), from.value()), cmp.Compare(before.time(), from.time())) > 0 {
+		isLater := cmp.Or(cmp.Compare(before.value(), from.value()), cmp.Compare(before.time(), from.time())) > 0
+		if (from == first || isLater) && isOneCounter(before, first) {
 			from = before
 		}
 	}
@@ -103,18 +101,20 @@ func (w *windows) leadIn() {
 	}
 }
 
+// interval is the shortest gap that any half has near the window's edges, or had just before it went.
+func (p *Pair) interval() int64 {
+	shortest := int64(unknown)
+	for i := range p.halves {
+		h := &p.halves[i]
+		shortest = min(shortest, ref{h, h.lo}.spacing(), ref{h, h.hi - 1}.spacing())
+	}
+	return shortest
+}
+
 // edges returns the first and the last of the chosen points.
 func (w *windows) edges() (first, last ref) {
 	from, until := w.chosen[0], w.chosen[len(w.chosen)-1]
-	for _, h := range w.present {
-		if h.measured == from.Points {
-			first = ref{h, from.Lo}
-		}
-		if h.measured == until.Points {
-			last = ref{h, until.Hi - 1}
-		}
-	}
-	return first, last
+	return ref{from.half, from.Lo}, ref{until.half, until.Hi - 1}
 }
 
 // previous returns the half's point before this one, if the window may know of it.
@@ -122,45 +122,74 @@ func (r ref) previous() (_ ref, ok bool) {
 	return ref{r.half, r.at - 1}, r.at > 0 && r.measured.T[r.at-1] >= r.knownFrom
 }
 
-// hasJustCome reports whether the half has missed the scrape before this one. That shows only in a long enough history.
-func (r ref) hasJustCome(interval int64) bool {
-	before, ok := r.previous()
-	return 2*interval <= History && (!ok || r.time()-before.time() > interval*3/2)
+// wasRunning reports whether some half has a point before the window. In a new series none has.
+func (p *Pair) wasRunning() bool {
+	for i := range p.halves {
+		if _, ok := (ref{&p.halves[i], p.halves[i].lo}).previous(); ok {
+			return true
+		}
+	}
+	return false
 }
 
-// beginAt puts a point before the chosen ones. It takes the place of the first, unless that marks a reset, since a short
-// gap would lower the mean gap by which PromQL tells the edge of a window from the end of a series.
+// hasJustCome reports whether the half has missed the scrape before this one, as far as any history could show that.
+func (r ref) hasJustCome(interval int64) bool {
+	before, ok := r.previous()
+	return interval < LongHistory && (!ok || r.time()-before.time() > interval*3/2)
+}
+
+// beginAt makes a point the first. It takes the place of the old one, unless that marks a reset, since a short gap
+// would lower the mean gap by which PromQL tells the edge of a window from the end of a series.
 func (w *windows) beginAt(r ref) {
-	w.chosen = slices.Insert(w.chosen, 0, Stretch{r.measured, r.at, r.at + 1})
-	if w.risesFrom(0) {
-		w.chosen[1].Lo++
-		w.chosen = slices.DeleteFunc(w.chosen, Stretch.isEmpty)
+	count := w.count()
+	dropped := 0
+	if count > 1 && r.value() <= w.point(0).value() && w.point(0).value() <= w.point(1).value() {
+		dropped++
 	}
+	for w.point(dropped).time() <= r.time() {
+		dropped++
+	}
+	w.keep(dropped, count)
+	w.chosen, w.movedEdge = slices.Insert(w.chosen, 0, r.until(r.at+1)), true
 }
 
 // endAt is beginAt for the other edge.
 func (w *windows) endAt(r ref) {
-	w.chosen = append(w.chosen, Stretch{r.measured, r.at, r.at + 1})
-	count := 0
-	for _, s := range w.chosen {
-		count += s.Hi - s.Lo
+	kept := w.count()
+	if kept > 1 && w.point(kept-2).value() <= w.point(kept-1).value() && w.point(kept-1).value() <= r.value() {
+		kept--
 	}
-	if count >= 3 && w.risesFrom(count-3) {
-		w.chosen[len(w.chosen)-2].Hi--
-		w.chosen = slices.DeleteFunc(w.chosen, Stretch.isEmpty)
+	for w.point(kept-1).time() >= r.time() {
+		kept--
 	}
+	w.keep(0, kept)
+	w.chosen, w.movedEdge = append(w.chosen, r.until(r.at+1)), true
 }
 
-func (s Stretch) isEmpty() bool { return s.Lo == s.Hi }
-
-// risesFrom reports whether three chosen points follow the first so many, and have no reset among them.
-func (w *windows) risesFrom(skip int) bool {
-	values := make([]float64, 0, 3)
+// count counts the chosen points.
+func (w *windows) count() (points int) {
 	for _, s := range w.chosen {
-		for i := s.Lo + skip; i < s.Hi && len(values) < 3; i++ {
-			values = append(values, valueAt(s.Points, i))
-		}
-		skip = max(0, skip-(s.Hi-s.Lo))
+		points += s.Hi - s.Lo
 	}
-	return len(values) == 3 && slices.IsSorted(values)
+	return points
+}
+
+// point returns the chosen point that follows so many others.
+func (w *windows) point(n int) ref {
+	i := 0
+	for ; n >= w.chosen[i].Hi-w.chosen[i].Lo; i++ {
+		n -= w.chosen[i].Hi - w.chosen[i].Lo
+	}
+	return ref{w.chosen[i].half, w.chosen[i].Lo + n}
+}
+
+// keep leaves the chosen points from one up to another.
+func (w *windows) keep(from, to int) {
+	for i := range w.chosen {
+		s := &w.chosen[i]
+		size := s.Hi - s.Lo
+		s.Lo, s.Hi = s.Lo+max(from, 0), s.Lo+min(to, size)
+		from, to = from-size, to-size
+	}
+	w.chosen = slices.DeleteFunc(w.chosen, func(s Stretch) bool { return s.Lo >= s.Hi })
 }

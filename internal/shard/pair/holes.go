@@ -15,7 +15,7 @@ func (p *Pair) prepare(ctx context.Context) error {
 	shortest, longest := int64(unknown), int64(0)
 	for i := range p.halves {
 		h := &p.halves[i]
-		h.lo, h.hi, h.holes = 0, 0, h.holes[:0]
+		h.lo, h.hi, h.holes, h.falls = 0, 0, h.holes[:0], h.falls[:0]
 		times := h.measured.T
 		for i := 1; i < len(times); i++ {
 			shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
@@ -83,7 +83,7 @@ func (p *Pair) allInWindow() Stretch {
 			}
 		})
 	}
-	return Stretch{&w.all, countBefore(w.all.T, w.minT), countUntil(w.all.T, w.maxT)}
+	return Stretch{Points: &w.all, Lo: countBefore(w.all.T, w.minT), Hi: countUntil(w.all.T, w.maxT)}
 }
 
 // findHoles judges each gap by all the points around it. A window sees fewer, and so no shorter an interval. So it

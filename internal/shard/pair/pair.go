@@ -9,6 +9,9 @@
 //   - If some half has missed no scrape in a window of two intervals or more, the window has all the points of such
 //     a half, and no others. Otherwise it has only points that were sent, and those of different halves are half an
 //     interval apart. The exception is a target that stamps its own points, of which a window has all.
+//   - A counter's rate has the preferred half's points if that has missed nothing. Otherwise, as long as no interval
+//     passes without a scrape, it begins no later than the rate of a range less an interval before has ended, and its
+//     points span no less than one server's. So no rise is shown for less time than by one server, or stretched further.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph as in a rule.
@@ -68,6 +71,8 @@ type half struct {
 	filtered chunk.Points
 	// holes lists the measured points after which some window may find that the half has missed a scrape.
 	holes []int
+	// falls is empty until fallsIn needs it.
+	falls []int
 	// The current window has the measured points from lo up to hi. Those from knownFrom on may show its interval.
 	lo, hi    int
 	knownFrom int64
@@ -110,7 +115,7 @@ func (p *Pair) Count(minT int64) (points int) {
 }
 
 // NeedsLongHistory reports whether halves that were read from History before minT must be read from LongHistory before.
-// That tells a slow series from a new one, and a slow half that reaches its target from a dead one.
+// That shows a slow series' interval, tells it from a new one, and a slow half that reaches its target from a dead one.
 func (p *Pair) NeedsLongHistory(minT int64) bool {
 	fewest, most, hasFailed := math.MaxInt, 0, false
 	for h := range p.halves {
@@ -119,7 +124,7 @@ func (p *Pair) NeedsLongHistory(minT int64) bool {
 		fewest, most = min(fewest, earlier), max(most, earlier)
 		hasFailed = hasFailed || (p.isUp && slices.Contains(stored.V[earlier:], 0))
 	}
-	return most == 0 || (hasFailed && fewest <= usualGaps)
+	return most < 2 || (hasFailed && fewest <= usualGaps)
 }
 
 // Disputed reports whether two halves have different values for one time, from minT on. That happens if one sender's

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
@@ -183,11 +182,14 @@ func TestAWindowIsOneWholeHalfIfThereIsOne(t *testing.T) {
 
 // The second half's next scrape is due at 40.05 s, after the window.
 func TestAHalfIsWholeThoughItScrapesJustAfterTheOther(t *testing.T) {
-	if knownbug.Open(t, "Q313", "a40") {
-		return
-	}
 	p := pairOf("n", parse("0 10 20 40 | 0.05 10.05 20.05 30.05")...)
 	require.Equal(t, "b20.05 b30.05", format(windowOf(t, p, 15*second, 40*second, Function{})))
+}
+
+// Halves without a scrape in common have the points of a target that stamps its own, whose newest the second has missed.
+func TestHalvesThatHaveNeverOverlappedAreJoinedWithinTheirJitter(t *testing.T) {
+	p := pairOf("n", parse("40 | 0.05 10.05 20.05 30.05")...)
+	require.Equal(t, "b20.05 b30.05 a40", format(windowOf(t, p, 15*second, 40*second, Function{})))
 }
 
 // An exporter that stamps its own points, as cAdvisor does, gives both halves the same uneven times.
@@ -265,6 +267,23 @@ func disorder(r *rand.Rand, count int, shortest int64) []chunk.Points {
 	return halves
 }
 
+// A rise is what a counter's rate takes from its points, besides their number.
+type rise struct {
+	from, until int64
+	first, by   float64
+}
+
+func riseOf(points chunk.Points) rise {
+	last := points.Len() - 1
+	r := rise{points.T[0], points.T[last], points.V[0], points.V[last] - points.V[0]}
+	for i, v := range points.V[1:] {
+		if v < points.V[i] {
+			r.by += points.V[i]
+		}
+	}
+	return r
+}
+
 func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
 	for range 100 * *scale {
@@ -286,12 +305,17 @@ func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 			}
 			return nil
 		}
-		err := read(metric, halves, from, to).EachRun(t.Context(), steps, func(first, end int, run chunk.Points) error {
-			for step := first; step < end; step++ {
+		err := read(metric, halves, from, to).EachRun(t.Context(), steps, func(run Run) error {
+			for step := run.From; step < run.To; step++ {
 				maxT := steps.End + int64(step)*steps.Step
 				minT := maxT - steps.Range + 1
 				alone := windowOf(t, read(metric, halves, minT, maxT), minT, maxT, steps.Function)
-				requireSame(alone.T, run.T[countBefore(run.T, minT):run.Until(maxT)], maxT)
+				if run.Gaps > 0 {
+					requireSame(alone.Len()-1, run.Gaps, maxT)
+					requireSame(riseOf(alone), riseOf(run.Points), maxT)
+				} else {
+					requireSame(alone.T, run.T[countBefore(run.T, minT):run.Until(maxT)], maxT)
+				}
 				minT = maxT - History + 1
 				requireSame(newest(instantsOf(read(metric, halves, minT, maxT), minT, maxT), maxT),
 					newest(instants, maxT), maxT)
@@ -338,9 +362,10 @@ func FuzzChosenPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
 		minT := int64(from) * second
 		maxT := minT + int64(width)*second
 		got := windowOf(t, pairOf("n", halves...), minT, maxT, FunctionNamed("rate"))
+		previous := minT - LongHistory
 		for i, at := range got.T {
-			require.True(t, minT <= at && at <= maxT && got.V[i] == float64(at))
-			minT = at + 1
+			require.True(t, previous < at && (i == 0 || minT <= at) && at <= maxT && got.V[i] == float64(at))
+			previous = at
 		}
 	})
 }

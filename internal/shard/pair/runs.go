@@ -16,12 +16,26 @@ type Steps struct {
 	Function         Function
 }
 
-// EachRun divides the steps into runs whose windows are all cut from one timeline, so that a kernel can take a run as
-// it takes a plain series. A healthy pair is one run. visit gets the steps from one up to another, and must not change
-// their points. If those begin before the run's first window, that window has been led in, and has them too.
-func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, points chunk.Points) error) error {
+// A Run is the steps from one up to another, and the points from which all their windows are cut.
+type Run struct {
+	From, To int
+	chunk.Points
+	// Gaps is set for one step of a counter's rate that has a moved edge. It counts the gaps between the window's points,
+	// of which Points has only those at the edges and beside a reset. The first may lie before the window.
+	Gaps int
+}
+
+// EachRun divides the steps into runs, so that a kernel can take a run as it takes a plain series. A healthy pair is
+// one run. visit must not change the points.
+func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(Run) error) error {
 	w := &p.windows
 	first := 0
+	finish := func(end int) error {
+		if first == end {
+			return nil
+		}
+		return visit(Run{From: first, To: end, Points: w.concatenate(w.run)})
+	}
 	for step := 0; step < s.Count; step = p.skipSteady(s, step+1) {
 		maxT := s.End + int64(step)*s.Step
 		minT := maxT - s.Range + 1
@@ -29,18 +43,40 @@ func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(from, to int, po
 		if err != nil {
 			return err
 		}
-		if step == 0 {
-			w.run = append(w.run[:0], chosen...)
-		}
-		if step == 0 || w.extendRun(chosen, minT, maxT-s.Step) {
+		if step > first && !w.movedEdge && w.extendRun(chosen, minT, maxT-s.Step) {
 			continue
 		}
-		if err := visit(first, step, w.concatenate(w.run)); err != nil {
+		if err := finish(step); err != nil {
 			return err
 		}
 		first, w.run = step, append(w.run[:0], chosen...)
+		if w.movedEdge {
+			if err := visit(Run{From: step, To: step + 1, Points: w.outline(), Gaps: w.count() - 1}); err != nil {
+				return err
+			}
+			first, w.run = step+1, w.run[:0]
+		}
 	}
-	return visit(first, s.Count, w.concatenate(w.run))
+	return finish(s.Count)
+}
+
+// outline returns those of the chosen points that a counter's rise depends on. A long range is thus not copied at each step.
+func (w *windows) outline() chunk.Points {
+	w.joined.Reset()
+	for _, s := range w.chosen {
+		add := func(at int) {
+			if !endsAt(&w.joined, s.Points.T[at]) {
+				copyPoint(&w.joined, s.Points, at)
+			}
+		}
+		add(s.Lo)
+		for _, at := range s.half.fallsIn(s.Lo, s.Hi) {
+			add(at - 1)
+			add(at)
+		}
+		add(s.Hi - 1)
+	}
+	return w.joined
 }
 
 // skipSteady extends a run of the preferred half over the steps from one on, for as long as that half is plainly whole.
@@ -70,9 +106,6 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 // extendRun adds a window's points to the run, if both have the same points from the window's start until the run's
 // end.
 func (w *windows) extendRun(chosen []Stretch, minT, runEnd int64) bool {
-	if len(chosen) > 0 && chosen[0].Points.T[chosen[0].Lo] < minT {
-		return false
-	}
 	shared := len(w.run)
 	for shared > 0 && w.run[shared-1].Points.T[w.run[shared-1].Hi-1] >= minT {
 		shared--

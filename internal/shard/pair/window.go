@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -13,6 +14,8 @@ import (
 type Stretch struct {
 	Points *chunk.Points
 	Lo, Hi int
+	// half is nil if the points are of all halves.
+	half *half
 }
 
 // windows is the state for choosing the points of one window after another.
@@ -21,6 +24,8 @@ type windows struct {
 	minT, maxT int64
 	present    []*half
 	chosen     []Stretch
+	// movedEdge says that a rate has been given a first or last point which no timeline would have.
+	movedEdge bool
 
 	// shortest and longest are the extremes of the gaps of all halves.
 	shortest, longest int64
@@ -43,6 +48,12 @@ type ref struct {
 
 func (r ref) time() int64    { return r.measured.T[r.at] }
 func (r ref) value() float64 { return valueAt(r.measured, r.at) }
+
+// until returns the half's points from this one up to another.
+func (r ref) until(end int) Stretch { return Stretch{r.measured, r.at, end, r.half} }
+
+// inWindow returns all the half's points in the window.
+func (h *half) inWindow() Stretch { return ref{h, h.lo}.until(h.hi) }
 
 // spacing is the shortest of the gaps near a point, two on either side, as far as the window may know of them.
 func (r ref) spacing() int64 {
@@ -82,8 +93,8 @@ func FunctionNamed(name string) Function {
 	return Function{byEdges: name == "delta"}
 }
 
-// Window returns the points that a range function is given between two times, both included. The result lasts until
-// the next call.
+// Window returns the points that a range function is given between two times, both included. The first of a counter's
+// rate may lie before them. The result lasts until the next call.
 func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stretch, error) {
 	if !p.prepared {
 		if err := p.prepare(ctx); err != nil {
@@ -92,52 +103,52 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	}
 	w := &p.windows
 	p.moveTo(minT, maxT)
-	w.chosen = w.chosen[:0]
+	w.chosen, w.movedEdge = w.chosen[:0], false
 	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
 	}
-	isRate := f.byEdges && f.ofCounter && !p.isUp && len(w.present) > 1
-	if isRate && w.preferredHasBothEdges() {
-		h := w.present[0]
-		w.chosen = append(w.chosen, Stretch{h.measured, h.lo, h.hi})
-		w.widen()
-		return w.chosen, nil
+	f.ofCounter = f.ofCounter && !p.isUp
+	isRate := f.byEdges && f.ofCounter && len(w.present) > 1
+	start, isWhole, err := w.findStart(ctx)
+	if start == nil || err != nil {
+		return nil, err
 	}
-	var start *half
+	var interval int64
+	if isRate {
+		interval = p.interval()
+		if preferred := w.present[0]; (start != preferred || !isWhole) && w.hasBothEdges(preferred, interval) {
+			start, isWhole = preferred, true
+		}
+	}
+	if isWhole {
+		w.chosen = append(w.chosen, start.inWindow())
+	} else if err := w.join(ctx, ref{start, start.lo}); err != nil || (f.ofCounter && w.keepOwnCountersApart()) {
+		return w.chosen, err
+	} else if f.byEdges {
+		w.dropBesideCut()
+	}
+	if isRate {
+		p.moveEdges(interval, isWhole && start == w.present[0])
+	}
+	return w.chosen, nil
+}
+
+// findStart returns the first whole half, or else the first that has missed no scrape at the window's start.
+func (w *windows) findStart(ctx context.Context) (start *half, isWhole bool, _ error) {
 	for _, h := range w.present {
 		if err := w.spend(ctx); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if w.beginsLate(h) {
 			continue
 		}
 		if _, _, leaves := w.leave(ref{h, h.lo}); !leaves {
-			w.chosen = append(w.chosen, Stretch{h.measured, h.lo, h.hi})
-			if isRate {
-				w.widen()
-			}
-			return w.chosen, nil
+			return h, true, nil
 		}
-		if start == nil {
-			start = h
-		}
+		start = cmp.Or(start, h)
 	}
-	if start == nil {
-		return nil, nil
-	}
-	err := w.join(ctx, ref{start, start.lo})
-	if err != nil || (f.ofCounter && !p.isUp && w.keepOwnCountersApart()) {
-		return w.chosen, err
-	}
-	if f.byEdges {
-		w.dropBesideCut()
-	}
-	if isRate {
-		w.widen()
-		w.leadIn()
-	}
-	return w.chosen, nil
+	return start, false, nil
 }
 
 // spend accounts for comparing one half with all others. That adds up only if a series has thousands of halves.
@@ -156,18 +167,40 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	// Distances to the edges must not overflow.
 	w.minT, w.maxT = max(minT, math.MinInt64/4), min(maxT, math.MaxInt64/4)
 	w.present = w.present[:0]
-	knownFrom := w.minT - History
-	if p.isUp {
-		knownFrom = w.minT // Whether an earlier failure is excused depends on more history than has been read.
-	}
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi = seek(h.measured.T, h.lo, w.minT), seek(h.measured.T, h.hi, w.maxT+1)
-		h.knownFrom = knownFrom
 		if h.lo < h.hi {
 			w.present = append(w.present, h)
 		}
 	}
+	knownFrom := p.knownFrom()
+	for i := range p.halves {
+		p.halves[i].knownFrom = knownFrom
+	}
+}
+
+// knownFrom is how far back the current window may look. That is History, or for a slow series as far as the last two
+// points that would have spared some range its LongHistory.
+func (p *Pair) knownFrom() int64 {
+	minT := p.windows.minT
+	if p.isUp {
+		return minT // Whether an earlier failure is excused depends on more history than has been read.
+	}
+	from := minT - LongHistory
+	for i := range p.halves {
+		h := &p.halves[i]
+		if h.lo >= 2 && h.measured.T[h.lo-2] >= minT-History {
+			return minT - History
+		}
+		times := h.stored.T
+		for at := countBefore(times, minT) - 2; at >= 0 && times[at] > from; at-- {
+			if times[at+1]-times[at] < History {
+				from = times[at]
+			}
+		}
+	}
+	return min(from, minT-History)
 }
 
 // seek is countBefore for a result that is likely to be near i.
@@ -222,8 +255,23 @@ func (w *windows) fallsShort(own, other ref, edge int64) bool {
 	interval := min(own.spacing(), other.spacing())
 	isOverdue := far >= interval && near < interval
 	// Halves that scrape at the same moments differ by an interval only to within their jitter.
-	isOtherScrape := far-near >= interval || (far-near >= lessJitter(interval) && !other.hasNear(own, interval/2))
-	return isOverdue || isOtherScrape
+	mayBeJitter := far-near >= lessJitter(interval) && !other.hasNear(own, interval/2) && !other.scrapesApart(own, interval)
+	return isOverdue || far-near >= interval || mayBeJitter
+}
+
+// scrapesApart reports whether the half has been seen to scrape at other times than another, which a target that stamps
+// its points would not show. It goes by the last scrape that both have, among a few around one of the other's.
+func (h *half) scrapesApart(other ref, interval int64) bool {
+	const few = 8
+	times := h.measured.T[:h.hi]
+	for at := min(other.at+few, other.hi-1); at >= max(other.at-few, 0); at-- {
+		t := other.measured.T[at]
+		near := countBefore(times, t-interval/2)
+		if near < len(times) && times[near] <= t+interval/2 && min(t, times[near]) >= h.knownFrom {
+			return times[near] != t
+		}
+	}
+	return false
 }
 
 // hasNear reports whether the half has a point in the window that is within some time of another half's.
@@ -292,7 +340,7 @@ func (w *windows) join(ctx context.Context, at ref) error {
 	for {
 		end, next, leaves := w.leave(at)
 		if at.at < end {
-			w.chosen = append(w.chosen, Stretch{at.measured, at.at, end})
+			w.chosen = append(w.chosen, at.until(end))
 		}
 		if !leaves {
 			return nil
