@@ -42,7 +42,7 @@ func (w *witness) isWhole(minT, maxT int64) bool {
 }
 
 // hasNoChangeOfHalf reports whether a whole half was running just before a window, and no more preferred one has a point
-// in it. TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer has the rates of the other windows.
+// in it. TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer has the other windows.
 func hasNoChangeOfHalf(witnesses []*witness, whole *witness, minT, maxT int64) bool {
 	isIn := func(p promql.FPoint) bool { return minT <= p.T && p.T <= maxT }
 	outranks := func(w *witness) bool { return w.rank < whole.rank && slices.ContainsFunc(w.floats.Floats, isIn) }
@@ -125,7 +125,7 @@ func (p pairedNode) requireAWholeHalfsAnswer(
 	a, err := p.Nodes[0].Range(p.t.Context(), "t", q.expr, q.start, q.end, q.step, o)
 	require.NoError(p.t, err, q)
 	got := valuesByTime(p.t, a.Value, nil)
-	isRate := regexp.MustCompile(`\b(rate|increase)\(`).MatchString(q.expr)
+	isOfSteps := regexp.MustCompile(`\b(i?rate|increase|i?delta|changes|resets)\(`).MatchString(q.expr)
 	alone := make([]map[int64]float64, len(witnesses))
 	for i, w := range witnesses {
 		result := q.askPrometheus(p.t.Context(), defaultEngine(), querytest.Queryable(w.selected))
@@ -138,7 +138,7 @@ func (p pairedNode) requireAWholeHalfsAnswer(
 		}
 		var allowed []string
 		for i, w := range witnesses {
-			if w.isWhole(at-width+1, at) && (!isRate || hasNoChangeOfHalf(witnesses, w, at-width+1, at)) {
+			if w.isWhole(at-width+1, at) && (!isOfSteps || hasNoChangeOfHalf(witnesses, w, at-width+1, at)) {
 				allowed = append(allowed, describe(alone[i]))
 			}
 		}

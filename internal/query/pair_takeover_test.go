@@ -67,9 +67,9 @@ func TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs(t *testing.T) {
 		p.sendDisorder(r, fmt.Sprint("disorder", host), 15, []string{"a", "b", "c"})
 	}
 	p.sendHistograms("wait", "h", "a", 100)
-	for _, function := range []string{"rate", "increase", "delta"} {
+	for _, function := range []string{"rate", "increase", "delta", "irate", "idelta", "changes", "resets"} {
 		whole := p.graph(function+`(n[1m])`, 0, 1500, 7)
-		require.Equal(t, whole, p.graph(function+`({__name__=~"n|wait"}[1m])`, 0, 1500, 7), function)
+		require.Equal(t, whole, p.graph(function+`({__name__=~"n|wait"}[1m]) unless on (host) last_over_time(wait[1m])`, 0, 1500, 7), function)
 		for at := 0.0; at < 1500; at += 49 {
 			require.Subset(t, whole, p.graph(function+`(n[1m])`, at, at, 1), "%s at %v", function, at)
 		}
@@ -139,4 +139,32 @@ func TestAPairHasARateOverTwoIntervalsInARollingRestart(t *testing.T) {
 	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 285), scrapeTimes(15, 360, 900)...)...)
 	p.send("n", "h", p.other, bySlowClock, append(scrapeTimes(15, 14, 359), scrapeTimes(15, 479, 900)...)...)
 	require.Empty(t, p.graph(`absent(rate(n[30s]))`, 60, 600, 0.5), "the moments without a rate")
+}
+
+// Something happens at each second around the preferred half's end and return. One server would show each for an interval.
+func TestEveryFunctionOfStepsShowsWhatHappensAtATakeover(t *testing.T) {
+	p := newPairedNode(t)
+	events := 0
+	for _, offset := range []float64{4, 11} {
+		for _, change := range []float64{300, 600} {
+			for at := change - 19.5; at < change+20; at++ {
+				for metric, after := range map[string]float64{"rises": 1100, "falls": 3} {
+					valueAt := func(scraped float64) float64 { return map[bool]float64{false: 1000, true: after}[scraped > at] }
+					p.send(metric, fmt.Sprint(events), p.preferred, valueAt, withAnOutage()...)
+					p.send(metric, fmt.Sprint(events), p.other, valueAt, scrapeTimes(15, offset, 1200)...)
+				}
+				events++
+			}
+		}
+	}
+	for _, call := range []string{
+		"increase(rises[30s])", "increase(falls[30s])", "-delta(falls[30s])", "changes(rises[30s])", "changes(falls[30s])",
+		"resets(falls[30s])", "irate(rises[2m])", "-idelta(falls[2m])",
+	} {
+		all := p.ruleValues(call+" > 0", 200.5, 800, 1)
+		require.Len(t, all, events, call)
+		for _, s := range all {
+			require.GreaterOrEqual(t, len(s.Floats), 15, "the seconds of %s in %s", s.Metric, call)
+		}
+	}
 }

@@ -173,10 +173,15 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 	err = p.EachRun(ctx, steps, func(run pair.Run) (err error) {
 		s.grid = Grid{Start: g.At(run.From), Step: g.Step, Count: run.To - run.From}
 		more := 0
-		if run.Gaps > 0 {
+		switch {
+		case run.Gaps > 0 && w.extrapolates():
 			s.t, s.v, s.rising = run.T, run.V, 0
 			row[run.From] = s.extrapolateOne(0, run.Len(), run.Gaps, s.grid.Start-w.Offset, s.findResets())
-		} else {
+		case run.Gaps > 0:
+			s.window.Range = s.grid.Start - w.Offset - run.T[0] + 1
+			more, err = s.Evaluate(run.T, run.V, row[run.From:run.To])
+			s.window.Range = w.Range
+		default:
 			more, err = s.Evaluate(run.T, run.V, row[run.From:run.To])
 		}
 		effort += more + run.Len()

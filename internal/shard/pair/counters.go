@@ -48,10 +48,10 @@ func (w *windows) disagree(own Stretch, cut int, other Stretch) bool {
 	return false
 }
 
-// isOneCounter reports whether the step from one half's point to another's may be taken for a rise. A half that has
-// scraped on both sides of that step must have seen as much. If none has, only a fall is refused. This is stricter
-// than disagree, since a window that refuses a step still has a rate.
-func isOneCounter(from, to ref) bool {
+// isOneSeries reports whether the step from one half's point to another's may be shown. A half that has
+// scraped on both sides of that step must have seen as much. If none has, only a counter's fall is refused. This is stricter
+// than disagree, since a window that refuses a step still has an answer.
+func (w *windows) isOneSeries(from, to ref) bool {
 	isNative := isHistogram(from.measured, from.at)
 	if isNative != isHistogram(to.measured, to.at) {
 		return false
@@ -64,40 +64,40 @@ func isOneCounter(from, to ref) bool {
 	}
 	seen := math.Inf(1)
 	if before, ok := to.previous(); ok && before.time() <= from.time() {
-		seen = before.mostRise(before.at - 1)
+		seen = w.mostChange(before, before.at-1)
 	}
 	if from.at+1 < from.hi && from.next().time() >= to.time() {
-		seen = min(seen, from.mostRise(from.at+1))
+		seen = min(seen, w.mostChange(from, from.at+1))
 	}
 	if math.IsInf(seen, 1) {
-		return from.value() <= to.value()
+		return !w.function.ofCounter || from.value() <= to.value()
 	}
-	return increase(from, to) <= seen
+	return w.change(from, to) <= seen
 }
 
-// mostRise bounds what another half can see of the step from this point to the next. A wrong clock can add some of the
+// mostChange bounds what another half can see of the step from this point to the next. A wrong clock can add some of the
 // step that begins at a neighbouring point, which is taken to be no smaller. A reset in an outage bounds nothing.
-func (r ref) mostRise(neighbour int) float64 {
+func (w *windows) mostChange(r ref, neighbour int) float64 {
 	next, beside := r.next(), ref{r.half, neighbour}
-	if next.value() < r.value() && r.beginsOutage() {
+	if w.function.ofCounter && next.value() < r.value() && r.beginsOutage() {
 		return math.Inf(1)
 	}
-	rise := increase(r, next)
+	rise := w.change(r, next)
 	if neighbour < 0 || neighbour+1 >= r.hi || beside.time() < r.knownFrom || beside.beginsOutage() {
 		return 2 * rise
 	}
-	return rise + max(rise, increase(beside, beside.next()))
+	return rise + max(rise, w.change(beside, beside.next()))
 }
 
 func (r ref) next() ref          { return ref{r.half, r.at + 1} }
 func (r ref) beginsOutage() bool { return r.next().time()-r.time() > r.spacing()*3/2 }
 
-// increase takes a fall for a reset, as PromQL does.
-func increase(from, to ref) float64 {
-	if to.value() < from.value() {
+// change is the size of a step. It takes a counter's fall for a reset, as PromQL does.
+func (w *windows) change(from, to ref) float64 {
+	if w.function.ofCounter && to.value() < from.value() {
 		return to.value()
 	}
-	return to.value() - from.value()
+	return math.Abs(to.value() - from.value())
 }
 
 // fallsIn lists those of the half's measured points after lo and before hi that are below the one before, or beside a NaN.

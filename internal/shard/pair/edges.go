@@ -1,9 +1,6 @@
 package pair
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // A counter's rate is its rise between a window's first and last points. One server's window begins at the very point
 // at which an earlier one ended, a range less an interval before, so no rise falls between the two. But the halves scrape
@@ -11,6 +8,7 @@ import (
 //
 // So whichever half a window has, it reaches at each edge as far as the most preferred half that is running there. Each
 // moment then has one point at which windows both end and begin, and no window needs to know what another has chosen.
+// The same goes for every function of the steps between points, such as changes.
 
 // hasBothEdges reports whether a half that has missed scrapes still has the rise that it would have had. It may not have
 // if a counter was reset.
@@ -21,10 +19,13 @@ func (w *windows) hasBothEdges(h *half, interval int64) bool {
 		!slices.ContainsFunc(w.present, hasReset)
 }
 
-// moveEdges gives a rate the edges by which it misses no rise, and stretches none further than one server does.
+// moveEdges gives a window the edges by which it misses no rise, and stretches none further than one server does.
 func (p *Pair) moveEdges(interval int64, isPreferredsOwn bool) {
 	w := &p.windows
 	p.widen(interval)
+	if !w.function.isRate() {
+		return
+	}
 	if w.movedEdge || !isPreferredsOwn {
 		p.leadIn(interval)
 	}
@@ -48,11 +49,11 @@ func (p *Pair) widen(interval int64) {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}
 		opens := o.rank < first.rank || takesOver
 		isAtEdge := earliest.time() < max(from.time(), w.minT+interval) && earliest.time() < min(until.time(), last.time())
-		if opens && isAtEdge && precedes(earliest, from, interval) {
+		if opens && isAtEdge && w.precedes(earliest, from, interval) {
 			from = earliest
 		}
 		closes := (o.rank < last.rank && !latest.hasJustCome(interval)) || w.maxT-last.time() >= interval
-		if closes && precedes(until, latest, interval) && latest.time() > max(from.time(), first.time()) {
+		if closes && w.precedes(until, latest, interval) && latest.time() > max(from.time(), first.time()) {
 			until = latest
 		}
 	}
@@ -64,11 +65,15 @@ func (p *Pair) widen(interval int64) {
 	}
 }
 
-// precedes reports whether one half read a counter before another did. If they did so within half an interval, a lower
-// value shows that too, since a wrong clock may have swapped them.
-func precedes(a, b ref, interval int64) bool {
-	isSwapped := a.time()-b.time() < interval/2 && a.value() < b.value()
-	return (a.time() < b.time() || isSwapped) && isOneCounter(a, b)
+// precedes reports whether there is a step to show from one half's point to another's. If they are within half an
+// interval, a counter's lower value counts as earlier too, since a wrong clock may have swapped them.
+func (w *windows) precedes(a, b ref, interval int64) bool {
+	f := w.function
+	if !f.isRate() && a.value() == b.value() {
+		return false
+	}
+	isSwapped := f.ofCounter && a.time()-b.time() < interval/2 && a.value() < b.value()
+	return (a.time() < b.time() || isSwapped) && w.isOneSeries(a, b)
 }
 
 // leadIn has a window begin before its range, if its points span less than one server's would. Edges of different
@@ -90,9 +95,12 @@ func (p *Pair) leadIn(interval int64) {
 		if before.at < 0 || before.time() < max(due-interval, o.knownFrom) {
 			continue
 		}
-		// Values tell better than wrong clocks which is later. The earlier would show a burst that has left the window.
-		isLater := cmp.Or(cmp.Compare(before.value(), from.value()), cmp.Compare(before.time(), from.time())) > 0
-		if (from == first || isLater) && isOneCounter(before, first) {
+		// A counter tells better than wrong clocks which is later. The earlier would show a burst that has left the window.
+		isLater := before.time() > from.time()
+		if w.function.ofCounter && before.value() != from.value() {
+			isLater = before.value() > from.value()
+		}
+		if (from == first || isLater) && w.isOneSeries(before, first) {
 			from = before
 		}
 	}
@@ -138,12 +146,12 @@ func (r ref) hasJustCome(interval int64) bool {
 	return interval < LongHistory && (!ok || r.time()-before.time() > interval*3/2)
 }
 
-// beginAt makes a point the first. It takes the place of the old one, unless that marks a reset, since a short gap
-// would lower the mean gap by which PromQL tells the edge of a window from the end of a series.
+// beginAt makes a point the first. It takes the place of the old one, unless the series turns there, since a short
+// gap would lower the mean gap by which PromQL tells the edge of a window from the end of a series.
 func (w *windows) beginAt(r ref) {
 	count := w.count()
 	dropped := 0
-	if count > 1 && r.value() <= w.point(0).value() && w.point(0).value() <= w.point(1).value() {
+	if count > 1 && !w.turns(r, w.point(0), w.point(1)) {
 		dropped++
 	}
 	for w.point(dropped).time() <= r.time() {
@@ -156,7 +164,7 @@ func (w *windows) beginAt(r ref) {
 // endAt is beginAt for the other edge.
 func (w *windows) endAt(r ref) {
 	kept := w.count()
-	if kept > 1 && w.point(kept-2).value() <= w.point(kept-1).value() && w.point(kept-1).value() <= r.value() {
+	if kept > 1 && !w.turns(w.point(kept-2), w.point(kept-1), r) {
 		kept--
 	}
 	for w.point(kept-1).time() >= r.time() {
@@ -164,6 +172,14 @@ func (w *windows) endAt(r ref) {
 	}
 	w.keep(0, kept)
 	w.chosen, w.movedEdge = append(w.chosen, r.until(r.at+1)), true
+}
+
+// turns reports whether a counter's reset, or a gauge's change, would be lost without the second of three points.
+func (w *windows) turns(a, b, c ref) bool {
+	if w.function.ofCounter {
+		return !(a.value() <= b.value() && b.value() <= c.value())
+	}
+	return a.value() == c.value() && a.value() != b.value()
 }
 
 // count counts the chosen points.

@@ -48,17 +48,25 @@ func TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer(t *testing.T) {
 		interval := []int64{1, 15, 60, 300, 900}[r.IntN(5)] * second
 		halves := takingTurns(r, interval, scrapes)
 		width := []int64{2, 2, 3, 4, 20}[r.IntN(5)]*interval + r.Int64N(2)*r.Int64N(interval)
+		f := FunctionNamed([]string{"rate", "rate", "delta", "changes", "resets", "irate", "idelta"}[r.IntN(7)])
+		later := width - interval
+		if f.ofLastStep {
+			later = lessJitter(interval) // The other half's point can pass for the next scrape that much sooner.
+		}
 		riseUntil := func(maxT int64) rise {
 			minT := maxT - width + 1
-			points := windowOf(t, read("n", halves, minT, maxT), minT, maxT, FunctionNamed("rate"))
+			points := windowOf(t, read("n", halves, minT, maxT), minT, maxT, f)
+			if last := points.Len() - 1; f.ofLastStep && last > 0 {
+				points = chunk.Points{T: points.T[last-1:], V: points.V[last-1:]}
+			}
 			return riseOf(points)
 		}
 		for at := width + 4*interval; at+width < scrapes*interval; at += 1 + r.Int64N(interval) {
-			now, next := riseUntil(at), riseUntil(at+width-interval)
+			now, next := riseUntil(at), riseUntil(at+later)
 			if next.from > now.until {
-				t.Fatalf("over %d, the window at %d has %v and a later one %v, of %v", width, at, now, next, timesOf(halves))
+				t.Fatalf("%+v over %d: the window at %d has %v and a later one %v, of %v", f, width, at, now, next, timesOf(halves))
 			}
-			if least := (width/interval - 1) * interval; now.until-now.from < least-least/partsOfJitter {
+			if least := (width/interval - 1) * interval; f.byEdges && now.until-now.from < least-least/partsOfJitter {
 				t.Fatalf("over %d, the window at %d has only %v, of %v", width, at, now, timesOf(halves))
 			}
 		}

@@ -9,9 +9,9 @@
 //   - If some half has missed no scrape in a window of two intervals or more, the window has all the points of such
 //     a half, and no others. Otherwise it has only points that were sent, and those of different halves are half an
 //     interval apart. The exception is a target that stamps its own points, of which a window has all.
-//   - A counter's rate has the preferred half's points if that has missed nothing. Otherwise, as long as no interval
-//     passes without a scrape, it begins no later than the rate of a range less an interval before has ended, and its
-//     points span no less than one server's. So no rise is shown for less time than by one server, or stretched further.
+//   - A rate, or another function of the steps between points, has that only where no half takes over. But as long as
+//     no interval passes without a scrape, its window begins no later than that of a range less an interval before has
+//     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph as in a rule.

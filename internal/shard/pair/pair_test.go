@@ -286,12 +286,13 @@ func riseOf(points chunk.Points) rise {
 
 func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
+	names := []string{"rate", "rate", "delta", "changes", "irate", "", "", ""}
 	for range 100 * *scale {
 		interval := []int64{1, 15, 30, 60, 70, 120, 300, 600, 900, 1800, 3600}[r.IntN(11)] * second
 		halves := disorder(r, []int{2, 2, 2, 3, 5, 24}[r.IntN(6)], interval)
 		metric := []string{"n", "n", UpMetric}[r.IntN(3)]
 		steps := Steps{Range: (1 + r.Int64N(24)) * interval / 4, Step: (1 + r.Int64N(8)) * interval / 4, Count: 100}
-		steps.End, steps.Function = r.Int64N(3)*r.Int64N(100*interval), FunctionNamed([]string{"rate", ""}[r.IntN(2)])
+		steps.End, steps.Function = r.Int64N(3)*r.Int64N(100*interval), FunctionNamed(names[r.IntN(len(names))])
 		from, to := steps.End-steps.Range+1, steps.End+99*steps.Step
 		instants := instantsOf(read(metric, halves, steps.End-History+1, to), steps.End-History+1, to)
 		requireSame := func(want, got any, at int64) {
@@ -313,8 +314,10 @@ func TestAStepOfAGraphHasThePointsThatItWouldHaveAlone(t *testing.T) {
 				if run.Gaps > 0 {
 					requireSame(alone.Len()-1, run.Gaps, maxT)
 					requireSame(riseOf(alone), riseOf(run.Points), maxT)
+				} else if inRun := run.T[countBefore(run.T, minT):run.Until(maxT)]; steps.Function.ofLastStep {
+					requireSame(alone.T[max(alone.Len()-2, 0):], inRun[max(len(inRun)-2, 0):], maxT)
 				} else {
-					requireSame(alone.T, run.T[countBefore(run.T, minT):run.Until(maxT)], maxT)
+					requireSame(alone.T, inRun, maxT)
 				}
 				minT = maxT - History + 1
 				requireSame(newest(instantsOf(read(metric, halves, minT, maxT), minT, maxT), maxT),

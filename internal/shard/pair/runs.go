@@ -20,8 +20,8 @@ type Steps struct {
 type Run struct {
 	From, To int
 	chunk.Points
-	// Gaps is set for one step of a counter's rate that has a moved edge. It counts the gaps between the window's points,
-	// of which Points has only those at the edges and beside a reset. The first may lie before the window.
+	// Gaps is set for one step of a rate that has a moved edge. It counts the gaps between the window's points,
+	// of which Points has only the first, the last two and those beside a fall. The first may lie before the window.
 	Gaps int
 }
 
@@ -43,14 +43,15 @@ func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(Run) error) erro
 		if err != nil {
 			return err
 		}
-		if step > first && !w.movedEdge && w.extendRun(chosen, minT, maxT-s.Step) {
+		isOutlined := w.movedEdge && s.Function.isRate()
+		if step > first && !isOutlined && w.extendRun(chosen, minT, maxT-s.Step) {
 			continue
 		}
 		if err := finish(step); err != nil {
 			return err
 		}
 		first, w.run = step, append(w.run[:0], chosen...)
-		if w.movedEdge {
+		if isOutlined {
 			if err := visit(Run{From: step, To: step + 1, Points: w.outline(), Gaps: w.count() - 1}); err != nil {
 				return err
 			}
@@ -60,12 +61,12 @@ func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(Run) error) erro
 	return finish(s.Count)
 }
 
-// outline returns those of the chosen points that a counter's rise depends on. A long range is thus not copied at each step.
+// outline returns those of the chosen points that a rate depends on. A long range is thus not copied at each step.
 func (w *windows) outline() chunk.Points {
 	w.joined.Reset()
 	for _, s := range w.chosen {
 		add := func(at int) {
-			if !endsAt(&w.joined, s.Points.T[at]) {
+			if n := w.joined.Len(); n == 0 || w.joined.T[n-1] < s.Points.T[at] {
 				copyPoint(&w.joined, s.Points, at)
 			}
 		}
@@ -74,6 +75,7 @@ func (w *windows) outline() chunk.Points {
 			add(at - 1)
 			add(at)
 		}
+		add(max(s.Hi-2, s.Lo))
 		add(s.Hi - 1)
 	}
 	return w.joined

@@ -23,8 +23,9 @@ type windows struct {
 	// The current window is from minT to maxT, both included, and present lists the halves that have points in it.
 	minT, maxT int64
 	present    []*half
+	function   Function
 	chosen     []Stretch
-	// movedEdge says that a rate has been given a first or last point which no timeline would have.
+	// movedEdge says that the first or the last point is one which no timeline would have there.
 	movedEdge bool
 
 	// shortest and longest are the extremes of the gaps of all halves.
@@ -76,25 +77,32 @@ func (h *half) after(t int64) (_ ref, ok bool) {
 // A Function is what the choice of points must know of the range function that gets them. The zero Function suits any
 // that takes each point by itself.
 type Function struct {
+	// ofSteps says that it shows what has happened between points, so that no step may fall between two windows.
+	ofSteps bool
 	// byEdges says that it stretches the rise between the window's first and last points.
 	byEdges bool
+	// ofLastStep says that it takes only the last two points.
+	ofLastStep bool
 	// ofCounter says that it takes a fall for a reset.
 	ofCounter bool
 }
 
+// isRate says that the time between the points matters.
+func (f Function) isRate() bool { return f.byEdges || f.ofLastStep }
+
 // FunctionNamed returns the Function for a name in PromQL.
 func FunctionNamed(name string) Function {
-	switch name {
-	case "rate", "increase":
-		return Function{byEdges: true, ofCounter: true}
-	case "irate", "resets":
-		return Function{ofCounter: true}
+	f := Function{
+		byEdges:    name == "rate" || name == "increase" || name == "delta",
+		ofLastStep: name == "irate" || name == "idelta",
+		ofCounter:  name == "rate" || name == "increase" || name == "irate" || name == "resets",
 	}
-	return Function{byEdges: name == "delta"}
+	f.ofSteps = f.byEdges || f.ofLastStep || name == "changes" || name == "resets"
+	return f
 }
 
-// Window returns the points that a range function is given between two times, both included. The first of a counter's
-// rate may lie before them. The result lasts until the next call.
+// Window returns the points that a range function is given between two times, both included. The first of a rate
+// may lie before them. The result lasts until the next call.
 func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stretch, error) {
 	if !p.prepared {
 		if err := p.prepare(ctx); err != nil {
@@ -102,36 +110,55 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		}
 	}
 	w := &p.windows
+	w.function = f
+	w.function.ofCounter = f.ofCounter && !p.isUp
 	p.moveTo(minT, maxT)
-	w.chosen, w.movedEdge = w.chosen[:0], false
 	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
 	}
-	f.ofCounter = f.ofCounter && !p.isUp
-	isRate := f.byEdges && f.ofCounter && len(w.present) > 1
+	isPreferreds, err := p.choose(ctx)
+	if err != nil || isPreferreds || !f.ofLastStep {
+		return w.chosen, err
+	}
+	// The last step is that of a window of two intervals, if that has one.
+	if from := w.maxT - 2*p.interval() + 1; from > w.minT {
+		p.moveTo(from, maxT)
+		if _, err = p.choose(ctx); err == nil && w.count() < 2 {
+			p.moveTo(minT, maxT)
+			_, err = p.choose(ctx)
+		}
+	}
+	return w.chosen, err
+}
+
+// choose chooses the current window's points. It reports whether the most preferred half that has any has missed none.
+func (p *Pair) choose(ctx context.Context) (isPreferreds bool, _ error) {
+	w, f := &p.windows, p.windows.function
 	start, isWhole, err := w.findStart(ctx)
 	if start == nil || err != nil {
-		return nil, err
+		return true, err
 	}
+	preferred, movesEdges := w.present[0], f.ofSteps && len(w.present) > 1
+	isPreferreds = isWhole && start == preferred
 	var interval int64
-	if isRate {
+	if movesEdges {
 		interval = p.interval()
-		if preferred := w.present[0]; (start != preferred || !isWhole) && w.hasBothEdges(preferred, interval) {
+		if !isPreferreds && f.byEdges && w.hasBothEdges(preferred, interval) {
 			start, isWhole = preferred, true
 		}
 	}
 	if isWhole {
 		w.chosen = append(w.chosen, start.inWindow())
 	} else if err := w.join(ctx, ref{start, start.lo}); err != nil || (f.ofCounter && w.keepOwnCountersApart()) {
-		return w.chosen, err
+		return false, err
 	} else if f.byEdges {
 		w.dropBesideCut()
 	}
-	if isRate {
-		p.moveEdges(interval, isWhole && start == w.present[0])
+	if movesEdges {
+		p.moveEdges(interval, isWhole && start == preferred)
 	}
-	return w.chosen, nil
+	return isPreferreds, nil
 }
 
 // findStart returns the first whole half, or else the first that has missed no scrape at the window's start.
@@ -166,7 +193,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	w := &p.windows
 	// Distances to the edges must not overflow.
 	w.minT, w.maxT = max(minT, math.MinInt64/4), min(maxT, math.MaxInt64/4)
-	w.present = w.present[:0]
+	w.present, w.chosen, w.movedEdge = w.present[:0], w.chosen[:0], false
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi = seek(h.measured.T, h.lo, w.minT), seek(h.measured.T, h.hi, w.maxT+1)
