@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -77,6 +77,11 @@ type Written struct {
 	Warning string
 }
 
+func (w *Written) add(part Written) {
+	w.Points, w.Histograms, w.Exemplars = w.Points+part.Points, w.Histograms+part.Histograms, w.Exemplars+part.Exemplars
+	w.Warning = cmp.Or(w.Warning, part.Warning)
+}
+
 // count adds the points of a series. A tally counts as what it adds up to.
 func (w *Written) count(s *model.Series) {
 	w.Points += len(s.Points)
@@ -102,7 +107,7 @@ type Intake struct {
 	scheduler  *scheduler.Scheduler
 	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
-	future     *ahead.Judge
+	date       *dateWitnesses
 	metadata   MetadataStore
 	exemplars  ExemplarStore
 	clock      clock.Clock

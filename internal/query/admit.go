@@ -103,8 +103,8 @@ func (r *read) admit(ctx context.Context) (leave func(), err error) {
 }
 
 // AdmitRules waits until a group's queries may start. See scheduler.Scheduler.AdmitRules.
-func (e *Engine) AdmitRules(ctx context.Context, tenant string) (leave func(), err error) {
-	return e.cfg.Scheduler.AdmitRules(ctx, tenant)
+func (e *Engine) AdmitRules(ctx context.Context, tenant string, class scheduler.Class) (leave func(), err error) {
+	return e.cfg.Scheduler.AdmitRules(ctx, tenant, class)
 }
 
 // acquirePermit takes a permit to run, unless the read has one.
@@ -135,6 +135,7 @@ func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler
 	defer r.timed(&r.stats.Queue)()
 	claim.Tenant = r.id
 	claim.Background = r.options.Background
+	claim.MaxWait = r.cfg.Scheduler.QueryWait(claim.MaxWait)
 	if claim.Background {
 		claim.MaxWait = 0
 		claim.Interactive = false
@@ -152,7 +153,9 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 	if r.options.Background || (cost > 0 && cost < largeQuery) {
 		return func() {}, nil
 	}
-	r.leaveAdmission()
+	if cost > 0 {
+		r.leaveAdmission()
+	}
 	// The class is 0 if the cost is not known, and then one more for each factor of eight.
 	class := (bits.Len64(uint64(cost/largeQuery)) + 2) / 3
 	return r.waitWithoutPermit(ctx, scheduler.Claim{
@@ -163,7 +166,10 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 // waitWithoutPermit makes a claim among the tenant's queries. While it waits, the read gives up its permit, so that a
 // small query can use it.
 func (r *read) waitWithoutPermit(ctx context.Context, claim scheduler.Claim) (leave func(), err error) {
-	claim.BeforeWaiting = r.releasePermit
+	claim.BeforeWaiting = func() {
+		r.leaveAdmission()
+		r.releasePermit()
+	}
 	leave, err = r.wait(ctx, r.queues.perTenant, claim)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -58,6 +59,7 @@ type work struct {
 	stall            stall
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
+	dependences *rules.Dependences
 
 	took time.Duration
 }
@@ -88,6 +90,8 @@ type step struct {
 	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
 	gapsAwaited []model.Partition
 	lostGaps    []catalog.DroppedGap
+	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
+	askedForGaps time.Duration
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
 }
@@ -135,7 +139,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
 		due, err = immediately, s.oweHandover(ctx, state, owed)
 	}
-	return due, cmp.Or(err, s.releaseHeld(ctx))
+	return due, cmp.Or(err, s.logOutages(ctx), s.releaseHeld(ctx))
 }
 
 // advance does what the group's state calls for. That is nil for a new group.
@@ -254,7 +258,8 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	passedBy := time.Duration(s.outlook.Tenant-s.due(state)) * time.Millisecond
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.ClassOfWindow(passedBy, g.Interval))
 	if err != nil {
 		return err
 	}
@@ -269,7 +274,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err != nil {
 		return err
 	}
-	s.noteExcused(s.work.window.Excused())
 	if outcome.Stalled != nil {
 		return s.stallOn(ctx, state, outcome)
 	}
@@ -297,7 +301,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
-	s.work.window.SetOutages(s.outages)
+	s.work.window.SetHoles(s.holes())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
@@ -364,7 +368,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
 		s.noteRecovery(a)
-		if a != nil && o.AsksForLagging() {
+		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Snapshot encodes the whole state, but for its list of removals. Equal states give equal bytes.
@@ -21,6 +22,9 @@ func (s *State) toProto() *rulestatepb.Snapshot {
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
 	m.Turns = s.turnsToProto()
+	m.Outages = codec.ConvertMap(s.outages, func(tenant string, spans []watermark.Span) *rulestatepb.Outages {
+		return &rulestatepb.Outages{Tenant: tenant, Spans: codec.Convert(spans, spanToProto)}
+	})
 	m.Askers = codec.Convert(s.askers, Asker.message)
 	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
@@ -42,6 +46,9 @@ func Restore(snapshot []byte) (*State, error) {
 	s.askers = codec.Convert(m.Askers, askerFromProto)
 	for _, t := range m.Turns {
 		turnFromProto(t).apply(s)
+	}
+	for _, o := range m.Outages {
+		s.outages[o.Tenant] = codec.Convert(o.Spans, spanFromProto)
 	}
 	var d decoder
 	for _, g := range m.Groups {
@@ -136,6 +143,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
 		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
 		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed,
+		Hole: p.Hole.toProto(), Report: p.report, Awaits: p.awaits,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved, Checked: d.Checked}
 		}),
@@ -147,6 +155,7 @@ func (d *decoder) page(m *rulestatepb.Page) *Page {
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
 		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
 		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed,
+		Hole: holeFromProto(m.Hole), report: m.Report, awaits: m.Awaits,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery {
 			return Delivery{To: m.To, At: m.At, Resolved: m.Resolved, Checked: m.Checked}
 		}),
