@@ -31,6 +31,7 @@
 - [Where dashboards live, and whose format they have](dashboards.md)
 - [How to delete from files that never change?](deleting.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
 - [Even nodes from the start](even-nodes.md)
 - [A graph and a rule get the same bits](exact-answers.md)

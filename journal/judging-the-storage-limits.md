@@ -52,7 +52,7 @@ A second reader, who had written none of that code, sorted them as of d4e525f4. 
 | A deleted rule's resolution waits (W27) | Safe | A delay |
 | Lists of rules are marked early (P68), or answered by an earlier build (P72) | Safe; gone | Builds before version 8 share no cluster with this one |
 | Routes and new series take memory (H30, P77) | Safe | No answer changes. The routes are still in no budget |
-| A pair's rate dips, or holds one more leap (Q40, Q45, Q48) | Gone | These came from splicing halves. [One whole half](one-whole-half.md) has limits and open bugs of its own |
+| A pair's rate dips, or holds one more leap (Q40, Q45, Q48) | Gone | These came from splicing halves. [One whole half](one-whole-half.md) has limits of its own |
 
 ## What is settled
 

@@ -2,21 +2,26 @@
 
 Area: Checking the fixes
 
-[A pair now gives one whole half for each window](../one-whole-half.md). The error of wrong clocks is settled, as a [limit](../../docs/guarantees.md#limits-of-a-pair), and the stretch of a burst is open. The sections from "How it showed" on describe the spliced timeline that this replaced.
+**The stretch of a burst is fixed** by [the edges of a pair's windows](../edges-of-a-pair.md). The error of wrong clocks is a [limit](../../docs/guarantees.md#limits-of-a-pair). The sections from "How it showed" on describe the spliced timeline of 8159ec6b.
 
-## Known issue
+## The stretch
 
-If both halves of a pair miss scrapes in one window, as in a quick rolling restart, `rate` and `increase` can stretch a burst further than one server does. Over four intervals a burst of 100 can count as nearly 200, where one server gives 133. Over 20 it is 111 against 105. Restart the halves further apart than your rules' short ranges.
+If both halves missed scrapes in one window, its points could leave out nearly two intervals, where one server's leave out one. Over four intervals a burst of 100 counted for up to 192, against 133. Such a window now takes in a point from before its range. `TestJoinedHalvesStretchABurstNoMoreThanOneServerDoes` passes unchanged. Some bursts are then shown for longer, as [Q49](q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) proves that they must be.
 
-## How it was settled
+## How wrong clocks were settled
 
-Wherever one half is whole, its clock alone is used, and the rate is exact. Three of the four marked tests pass unchanged, and so do two of the fourth's three cases.
+Where the halves do not overlap, a clock that is 1.5 s slow gives the same points as a true clock and a small burst between the halves' scrapes. A design that removed the first would lose the second. `TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock` has that side. A second reader agreed with this part.
 
-If neither half is whole, a rate must span points of two clocks. Where the halves do not overlap, a clock that is 1.5 s slow gives the same points as a true clock and a small burst between the halves' scrapes. A design that removed the first would lose the second, which is a lost page. `TestAWrongClockPutsAPairsRateOffOnlyIfNoHalfIsWhole` asserts the limit, and `TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock` its other side.
+The fix of [Q310](q310-a-short-range-misses-a-burst-at-a-takeover.md) brings the same error to windows in which one half is whole, as 8159ec6b had it. Let the preferred half's last scrape be at 300 s, and the other's at 289, 304 and 319. Take many counters that each rise once, at evenly spread moments, and a rule over 30 s at 305 and 320 s.
 
-Such a window's points can also leave out nearly two intervals, where one healthy server's leave out one. Over four intervals a burst of 100 then counted for up to 192, against 133. That is a choice, and the argument does not cover it: the old code took in a point from before the window. That showed bursts for longer, and [Q49](q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it) proves that a design must do one or the other, or let sums dip.
+- A counter that rises between 300 and 304 must be shown at 320, or its page is lost.
+- One that rises between 289 and 300 was shown at 305. If it is shown again, a rule with a `for` pages falsely.
 
-Second reading: agreed for wrong clocks, since the two histories have the same points. The stretch stays open. Ordinary use meets it, 8159ec6b hardly had it, and so it is no impossibility. [Three ways to mend it](../one-whole-half.md#a-joined-window-stretches-a-burst) all sent more false pages. `TestJoinedHalvesStretchABurstNoMoreThanOneServerDoes` has the old bound, and is marked as failing.
+Each counter has the same points whether the other half's clock is true or 1.5 s slow, and so gets the same answer. But the first kind is 4 s of rises in one history and 5.5 s in the other. So the sum of their rates at 320 cannot be even in both. A design must lose pages, show for an interval longer what has had its time, or let a wrong clock put the rate off. Only the third leaves true clocks unharmed, and so we chose it. Measuring the clocks over many series would not help a query of one.
+
+`TestAWrongClockPutsAPairsRateOffOnlyAcrossAChangeOfHalf` asserts the limit.
+
+Second reading: pending.
 
 ## How it showed
 

@@ -2,13 +2,11 @@
 
 Area: Checking the fixes
 
-## Known issue
-
-If a pair's halves scrape within a hundredth of an interval of each other, and the earlier has just missed a scrape, a window that ends between their next scrapes is joined from both. It then has the points of one healthy server to within that hundredth, but not one half's to the bit.
+**Fixed** for halves that have both scraped lately. The rest is proposed as a [limit](../../docs/guarantees.md#limits-of-a-pair).
 
 ## How it showed
 
-`TestAWindowIsOneWholeHalfIfThereIsOne` fails with `-pair.scale 40`. `TestAHalfIsWholeThoughItScrapesJustAfterTheOther` is marked as failing.
+If the halves scraped within a hundredth of an interval of each other, and the earlier had just missed a scrape, a window that ended between their next scrapes was joined from both. `TestAWindowIsOneWholeHalfIfThereIsOne` failed with `-pair.scale 40`.
 
 ## The cause
 
@@ -17,3 +15,13 @@ If a pair's halves scrape within a hundredth of an interval of each other, and t
 ## What failed
 
 We required that scrape to be due within the window. The oracle then passed at that scale. But it hid the newest point of a target that stamps its own with a few milliseconds of jitter, which is worse.
+
+## The fix
+
+A target that stamps its points gives both halves the same time for a scrape. So there is no allowance if the last scrape that both have has two different times. The oracle passes with `-pair.scale 40`, and so does `TestAHalfIsWholeThoughItScrapesJustAfterTheOther`.
+
+## What no design can mend
+
+One half has 10.05, 20.05 and 30.05 s, and the other's first point is at 40. At 40 s, the first may be whole and about to scrape, which demands its points alone. Or the target stamps its points with some jitter, and the first half has missed the one at 40, which demands that it be shown. We show it, since it is a true measurement in both histories, and is at most a hundredth of an interval early. `TestHalvesThatHaveNeverOverlappedAreJoinedWithinTheirJitter` asserts that.
+
+Second reading: pending.

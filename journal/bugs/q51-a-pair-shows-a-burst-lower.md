@@ -10,7 +10,9 @@ A whole half stretches a burst exactly as one server does, so `TestAPairShowsABu
 
 `TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer` asserts the limit. The manual now advises ranges of four intervals.
 
-Second reading: agreed that some bursts must be shown lower or for less time. Over 1 and 5 minutes the choice loses as many pages as the old one, 182 against 177. The proof does not say that a whole burst must be lost, so that is open, as [Q310](q310-a-short-range-misses-a-burst-at-a-takeover.md).
+Second reading: agreed that some bursts must be shown lower or for less time. Over 1 and 5 minutes the choice loses as many pages as the old one, 182 against 177. The proof does not say that a whole burst must be lost, which was [Q310](q310-a-short-range-misses-a-burst-at-a-takeover.md).
+
+[Its fix](../edges-of-a-pair.md) takes the proof's other side again: such a burst is shown lower, and not for less time.
 
 ## How it showed
 

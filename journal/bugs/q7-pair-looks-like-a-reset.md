@@ -10,7 +10,7 @@ Until the second half's first point has come, the stored points are those of one
 
 The old code filled the hole afterwards, from points outside the window, so a graph showed a rate that the rule had not had. Now the answer stays as it was. For the same reason, a window of under three intervals has no rate if each half has one point in it, and the two are under half an interval apart. Over three intervals there is always one, as `TestAPairIsNoWorseThanOneHealthyServer` checks.
 
-Second reading: agreed for the time before the other half's first point, when the points are a dead server's. That argument does not cover a window in which each half has a point, for which 8159ec6b had a rate. That is open, as [Q310](q310-a-short-range-misses-a-burst-at-a-takeover.md).
+Second reading: agreed for the time before the other half's first point, when the points are a dead server's. That argument does not cover a window in which each half has a point, for which 8159ec6b had a rate. That was [Q310](q310-a-short-range-misses-a-burst-at-a-takeover.md), and such a window has a rate again.
 
 ## How it showed
 

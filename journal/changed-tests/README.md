@@ -7,6 +7,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
+- [The tests of a pair's rates across a takeover](edges-of-a-pair.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of an SDK's gap](held-and-not-excused.md)
