@@ -24,7 +24,7 @@ func (s *Sender) catchUp(ctx context.Context, repeat func()) bool {
 	if s.cfg.WritesV8() {
 		patience = longestAge // Its nodes know nothing of ages.
 	}
-	within, cancel := context.WithTimeout(ctx, patience)
+	within, cancel := context.WithTimeout(ctx, patience+time.Millisecond) // It does not race with a tick.
 	result := make(chan bool, 1)
 	go func() { result <- s.cfg.CatchUp(within) }()
 	defer cancel()
