@@ -417,6 +417,7 @@ func (p *partition) elect() {
 }
 
 func (r replica) DeletedAt(string) uint64 { return 0 }
+func (r replica) Written(string) uint64   { return 1 }
 
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)

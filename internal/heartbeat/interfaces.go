@@ -23,6 +23,8 @@ type Replica interface {
 	Timeline() timeline.Timeline
 	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
 	DeletedAt(tenant string) uint64
+	// Written is a number that rises whenever the tenant's points change here. It is never 0.
+	Written(tenant string) uint64
 	ProposeWatermark(entry []byte, done func(result any, err error))
 	// ProposeRelease is ProposeWatermark for a release, unless the call that ctx belongs to has been given up.
 	ProposeRelease(ctx context.Context, tenant string, entry []byte, done func(result any, err error))

@@ -30,6 +30,8 @@ type WatermarksConfig struct {
 	Placement Placement
 	Network   rpc.Caller
 	Clock     clock.Clock
+	// WritesV8, if set, is release.Version.WritesV8 of the cluster.
+	WritesV8 func() bool
 }
 
 // Watermarks reads tenants' watermarks from anywhere in the cluster. Any replica's
@@ -59,7 +61,9 @@ func (w *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
 		return reading{}
 	}
 	state := replica.Watermark()
-	return reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}
+	r := reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}
+	r.Written = replica.Written(terms.Tenant)
+	return r
 }
 
 func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
@@ -71,6 +75,11 @@ func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([
 	for _, q := range questions {
 		for _, p := range q.Partitions {
 			readings = append(readings, w.read(p, q.Terms))
+		}
+	}
+	if w.cfg.WritesV8 != nil && w.cfg.WritesV8() {
+		for i := range readings {
+			readings[i].Written = 0
 		}
 	}
 	return encodeReadings(readings), nil
@@ -120,6 +129,7 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		for _, s := range slots[1:n] {
 			o = o.Merge(s.Outlook)
 		}
+		o.Written = writtenIn(slots[:n])
 		o.Tenant = w.raise(key(t), o.Tenant)
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
@@ -127,6 +137,17 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		slots = slots[n:]
 	}
 	return outlooks
+}
+
+// writtenIn returns the Written of a tenant's outlook, given a slot for each of its partitions.
+func writtenIn(slots []slot) (sum uint64) {
+	for _, s := range slots {
+		if s.Written == 0 {
+			return 0
+		}
+		sum += s.Written
+	}
+	return sum
 }
 
 // raise keeps a watermark from going back when its readings come from other

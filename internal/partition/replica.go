@@ -115,6 +115,9 @@ func (r *Replica) ChangesSince(tenant string, since int64) shard.Changes {
 // Rules returns the state of the rule groups that this partition owns. Callers must only read it.
 func (r *Replica) Rules() *rulestate.State { return r.rules }
 
+// Written is shard.Shard.Written.
+func (r *Replica) Written(tenant string) uint64 { return r.shard.Written(tenant) }
+
 // Metadata returns the metric metadata of the tenants whose first partition this is. Callers must only read it.
 func (r *Replica) Metadata() *metadata.Store { return &r.metadata }
 

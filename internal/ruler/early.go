@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// earlyRetry is how soon a rule is evaluated early again if it found series that are awaited. Jobs are
-	// woken only when the clock moves, once a second, so this makes it every third time.
+	// earlyRetry is how soon a rule that found series awaited is looked at again. It is evaluated only if there is
+	// news of them. Jobs are woken only when the clock moves, once a second, so this makes it every third time.
 	earlyRetry = 2500 * time.Millisecond
 	// earlyRest bounds what such retries cost: a group rests so many times as long as its last pass took.
 	earlyRest = 20
@@ -45,33 +45,42 @@ func (w *earlyWork) goesFirst(due int64, o *watermark.Outlook, now time.Duration
 	return w.farBehind(due) && o.Limit > w.limitDue && now >= w.restedAt
 }
 
-func (w *earlyWork) wanted(o *watermark.Outlook, now time.Duration) bool {
+// mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
+func (w *earlyWork) mayBeDue(o *watermark.Outlook, now time.Duration) bool {
 	return o.Limit > w.limitDue || o.Unseen > w.unseenDue || w.retryDue(now)
+}
+
+// due reports whether a pass is worth running. If only a retry is due and there is no news, it puts that off.
+func (w *earlyWork) due(o *watermark.Outlook, now time.Duration) bool {
+	if w.retryDue(now) && !w.progress.HasNews(o) {
+		w.retryAt = now + earlyRetry
+	}
+	return w.mayBeDue(o, now)
 }
 
 func (w *earlyWork) retryDue(now time.Duration) bool { return w.retryAt != 0 && now >= w.retryAt }
 
-// wakeEarly starts a step for each waiting job that could page ahead of the tenant's watermark.
+// wakeEarly makes ready each waiting job that could page ahead of the tenant's watermark.
 func (l *tenantQueue) wakeEarly(now time.Duration) {
 	if !l.outlook.Held() {
 		return
 	}
 	var woken []*job
-	for _, j := range l.due {
-		if j.due >= l.outlook.Tenant && j.due < l.outlook.Limit && j.work.early.wanted(&l.outlook, now) {
+	for _, j := range l.waiting {
+		if j.due < l.outlook.Limit && j.work.early.due(&l.outlook, now) {
 			woken = append(woken, j)
 		}
 	}
 	for _, j := range woken {
 		l.remove(j)
-		l.enqueue(j, immediately)
+		l.makeReady(j, early)
 	}
 }
 
 // evaluateAround runs an early pass, if one is due, for a lane that is stalled. That may last
 // for days, and the alerts whose own series are whole should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
-	if now := s.cfg.Clock.Mono(); s.work.early.wanted(&s.outlook, now) && now >= s.work.early.restedAt {
+	if now := s.cfg.Clock.Mono(); s.work.early.due(&s.outlook, now) && now >= s.work.early.restedAt {
 		s.evaluateEarly(ctx, state)
 	}
 }

@@ -28,15 +28,15 @@ func (s *Scheduler) exprOf(h *ownerPartition, rule rulestate.RuleID) string {
 
 func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {
 	if g, ok := h.parsed.Load(group); ok {
-		return g.(*rules.Group).Rules
+		return g.(parsedGroup).Rules
 	}
 	// A new leader may have pages to send before it has evaluated their group.
 	for _, source := range s.cfg.Catalog.RuleGroupsAt(h.ID()) {
 		if source.Created != group {
 			continue
 		}
-		if g, err := parse(s.cfg.Processors, source); err == nil {
-			h.parsed.LoadOrStore(group, g)
+		if g, err := h.parse(s.cfg.Processors, group, source); err == nil {
+			h.parsed.LoadOrStore(group, parsedGroup{g, source})
 			return g.Rules
 		}
 	}

@@ -26,8 +26,8 @@ type ownerPartition struct {
 	cancel     context.CancelFunc
 	dispatcher *notify.Dispatcher
 	quota      stateQuota
-	// parsed has each job's *rules.Group by its ID, for the links in pages.
-	parsed sync.Map
+	// parsed has each job's parsedGroup by its lane. It may be from an earlier term: see parsed.go.
+	parsed *sync.Map
 
 	// Only the scheduler's loop uses these. The jobs are by their lanes.
 	jobs         map[uint64]*job

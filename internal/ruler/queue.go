@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/scheduler/indexheap"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -29,7 +31,10 @@ type job struct {
 
 	// due is the time that the tenant's watermark must pass.
 	due int64
-	// index is the job's position in its tenant's queue, or -1.
+	// tier is that of its last or next step.
+	tier tier
+	// heap is the one that the job is in, or nil, and index its position there.
+	heap    *jobHeap
 	index   int
 	backoff time.Duration
 
@@ -40,49 +45,44 @@ type job struct {
 func (j *job) Before(other *job) bool { return j.due < other.due }
 func (j *job) MoveTo(index int)       { j.index = index }
 
+type jobHeap = indexheap.Heap[*job]
+
+// A tier is a kind of step. Each has its own places and its own round of the tenants, because a full node makes the
+// later tiers wait for admission, and they must not hold up the first meanwhile.
+type tier uint8
+
+const (
+	current tier = iota // a current window, or whatever else is not one of the others
+	early               // an early pass
+	old                 // the windows of a group that is catching up
+	tiers
+)
+
 // A tenantQueue is one tenant's jobs on this node, earliest first. They share a
 // watermark, so a tick has to look only at the first.
 type tenantQueue struct {
-	tenant     string
-	known      *tenant.Tenant
-	due        indexheap.Heap[*job]
+	tenant string
+	known  *tenant.Tenant
+	// waiting has the jobs that wait for the watermark, and ready those that wait for a place.
+	waiting    jobHeap
+	ready      [tiers]jobHeap
 	backingOff map[*job]time.Duration
 	groups     *tenantGroups
 
-	jobs, running int
+	jobs    int
+	running [tiers]int
+	// inRound says whether the tenant has a turn coming in each tier.
+	inRound [tiers]bool
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
 	outages knownOutages
-	// askedAt is the owner partition's clock when it was last asked for.
-	askedAt int64
+	// lookedAt is the owner partition's clock when it was last decided whether to ask for one.
+	lookedAt int64
 	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those
 	// passes need a fresh outlook.
-	catchingUp                    *job
-	advancedAt                    time.Duration
-	asking, unreachable, runnable bool
-}
-
-func (l *tenantQueue) earliest() *job {
-	if len(l.due) == 0 {
-		return nil
-	}
-	return l.due[0]
-}
-
-// firstWaiting returns the earliest job that waits for the watermark, at or under a place in the heap, or nil. It looks past
-// the jobs that are ready, since there may always be some: those that wait for one of the others are tried again and again.
-func (l *tenantQueue) firstWaiting(place int) *job {
-	if place >= len(l.due) {
-		return nil
-	}
-	if l.due[place].due >= l.outlook.Tenant {
-		return l.due[place]
-	}
-	left, right := l.firstWaiting(2*place+1), l.firstWaiting(2*place+2)
-	if left == nil || (right != nil && right.Before(left)) {
-		return right
-	}
-	return left
+	catchingUp          *job
+	askedAt, advancedAt time.Duration
+	asking, unreachable bool
 }
 
 func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
@@ -93,17 +93,36 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 		l.advancedAt = now
 	}
 	l.outlook, l.outages = o, l.outages.with(&o)
+	for _, jobs := range []*jobHeap{&l.waiting, &l.ready[early]} {
+		for len(*jobs) > 0 && (*jobs)[0].due < o.Tenant {
+			j := (*jobs)[0]
+			l.remove(j)
+			l.enqueue(j, j.due)
+		}
+	}
 	l.wakeEarly(now)
 }
 
-func (l *tenantQueue) ready() bool {
-	return len(l.due) > 0 && l.due[0].due < l.outlook.Tenant && l.running < maxRunningPerTenant
+func (l *tenantQueue) mayStart(t tier) bool {
+	return len(l.ready[t]) > 0 && l.running[t] < maxRunningPerTenant
+}
+
+// tierOf returns the tier of a window, given the time that the watermark had to pass for it.
+func tierOf(due int64, g *rules.Group, o *watermark.Outlook) tier {
+	if due != immediately && g != nil && classOf(due, g, o) == scheduler.OldWindow {
+		return old
+	}
+	return current
+}
+
+func classOf(due int64, g *rules.Group, o *watermark.Outlook) scheduler.Class {
+	return scheduler.ClassOfWindow(time.Duration(o.Tenant-due)*time.Millisecond, g.Interval)
 }
 
 // startDelay spreads the windows of the watermark's latest step over the time until the next. Started
 // together, they would stand in the way of dashboards. It is false for an older window, which is catching up.
 func (l *tenantQueue) startDelay(j *job, now time.Duration) (_ time.Duration, onTime bool) {
-	if j.due <= l.outlook.Tenant-watermarkStep.Milliseconds() {
+	if j.due <= l.outlook.Tenant-watermarkStep.Milliseconds() || j.due >= l.outlook.Tenant {
 		return 0, false
 	}
 	return max(0, l.advancedAt+watermarkStep-time.Duration(l.outlook.Tenant-j.due)*time.Millisecond-now), true
@@ -119,15 +138,27 @@ func untilBatch(wall time.Time, phase time.Duration) time.Duration {
 	return (batchInterval + phase - time.Duration(wall.Nanosecond())%batchInterval) % batchInterval
 }
 
+// enqueue has a job wait until the watermark has passed a time, and then for a place.
 func (l *tenantQueue) enqueue(j *job, due int64) {
 	j.due = due
-	heap.Push(&l.due, j)
+	if due < l.outlook.Tenant {
+		l.makeReady(j, tierOf(due, j.work.group, &l.outlook))
+		return
+	}
+	j.heap = &l.waiting
+	heap.Push(j.heap, j)
+}
+
+func (l *tenantQueue) makeReady(j *job, t tier) {
+	j.tier, j.heap = t, &l.ready[t]
+	heap.Push(j.heap, j)
 }
 
 // remove takes a job out of the queue. It reports false for one that is under way.
 func (l *tenantQueue) remove(j *job) bool {
-	if j.index >= 0 {
-		heap.Remove(&l.due, j.index)
+	if j.heap != nil {
+		heap.Remove(j.heap, j.index)
+		j.heap = nil
 		return true
 	}
 	_, backingOff := l.backingOff[j]
@@ -153,6 +184,6 @@ func (l *tenantQueue) endBackoffs(now time.Duration) {
 		if j.backoff == lastRetry {
 			j.due = max(j.due, l.outlook.Tenant-watermarkStep.Milliseconds())
 		}
-		l.enqueue(j, j.due)
+		l.makeReady(j, j.tier)
 	}
 }

@@ -93,7 +93,7 @@ func (s *step) load() error {
 			withdrawn: w.withdrawn, changed: w.changed, members: w.members, costly: w.costly, stall: w.stall,
 		}
 		s.streak = streak{}
-		s.owner.parsed.Store(s.lane, g)
+		s.owner.parsed.Store(s.lane, parsedGroup{g, s.source})
 	}
 	s.tenantGroups.shareParsed(s.source, s.work.group)
 	if s.source.Superseded() && !slices.Equal(s.work.succession.of, s.revisions) {
@@ -104,8 +104,8 @@ func (s *step) load() error {
 
 // parseSource lets the side lanes of a group share one copy, since there may be as many as it has rules.
 func (s *step) parseSource() (*rules.Group, error) {
-	processors, source := s.cfg.Processors, s.source
-	parsed := sync.OnceValues(func() (*rules.Group, error) { return parse(processors, source) })
+	owner, id, processors, source := s.owner, s.id, s.cfg.Processors, s.source
+	parsed := sync.OnceValues(func() (*rules.Group, error) { return owner.parse(processors, id, source) })
 	if e := s.tenantGroups.entries[s.id]; e != nil && s.lane != s.id {
 		shared, _ := e.parsedForLanes.LoadOrStore(source.Revision, parsed)
 		parsed = shared.(func() (*rules.Group, error))

@@ -128,8 +128,8 @@ type Replica interface {
 	Status() multiraft.Status
 	Rules() *rulestate.State
 	ProposeRules(entry []byte, done func(result any, err error))
-	// Mark is the tenant's watermark in this partition, and Clock the partition's clock.
-	Mark(t *tenant.Tenant) int64
+	// Outlook is the tenant's in this partition, and Clock the partition's clock.
+	Outlook(t *tenant.Tenant) watermark.Outlook
 	Clock() int64
 	// RecoveredAt is the time of the partition's latest recovery, or 0.
 	RecoveredAt() int64
@@ -150,6 +150,10 @@ func ReplicasOf(set *partition.Set) func() []Replica {
 type replica struct{ *partition.Replica }
 
 func (r replica) Clock() int64 { return r.Watermark().Clock() }
+
+func (r replica) Outlook(t *tenant.Tenant) watermark.Outlook {
+	return r.Watermark().Outlook(watermark.TermsOf(t))
+}
 
 type metrics struct {
 	delay, duration                 prometheus.Histogram

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,14 +11,13 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
-	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
 	// tick divides no timeout, so none that begins on one tick races with another.
 	tick = 200*time.Millisecond - time.Nanosecond
-	// Groups under way, on a node and for one tenant there. They spend most of that
+	// Steps of one tier under way, on a node and for one tenant there. They spend most of that
 	// time waiting for the log; the query engine decides how much CPU they get.
 	maxRunning          = 512
 	maxRunningPerTenant = 32
@@ -35,12 +33,13 @@ type Scheduler struct {
 	metrics *metrics
 	tasks   sync.WaitGroup
 	// events run on the loop, which alone uses the fields after it.
-	events   chan func()
-	owned    map[model.Partition]*ownerPartition
-	tenants  map[string]*tenantQueue
-	runnable []*tenantQueue
-	running  int
-	groups   int
+	events  chan func()
+	owned   map[model.Partition]*ownerPartition
+	tenants map[string]*tenantQueue
+	rounds  [tiers][]*tenantQueue
+	running [tiers]int
+	groups  int
+	kept    map[model.Partition]keptGroups
 	// clocks are the replicas' at the last tick, and clockResets counts the times that one went back.
 	clocks      map[model.Partition]int64
 	clockResets int
@@ -59,7 +58,8 @@ type Scheduler struct {
 func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
-		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, time: clusterTime{clock: cfg.Clock},
+		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, kept: map[model.Partition]keptGroups{},
+		time: clusterTime{clock: cfg.Clock},
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
@@ -125,6 +125,7 @@ func (s *Scheduler) followLeadership(ctx context.Context) {
 			s.stepDown(h)
 		}
 	}
+	s.forgetParsed(held)
 	s.replicas.Store(&held)
 }
 
@@ -160,7 +161,7 @@ func (s *Scheduler) followClocks() {
 }
 
 func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
-	h := &ownerPartition{Replica: r, term: term, ledSince: s.cfg.Clock.Mono(), jobs: map[uint64]*job{}}
+	h := &ownerPartition{Replica: r, term: term, ledSince: s.cfg.Clock.Mono(), jobs: map[uint64]*job{}, parsed: s.takeParsed(r.ID())}
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
@@ -183,6 +184,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 
 func (s *Scheduler) stepDown(h *ownerPartition) {
 	h.cancel()
+	s.keepParsed(h)
 	s.dispatching.CompareAndDelete(h.ID(), h)
 	for _, j := range h.jobs {
 		s.dropJob(j)
@@ -252,95 +254,34 @@ func (s *Scheduler) dropJob(j *job) {
 	j.queue.jobs--
 	s.groups--
 	delete(j.owner.jobs, j.lane)
-	j.owner.parsed.Delete(j.lane)
+	if j.owner.ctx.Err() == nil {
+		j.owner.parsed.Delete(j.lane)
+	}
 	s.leaderStatuses.Delete(j.lane)
 }
 
-// followWatermarks looks at the earliest window of each tenant that waits for the watermark, and asks the
-// cluster about those that the owner partition's own watermark has passed.
-func (s *Scheduler) followWatermarks(ctx context.Context) {
-	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
-	var healthy, unreachable []*tenantQueue
-	now := s.cfg.Clock.Mono()
-	for id, l := range s.tenants {
-		if l.jobs == 0 && l.running == 0 {
-			delete(s.tenants, id)
-			continue
-		}
-		l.endBackoffs(now)
-		s.markRunnable(l)
-		catchingUp := l.catchingUp
-		l.catchingUp = nil
-		j := cmp.Or(catchingUp, l.firstWaiting(0))
-		if j == nil || l.asking {
-			continue
-		}
-		t, ok := s.cfg.Catalog.Tenant(id)
-		if !ok {
-			continue
-		}
-		// A tenant that is held, or catching up from a long hold, is asked about each time that the clock moves, for its early passes.
-		clock := j.owner.Clock()
-		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
-		if !held && (catchingUp != nil || j.owner.Mark(t) <= j.due) {
-			continue
-		}
-		l.askedAt = clock
-		l.asking, l.known = true, t
-		if l.unreachable {
-			unreachable = append(unreachable, l)
-		} else {
-			healthy = append(healthy, l)
-		}
-	}
-	s.fetchOutlooks(ctx, healthy)
-	s.fetchOutlooks(ctx, unreachable)
-}
-
-func (s *Scheduler) fetchOutlooks(ctx context.Context, queues []*tenantQueue) {
-	if len(queues) == 0 {
-		return
-	}
-	tenants := make([]*tenant.Tenant, len(queues))
-	for i, l := range queues {
-		tenants[i] = l.known
-	}
-	clockResets := s.clockResets
-	s.background(ctx, func() func() {
-		ctx, cancel := context.WithTimeout(ctx, markTimeout)
-		defer cancel()
-		outlooks := s.cfg.Marks.Outlooks(ctx, tenants)
-		return func() {
-			for i, l := range queues {
-				l.asking = false
-				l.unreachable = outlooks[i].Tenant == 0
-				if clockResets == s.clockResets {
-					l.setOutlook(outlooks[i], s.cfg.Clock.Mono())
-				}
-				s.markRunnable(l)
-			}
-		}
-	})
-}
-
-// markRunnable gives a tenant that has work a place in the round.
+// markRunnable gives a tenant a turn in each tier in which it has work.
 func (s *Scheduler) markRunnable(l *tenantQueue) {
-	if !l.runnable && l.ready() {
-		l.runnable = true
-		s.runnable = append(s.runnable, l)
+	for t := range tiers {
+		if !l.inRound[t] && l.mayStart(t) {
+			l.inRound[t] = true
+			s.rounds[t] = append(s.rounds[t], l)
+		}
 	}
 }
 
 // dispatch starts one group of each tenant in turn, so that one tenant's backlog
-// doesn't stand before another's fresh window.
+// doesn't stand before another's.
 func (s *Scheduler) dispatch(ctx context.Context) {
-	for s.running < maxRunning && len(s.runnable) > 0 {
-		l := s.runnable[0]
-		s.runnable = s.runnable[1:]
-		l.runnable = false
-		if l.ready() {
-			s.start(ctx, l.earliest(), nil)
-			s.markRunnable(l)
+	for t := range tiers {
+		for s.running[t] < maxRunning && len(s.rounds[t]) > 0 {
+			l := s.rounds[t][0]
+			s.rounds[t] = s.rounds[t][1:]
+			l.inRound[t] = false
+			if l.mayStart(t) {
+				s.start(ctx, l.ready[t][0], nil)
+				s.markRunnable(l)
+			}
 		}
 	}
 }
@@ -349,10 +290,10 @@ func (s *Scheduler) dispatch(ctx context.Context) {
 func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l := j.queue
 	l.remove(j)
-	l.running++
-	s.running++
+	l.running[j.tier]++
+	s.running[j.tier]++
 	st := &step{
-		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
+		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
 	if !s.cfg.writesV8() { // Until then, nothing says which series came by OTLP.
@@ -375,8 +316,8 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 
 func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err error) {
 	l := j.queue
-	l.running--
-	s.running--
+	l.running[st.tier]--
+	s.running[st.tier]--
 	if j.dropped || len(st.outlook.Waits) == 0 {
 		s.withholdNothing(j)
 	}
@@ -396,6 +337,9 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		l.backOff(j, s.cfg.Clock.Mono()+j.backoff)
 	case len(j.revisions) == 0:
 		s.dropJob(j)
+	case st.yieldsTo != current:
+		j.due = due
+		l.makeReady(j, st.yieldsTo)
 	default:
 		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
 		j.backoff = 0

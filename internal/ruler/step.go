@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
-	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -81,6 +80,8 @@ type step struct {
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
+	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
+	tier, yieldsTo tier
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
 	streak streak
 
@@ -157,6 +158,8 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		err = s.resume(ctx, state, s.afterOldDate(state))
 	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
 		// The watermark has yet to follow a leap of the date, which may be a mistake. An early pass through those years would not end.
+	case state.Revision == s.source.Revision && s.tier < s.neededTier(state):
+		s.yieldsTo = s.neededTier(state)
 	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
@@ -180,6 +183,17 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		s.streak = streak{}
 	}
 	return s.due(state), nil
+}
+
+// neededTier returns the tier of the group's next evaluation.
+func (s *step) neededTier(state *rulestate.Group) tier {
+	switch due := s.due(state); {
+	case due < s.outlook.Tenant:
+		return tierOf(due, s.work.group, &s.outlook)
+	case due < s.outlook.Limit && s.outlook.Held():
+		return early
+	}
+	return current
 }
 
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
@@ -255,8 +269,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
-	passedBy := time.Duration(s.outlook.Tenant-s.due(state)) * time.Millisecond
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.ClassOfWindow(passedBy, g.Interval))
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, classOf(s.due(state), g, &s.outlook))
 	if err != nil {
 		return err
 	}
@@ -314,6 +327,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 func (s *step) noteEvaluated(state *rulestate.Group, took time.Duration) {
 	now := s.cfg.Clock.Now().UnixMilli()
 	s.work.window = nil
+	s.work.early.progress.Wake()
 	s.work.took = took
 	s.metrics.duration.Observe(took.Seconds())
 	s.metrics.delay.Observe(float64(now-state.Next-state.Delay) / 1000)

@@ -396,10 +396,10 @@ type fakeReplica struct {
 	missed  [][]byte
 }
 
-func (r *fakeReplica) ID() model.Partition       { return r.id }
-func (r *fakeReplica) Rules() *rulestate.State   { return r.state }
-func (r *fakeReplica) Mark(*tenant.Tenant) int64 { return r.w.mark() }
-func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ahead.Load() }
+func (r *fakeReplica) ID() model.Partition                      { return r.id }
+func (r *fakeReplica) Rules() *rulestate.State                  { return r.state }
+func (r *fakeReplica) Outlook(*tenant.Tenant) watermark.Outlook { return r.w.outlook() }
+func (r *fakeReplica) Clock() int64                             { return r.w.arrived() + r.w.ahead.Load() }
 
 func (r *fakeReplica) RecoveredAt() int64 { return r.w.recovered[r.id].Load() }
 

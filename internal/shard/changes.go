@@ -23,6 +23,22 @@ func (c *lateChanges) note(now, minT int64) {
 	}
 }
 
+func (t *tenant) noteChange(now, minT int64) {
+	t.late.note(now, minT)
+	t.written = max(t.written+1, uint64(now)<<16)
+}
+
+// Written returns a number that rises whenever a tenant's points change. It goes by the partition's clock, so replicas
+// agree on it unless one has been restored since the last change.
+func (sh *Shard) Written(tenant string) uint64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if t := sh.tenants[tenant]; t != nil {
+		return max(t.written, 1)
+	}
+	return 1
+}
+
 // oldestSince returns a timestamp that no change at the given time or later has reached below.
 func (c *lateChanges) oldestSince(since int64) int64 {
 	for i, at := range c {

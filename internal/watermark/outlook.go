@@ -59,6 +59,9 @@ type Outlook struct {
 	// Waits name the senders that are silent and may be dead. GivenUp has those that were given up in the last hour:
 	// by patience, by a release, or because their nodes were declared dead. Append leaves both out.
 	Waits, GivenUp []Wait `json:",omitempty"`
+	// Written is a number that changes whenever the tenant's points do, or zero if that is not known. Only the outlook
+	// over all of a tenant's partitions has it. Append and Merge leave it out.
+	Written uint64 `json:"-"`
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.

@@ -17,7 +17,7 @@ const (
 	// Requests are judged in stretches of this length. One is bad if over a fiftieth of its requests, and more than
 	// one, failed or were slow. Slow is twice the steady p99, and at least slowDashboard.
 	judgedStretch = 10 * time.Second
-	// slack is how much older than in the steady phase a window or a backlog may be.
+	// slack is how overdue a window may be, and how much older than in the steady phase a backlog.
 	slack = 10 * time.Second
 )
 
@@ -32,12 +32,11 @@ func (r *run) recoveryFrom(p *phase, until time.Time) recovery {
 	steady := r.phases[1]
 	writes, queries := r.writes.during(p.from, until), r.queries.during(p.from, until)
 	windows := r.pager.Windows(p.from.Add(-windowDue), until.Add(-windowDue))
-	usualDelay := milliseconds(steady.Latencies[evaluation].Max)
 	lastBad := map[string]time.Time{
 		"writes": later(lastBadStretch(writes, p.from, steady.Latencies[allWrites]),
 			r.meter.lastBacklogOver(milliseconds(1000*steady.PeakBacklog)+slack, until)),
 		"dashboards": lastBadStretch(queries, p.from, steady.Latencies[allQueries]),
-		"windows":    lastLateWindow(windows, usualDelay+slack),
+		"windows":    lastLateWindow(windows, windowDue+slack),
 	}
 	figures := map[string]float64{
 		"recovered":       1,

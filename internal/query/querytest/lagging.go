@@ -31,7 +31,7 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		mark, awaited := o.Series(evidence)
 		evidence.MayDrop = s.Metric.Has("otel_scope_name")
 		d := query.LaggingSeries{
-			Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited,
+			Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Stays: awaited && o.Stays(evidence, mark),
 			Vouches: !awaited && o.Vouches(evidence), Dropped: o.Dropped(evidence),
 		}
 		if mark < o.Limit || d.Vouches || d.Dropped != nil {

@@ -23,6 +23,8 @@ type LaggingSeries struct {
 	Watermark int64
 	// Awaited says that the series was running, and stopped during a trouble.
 	Awaited bool
+	// Stays is as in watermark.Outlook.Stays. It is never set for a pair.
+	Stays bool `json:"-"`
 	// Vouches is as in watermark.Outlook.Vouches.
 	Vouches bool `json:",omitempty"`
 	// Omitted says that the results lack the series, as Request.CompleteBeyond has asked.
@@ -37,6 +39,7 @@ const (
 	flagVouches
 	flagOmitted
 	flagDropped
+	flagStays
 )
 
 // An omission is the series that the tasks pass over. It is filled before they run, and then sealed.
@@ -144,6 +147,9 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if d.Awaited {
 		flags |= flagAwaited
 	}
+	if d.Stays {
+		flags |= flagStays
+	}
 	if d.Vouches {
 		flags |= flagVouches
 	}
@@ -186,7 +192,7 @@ func readSpan(r *codec.Reader) watermark.Span {
 func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (LaggingSeries, error) {
 	halves, from, to := set.Halves(i)
 	mark := int64(math.MaxInt64)
-	awaited, vouches := false, false
+	awaited, vouches, stays := false, false, false
 	var dropped []watermark.Span
 	unbroken := int64(math.MinInt64)
 	isUp := to-from > 1 && string(set.Labels(i, nil).Get(model.MetricName)) == pair.UpMetric
@@ -199,6 +205,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 		dropped = append(dropped, o.Dropped(e)...)
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
+		stays = isAwaited && to-from == 1 && o.Stays(e, own)
 		vouches = vouches || (!isAwaited && o.Vouches(e))
 		if to-from > 1 {
 			// A 0 of up may yet be replaced by the other half's 1, so it cannot make up for that half's being late.
@@ -207,7 +214,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 		}
 	}
 	return LaggingSeries{
-		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Vouches: vouches, Dropped: dropped,
+		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Stays: stays, Vouches: vouches, Dropped: dropped,
 	}, nil
 }
 
@@ -257,7 +264,7 @@ func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, err
 	for r.Err() == nil && r.Len() > 0 {
 		mark, flags := r.Varint(), r.Byte()
 		d := LaggingSeries{Watermark: mark, Awaited: flags&flagAwaited != 0, Vouches: flags&flagVouches != 0, Labels: r.Bytes()}
-		d.Omitted = flags&flagOmitted != 0
+		d.Omitted, d.Stays = flags&flagOmitted != 0, flags&flagStays != 0
 		if flags&flagDropped != 0 {
 			d.Dropped = codec.ReadList(r, readSpan)
 		}

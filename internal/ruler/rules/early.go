@@ -71,6 +71,8 @@ type ruleProgress struct {
 	last, lastUnseen int64
 	// waiting says that some series were awaited, or that the evaluation could not be finished.
 	waiting bool
+	// asleepAt, unless it is nil, is the outlook of a replay after which only a write or a laxer outlook could bring news.
+	asleepAt *watermark.Outlook
 	// faulted is the last window of an evaluation that failed by the rule's own fault. A longer
 	// one would only fail again, at greater cost, so the rule rests until its group has got that far.
 	faulted int64
@@ -95,6 +97,32 @@ func (p *EarlyProgress) Waiting() bool {
 		}
 	}
 	return false
+}
+
+// HasNews reports whether a pass with an outlook could find more than the last did of the awaited series.
+func (p *EarlyProgress) HasNews(o *watermark.Outlook) bool {
+	var compared *watermark.Outlook // Most rules fell asleep in the same pass.
+	for _, r := range p.rules {
+		if !r.waiting || (r.asleepAt != nil && r.asleepAt == compared) {
+			continue
+		}
+		if r.hasNews(o) {
+			return true
+		}
+		compared = r.asleepAt
+	}
+	return false
+}
+
+// Wake has every rule that is waiting look again, whatever the outlook.
+func (p *EarlyProgress) Wake() {
+	for _, r := range p.rules {
+		r.asleepAt = nil
+	}
+}
+
+func (r *ruleProgress) hasNews(o *watermark.Outlook) bool {
+	return r.waiting && (r.asleepAt == nil || !o.NoLaxerThan(r.asleepAt))
 }
 
 // NextDue returns the time that a watermark must pass for one more window to be behind it.
@@ -123,16 +151,20 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	if progress.rules == nil {
 		progress.rules = map[rulestate.RuleKey]*ruleProgress{}
 	}
-	replays := e.plan(store, progress)
+	replays, outlook := e.plan(store, progress), new(e.Outlook)
 	for i, r := range replays {
 		err := r.fillBatch(ctx, replays[i:])
 		if err == nil {
 			err = r.run(ctx)
 		}
-		if isFault(err) {
+		r.progress.asleepAt = nil
+		switch {
+		case isFault(err):
 			*r.progress = ruleProgress{faulted: r.progress.last}
-		} else if err != nil {
+		case err != nil:
 			r.progress.waiting = true
+		case r.maySleep:
+			r.progress.asleepAt = outlook
 		}
 		failure = cmp.Or(err, failure)
 	}
@@ -229,7 +261,7 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		*p = ruleProgress{}
 		return 0, false
 	}
-	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(p.waiting && e.Retry) {
+	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) {
 		return 0, false
 	}
 	p.last = last

@@ -50,6 +50,8 @@ type replay struct {
 	resumed bool
 	// batched says that the rule has had its chance of a place in the batch.
 	batched bool
+	// maySleep says that the passing of time alone would change nothing in the series that the replay found awaited.
+	maySleep bool
 
 	marks outputWatermarks
 	// failed has the windows in which the rule fails.
@@ -179,6 +181,9 @@ func (e *replay) fromBase(ctx context.Context) error {
 	settled := e.outlook.Limit - settleAfter
 	e.progress.waiting = slices.ContainsFunc(lagging, func(d query.LaggingSeries) bool {
 		return d.Awaited && settled < d.Watermark && d.Watermark <= s.last+e.Wait
+	})
+	e.maySleep = len(b.lagging) == 0 && !slices.ContainsFunc(lagging, func(d query.LaggingSeries) bool {
+		return d.Awaited && !d.Stays && d.Watermark <= s.last+e.Wait
 	})
 
 	// A series with a gap may have moved to a silent sender, under labels that have never been seen.

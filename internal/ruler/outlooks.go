@@ -1,0 +1,113 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A tenant's outlook costs a reading of each of its partitions, most of them on other nodes. But it is never further
+// on than that of any one partition. So the scheduler asks for it only once the owner partition's own shows that some
+// job may have work, and a hold of all tenants costs one local reading for each of them a second.
+
+// outlookEvery is how old the outlook of a tenant whose windows are overdue may get all the same. It is far less than
+// a retry horizon, so that no trouble goes unseen.
+const outlookEvery = 10 * time.Second
+
+// followWatermarks asks for the outlooks that may make a job ready.
+func (s *Scheduler) followWatermarks(ctx context.Context) {
+	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
+	var healthy, unreachable []*tenantQueue
+	now := s.cfg.Clock.Mono()
+	for id, l := range s.tenants {
+		if l.jobs == 0 && l.running == [tiers]int{} {
+			delete(s.tenants, id)
+			continue
+		}
+		l.endBackoffs(now)
+		s.markRunnable(l)
+		if !s.needsOutlook(l, now) {
+			continue
+		}
+		l.asking, l.askedAt = true, now
+		if l.unreachable {
+			unreachable = append(unreachable, l)
+		} else {
+			healthy = append(healthy, l)
+		}
+	}
+	s.fetchOutlooks(ctx, healthy)
+	s.fetchOutlooks(ctx, unreachable)
+}
+
+func first(jobs jobHeap) *job {
+	if len(jobs) == 0 {
+		return nil
+	}
+	return jobs[0]
+}
+
+// needsOutlook decides that once each time that the owner's clock moves. While a tenant's other partitions are only
+// a moment behind that one, it says so at every tick.
+func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
+	catchingUp := l.catchingUp
+	l.catchingUp = nil
+	j := first(l.waiting)
+	if passing := first(l.ready[early]); passing != nil && (j == nil || passing.Before(j)) {
+		j = passing
+	}
+	stale := now-l.askedAt >= outlookEvery
+	if stale {
+		j = cmp.Or(first(l.ready[old]), j)
+	}
+	j = cmp.Or(catchingUp, j)
+	if j == nil || l.asking {
+		return false
+	}
+	clock := j.owner.Clock()
+	moved := clock != l.lookedAt
+	if clock <= j.due || (!moved && l.outlook.Held()) {
+		return false
+	}
+	t, ok := s.cfg.Catalog.Tenant(l.tenant)
+	if !ok || clock-t.Settings.Lateness().Milliseconds() <= j.due {
+		return false
+	}
+	l.known, l.lookedAt = t, clock
+	if stale || catchingUp != nil {
+		return stale || moved
+	}
+	own := j.owner.Outlook(t)
+	l.outages = l.outages.with(&own)
+	return own.Tenant > j.due || (moved && slices.ContainsFunc(l.waiting, func(j *job) bool {
+		return j.due < own.Limit && j.work.early.mayBeDue(&own, now)
+	}))
+}
+
+func (s *Scheduler) fetchOutlooks(ctx context.Context, queues []*tenantQueue) {
+	for queues := range slices.Chunk(queues, outlooksAtOnce) {
+		tenants := make([]*tenant.Tenant, len(queues))
+		for i, l := range queues {
+			tenants[i] = l.known
+		}
+		clockResets := s.clockResets
+		s.background(ctx, func() func() {
+			ctx, cancel := context.WithTimeout(ctx, markTimeout)
+			defer cancel()
+			outlooks := s.cfg.Marks.Outlooks(ctx, tenants)
+			return func() {
+				for i, l := range queues {
+					l.asking = false
+					l.unreachable = outlooks[i].Tenant == 0
+					if clockResets == s.clockResets {
+						l.setOutlook(outlooks[i], s.cfg.Clock.Mono())
+					}
+					s.markRunnable(l)
+				}
+			}
+		})
+	}
+}
