@@ -87,7 +87,7 @@ func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
 
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.EarlyPass)
+	leave, err := s.admit(ctx, scheduler.EarlyPass)
 	if err != nil {
 		return // This node no longer leads.
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
@@ -64,7 +65,7 @@ func (d *database) isRecorded(ls labels.Labels) bool {
 // find returns the points that have arrived.
 func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 	arrived := w.arrived()
-	arrivedLate := min(arrived, cmp.Or(w.refusedSince(), arrived))
+	arrivedLate := min(arrived, max(cmp.Or(w.refusedSince(), arrived), w.retriedUntil.Load()))
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	for _, table := range []map[string][]promql.FPoint{w.sent, w.recorded} {
@@ -84,18 +85,30 @@ func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 	return found
 }
 
+// written counts the points that have arrived, and one more.
+func (w *world) written() uint64 {
+	points := 1
+	for _, s := range w.find(nil) {
+		points += len(s.Floats)
+	}
+	return uint64(points)
+}
+
 func (w *world) View(context.Context, string) (*query.View, error) {
 	w.views.Add(1)
 	return &query.View{}, nil
 }
 
 func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
+	w.parses.Add(1)
 	work()
 	return nil
 }
 
-func (w *world) AdmitRules(context.Context, string, scheduler.Class) (func(), error) {
-	return func() {}, nil
+func (w *world) AdmitRules(ctx context.Context, _ string, class scheduler.Class) (func(), error) {
+	for class > scheduler.Dashboard && w.fails("spare time") && clock.Sleep(ctx, time.Second) {
+	}
+	return func() {}, ctx.Err()
 }
 
 // EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.

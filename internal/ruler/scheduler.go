@@ -21,6 +21,9 @@ const (
 	// time waiting for the log; the query engine decides how much CPU they get.
 	maxRunning          = 512
 	maxRunningPerTenant = 32
+	// maxUnadmitted bounds those of a later tier that have yet to be admitted. The rest wait in their queues, where
+	// their outlooks stay fresh and the watermark may spare them an early pass.
+	maxUnadmitted = 32
 
 	firstRetry  = 100 * time.Millisecond
 	lastRetry   = 2 * time.Second
@@ -45,6 +48,7 @@ type Scheduler struct {
 	clockResets int
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
+	unadmitted     [tiers]atomic.Int64
 	time           clusterTime
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // lane ID → *leaderStatus
@@ -274,7 +278,7 @@ func (s *Scheduler) markRunnable(l *tenantQueue) {
 // doesn't stand before another's.
 func (s *Scheduler) dispatch(ctx context.Context) {
 	for t := range tiers {
-		for s.running[t] < maxRunning && len(s.rounds[t]) > 0 {
+		for s.running[t] < maxRunning && len(s.rounds[t]) > 0 && (t == current || s.unadmitted[t].Load() < maxUnadmitted) {
 			l := s.rounds[t][0]
 			s.rounds[t] = s.rounds[t][1:]
 			l.inRound[t] = false
@@ -307,7 +311,9 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	if st.onTime {
 		pause += untilBatch(s.cfg.Clock.Now().Add(pause), batchInterval/2)
 	}
+	s.unadmitted[st.tier].Add(1)
 	s.background(ctx, func() func() {
+		defer st.noteAdmitted()
 		time.Sleep(pause)
 		due, err := st.runGuarded(j.owner.ctx)
 		return func() { s.finish(ctx, j, st, due, err) }

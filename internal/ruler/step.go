@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -82,6 +83,7 @@ type step struct {
 	onTime bool
 	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
 	tier, yieldsTo tier
+	admitted       bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
 	streak streak
 
@@ -196,6 +198,18 @@ func (s *step) neededTier(state *rulestate.Group) tier {
 	return current
 }
 
+func (s *step) admit(ctx context.Context, class scheduler.Class) (leave func(), err error) {
+	defer s.noteAdmitted()
+	return s.cfg.Engine.AdmitRules(ctx, s.tenantID, class)
+}
+
+func (s *step) noteAdmitted() {
+	if !s.admitted {
+		s.admitted = true
+		s.unadmitted[s.tier].Add(-1)
+	}
+}
+
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
 
 // due is the time that the watermark must pass before the group's next window is evaluated, or its revision gives way.
@@ -269,7 +283,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, classOf(s.due(state), g, &s.outlook))
+	leave, err := s.admit(ctx, classOf(s.due(state), g, &s.outlook))
 	if err != nil {
 		return err
 	}

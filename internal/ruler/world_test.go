@@ -65,11 +65,14 @@ type world struct {
 	outage int64
 	// refused is when the senders of the series with the label late="yes" were first turned away, or 0. The clock goes on.
 	refused int64
-	givenUp atomic.Pointer[watermark.Wait]
+	// retriedUntil is how far those senders have got through all the same.
+	retriedUntil atomic.Int64
+	givenUp      atomic.Pointer[watermark.Wait]
 	// ahead is how far the partitions' clocks are ahead of the truth.
-	ahead   atomic.Int64
-	queries atomic.Int64
-	views   atomic.Int64
+	ahead            atomic.Int64
+	queries          atomic.Int64
+	views            atomic.Int64
+	parses, outlooks atomic.Int64
 	// recovered has the time of each partition's latest recovery.
 	recovered [partitions]atomic.Int64
 	// unfinalized says that the cluster still writes version 8.
@@ -264,7 +267,12 @@ func (w *world) outlook() watermark.Outlook {
 func (w *world) mark() int64 { return w.outlook().Tenant }
 
 func (w *world) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
-	return slices.Repeat([]watermark.Outlook{w.outlook()}, len(tenants))
+	w.outlooks.Add(1)
+	o := w.outlook()
+	if o.Held() {
+		o.Written = w.written()
+	}
+	return slices.Repeat([]watermark.Outlook{o}, len(tenants))
 }
 
 func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
