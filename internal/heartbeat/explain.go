@@ -324,10 +324,11 @@ func (w *Watermarks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) 
 		if !ok {
 			continue
 		}
+		if leader := replica.Status().Leader; leader != 0 && leader != w.cfg.Network.Self() {
+			continue
+		}
 		if mark := replica.Watermark().MarkFor(terms); mark != 0 && mark < lowest {
-			if leader := replica.Status().Leader; leader == 0 || leader == w.cfg.Network.Self() {
-				worst, lowest = replica, mark
-			}
+			worst, lowest = replica, mark
 		}
 	}
 	if worst == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,11 +15,23 @@ import (
 // maxNamed bounds the tenants that get a series of their own, for the day that all are delayed.
 const maxNamed = 100
 
+// A survey of all tenants is served for surveyRest times as long as it took, up to longestRest. So however many
+// tenants and scrapers there are, they cost a small share of one core.
+const (
+	surveyRest  = 50
+	longestRest = 30 * time.Second
+)
+
 // A collector reports on the partitions that its node leads, so a cluster's
 // figure is the maximum over its nodes.
 type collector struct {
 	cfg                     Config
 	longest, tenants, named *prometheus.Desc
+
+	mu sync.Mutex
+	// last is what the latest survey found. It is served until the monotonic time goodUntil.
+	last      []prometheus.Metric
+	goodUntil time.Duration
 }
 
 func newCollector(cfg Config) *collector {
@@ -41,6 +54,23 @@ func (c *collector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c *collector) Collect(out chan<- prometheus.Metric) {
+	for _, m := range c.current() {
+		out <- m
+	}
+}
+
+func (c *collector) current() []prometheus.Metric {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if began := c.cfg.Clock.Mono(); began >= c.goodUntil {
+		c.last = c.survey()
+		now := c.cfg.Clock.Mono()
+		c.goodUntil = now + min(surveyRest*(now-began), longestRest)
+	}
+	return c.last
+}
+
+func (c *collector) survey() (out []prometheus.Metric) {
 	type heldTenant struct {
 		id    string
 		delay time.Duration
@@ -57,13 +87,14 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 			byReason[cause.Reason]++
 		}
 	}
-	out <- prometheus.MustNewConstMetric(c.longest, prometheus.GaugeValue, longest.Seconds())
+	out = append(out, prometheus.MustNewConstMetric(c.longest, prometheus.GaugeValue, longest.Seconds()))
 	for reason, n := range byReason {
-		out <- prometheus.MustNewConstMetric(c.tenants, prometheus.GaugeValue, float64(n), reason)
+		out = append(out, prometheus.MustNewConstMetric(c.tenants, prometheus.GaugeValue, float64(n), reason))
 	}
 	slices.SortStableFunc(held, func(a, b heldTenant) int { return cmp.Compare(b.delay, a.delay) })
 	for _, t := range held[:min(len(held), maxNamed)] {
-		out <- prometheus.MustNewConstMetric(c.named, prometheus.GaugeValue,
-			t.delay.Seconds(), t.id, t.Reason, strconv.Itoa(int(t.Partition)))
+		out = append(out, prometheus.MustNewConstMetric(c.named, prometheus.GaugeValue,
+			t.delay.Seconds(), t.id, t.Reason, strconv.Itoa(int(t.Partition))))
 	}
+	return out
 }
