@@ -41,18 +41,32 @@ func TestAStopOnSlowDisksDelaysNoWriteUntilItIsRefused(t *testing.T) {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t).bootstrapped(1, 1, 2, 3)
-		for _, n := range c.nodes {
-			n.disk.Slow(1300*time.Millisecond, 30*time.Second)
-		}
-		c.nodes[1].Propose(0, []byte("a"), func(any, error) {})
-		began := time.Now()
-		_ = c.nodes[1].Resign(t.Context()) // A node stops whether or not it has handed over.
-		c.crash(1)
-		c.eventually("a write is stored", func() bool {
-			_, err := c.leader(0).propose(0, "b")
-			return err == nil
-		})
-		require.Less(t, time.Since(began), 8*time.Second, "the write waited too long for a leader")
+		require.Less(t, stopOnSlowDisks(t, 1300*time.Millisecond), 8*time.Second, "the write waited too long for a leader")
 	})
+}
+
+// The write in flight, the two votes, the new leader's first entry and the next write each take a sync, and may wait
+// behind another.
+func TestAStopOnSlowDisksCostsAWriteAtMostTenSyncs(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{500 * time.Millisecond, 700 * time.Millisecond, time.Second, 1300 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) { require.Less(t, stopOnSlowDisks(t, sync), 10*sync+time.Second/2, sync) })
+	}
+}
+
+// stopOnSlowDisks returns how long after its leader began to stop a group has stored a write.
+func stopOnSlowDisks(t *testing.T, sync time.Duration) time.Duration {
+	c := newCluster(t).bootstrapped(1, 1, 2, 3)
+	for _, n := range c.nodes {
+		n.disk.Slow(sync, 30*time.Second)
+	}
+	c.nodes[1].Propose(0, []byte("a"), func(any, error) {})
+	began := time.Now()
+	_ = c.nodes[1].Resign(t.Context()) // A node stops whether or not it has handed over.
+	c.crash(1)
+	c.eventually("a write is stored", func() bool {
+		_, err := c.leader(0).propose(0, "b")
+		return err == nil
+	})
+	return time.Since(began)
 }

@@ -28,6 +28,9 @@ const (
 
 const maxBackoffs = 10
 
+// voteSyncs is added once an election has begun. A vote is sent only after its sync, which may wait behind another.
+const voteSyncs = 2
+
 // election decides when a replica campaigns.
 //
 // Plain Raft avoids split votes with random timeouts. When a node fails and hundreds of groups hold
@@ -84,6 +87,9 @@ func (r *replica) electionTimeout() ticks {
 	}
 	rank := r.campaignRank()
 	timeout := rank*staggerTicks + r.failedTerms*backoffTicks
+	if r.failedTerms > 0 {
+		timeout += voteSyncs * r.n.syncTicks()
+	}
 	// The first voter campaigns at once after a start. That does no harm, as voters with a leader ignore its
 	// pre-vote.
 	if r.sawElection || rank > 0 {

@@ -24,6 +24,9 @@ const (
 // transferRoundTrips is enough to finish the proposals in flight and to tell the successor.
 const transferRoundTrips = 4
 
+// transferSyncs is enough for the same, and for the successor to ask for votes. Each may wait behind another sync.
+const transferSyncs = 4
+
 // preferredTransfersPerTick limits how fast load returns to a node that has come back.
 const preferredTransfersPerTick = 3
 
@@ -42,7 +45,7 @@ type leaderTransfer struct {
 func (l *leaderState) tickTransfer() {
 	r, n := l.r, l.r.n
 	if h := l.transfer; h != nil {
-		if n.now >= h.deadline {
+		if l.isOverdue(h) {
 			n.observe(LeaderTransferAborted)
 			r.raft.TransferLeader(n.raftID)
 			if h.started {
@@ -60,28 +63,36 @@ func (l *leaderState) tickTransfer() {
 	if n.now < l.noTransferUntil {
 		return
 	}
-	if n.health&cannotLead != 0 || !r.machine.replayed || r.machine.state != machineOpen {
+	switch starved := n.health&cpuStarved != 0; {
+	case n.health&cannotLead != 0 || !r.machine.replayed || r.machine.state != machineOpen:
 		l.transferToBest(anyPeer)
-	} else if r.hasHighLatency() && l.transferToBest(n.hasMuchLowerLatency) {
+	case starved && l.shed():
+	// A starved node's round trips are long too, whatever its link.
+	case !starved && r.hasHighLatency() && l.transferToBest(n.hasMuchLowerLatency):
 		n.observe(LeaderLatencyHigh)
-	} else if n.health&cpuStarved != 0 && l.transferToBest(n.hasSpareCPU) {
-		n.observe(LeaderShortOfCPU)
-	} else if len(r.targetVoters) > 0 && r.targetVoters[0] != n.cfg.Self && n.preferredTransfers > 0 {
-		if f := l.follower(r.targetVoters[0]); f != nil && l.couldLead(f) && n.now >= f.peer.preferredFrom {
-			n.observe(TransferredToPreferred)
-			n.preferredTransfers--
-			l.beginTransfer(f)
-		}
+	default:
+		l.returnToPreferred()
 	}
+}
+
+// isOverdue reports whether to give a transfer up. A node that is stopping has no second chance, and an election would
+// need the same syncs. So it allows for those, unless the successor is going too.
+func (l *leaderState) isOverdue(h *leaderTransfer) bool {
+	n := l.r.n
+	deadline := h.deadline
+	if to := n.peer(h.to); n.health&shuttingDown != 0 && to.health&shuttingDown == 0 && n.isActive(to) {
+		deadline += transferSyncs * n.syncTicks()
+	}
+	return n.now >= deadline
 }
 
 // delayPreference puts off the return of a peer's groups if the header of its batch shows it to be in trouble.
 func (n *Node) delayPreference(peer *peerState, h batchHeader) {
 	switch {
 	case h.bootID != peer.bootID:
-		peer.preferredFrom = n.now + minHealthyTicks
+		peer.preferredFrom, peer.weakUntil = n.now+minHealthyTicks, 0
 	case h.health&cpuStarved != 0 && n.health&cpuBusy == 0:
-		peer.preferredFrom = n.now + minRestedTicks
+		peer.preferredFrom, peer.weakUntil = n.now+minRestedTicks, n.now+weakTicks
 	case h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 || h.latency.worseThan(n.latency):
 		peer.preferredFrom = max(peer.preferredFrom, n.now+minHealthyTicks)
 	}
@@ -109,10 +120,6 @@ func anyPeer(*peerState) bool { return true }
 
 func (n *Node) hasMuchLowerLatency(peer *peerState) bool {
 	return n.latency.muchWorseThan(peer.latency)
-}
-
-func (n *Node) hasSpareCPU(peer *peerState) bool {
-	return peer.health&cpuBusy == 0 && !peer.latency.worseThan(n.latency)
 }
 
 // transferToBest begins a transfer to a suitable voter that could lead, and reports whether there is one.
