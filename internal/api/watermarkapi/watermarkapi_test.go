@@ -155,7 +155,7 @@ func TestMetricsStayFewWhenAllAreHeld(t *testing.T) {
 	for i := range 1000 {
 		f.known = append(f.known, named(fmt.Sprint("team-", i)))
 	}
-	watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f, Metrics: registry})
+	watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f, Clock: clock.System(), Metrics: registry})
 
 	n, err := testutil.GatherAndCount(registry, "tidemark_watermark_delay_seconds")
 	require.NoError(t, err)
