@@ -120,7 +120,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 		return err
 	}
 	observe := r.observer(&r.writes)
-	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: func(a agents.Attempt) {
+	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Format: r.format, Observe: func(a agents.Attempt) {
 		observe(a)
 		r.attempts.note(a)
 	}})
@@ -201,7 +201,7 @@ func (r *run) fillHistory(ctx context.Context) (filled int64, err error) {
 func (r *run) count(points int) { r.points.Add(int64(points)) }
 
 func (r *run) observer(into *record) func(agents.Attempt) {
-	return func(a agents.Attempt) { r.noteWrite(into, a.Sender.Tenant, a.Points(), a.Reply) }
+	return func(a agents.Attempt) { r.noteWrite(into, a.Sender.Tenant, a.Points, a.Reply) }
 }
 
 func (r *run) noteWrite(into *record, t *fleet.Tenant, points int, reply agents.Reply) {
