@@ -97,11 +97,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		DroppedGaps: s.droppedGaps(state, s.work.group),
+		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
-	pass.Outlook.Outages = s.outages
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}
@@ -109,14 +108,13 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
-	s.noteExcused(pass.Excused)
 	if len(s.outlook.Waits) > 0 {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
-	work.restedAt = now + earlyRest*(now-began)
+	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
 	work.retryAt = 0
 	if work.progress.Waiting() {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
@@ -134,6 +132,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !q.Outlook.AsksForLagging() {
+		defer func(began time.Duration) { s.askedForGaps += s.cfg.Clock.Mono() - began }(s.cfg.Clock.Mono())
 	}
 	options.CompleteBeyond = q.CompleteBeyond
 	s.metrics.earlyEvaluations.Inc()

@@ -69,19 +69,22 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	}
 	clock := j.owner.Clock()
 	moved := clock != l.lookedAt
-	if clock <= j.due || (!moved && l.outlook.Held()) {
+	if !moved && (clock <= j.due || l.outlook.Held()) {
 		return false
 	}
 	t, ok := s.cfg.Catalog.Tenant(l.tenant)
-	if !ok || clock-t.Settings.Lateness().Milliseconds() <= j.due {
+	if !ok {
 		return false
 	}
 	l.known, l.lookedAt = t, clock
+	if clock-t.Settings.Lateness().Milliseconds() <= j.due {
+		return l.mayMissOutage(j.owner, t)
+	}
 	if stale || catchingUp != nil {
 		return stale || moved
 	}
 	own := j.owner.Outlook(t)
-	l.outages = l.outages.with(&own)
+	l.outages = l.outages.with(own.OwnFailures())
 	return own.Tenant > j.due || (moved && slices.ContainsFunc(l.waiting, func(j *job) bool {
 		return j.due < own.Limit && j.work.early.mayBeDue(&own, now)
 	}))

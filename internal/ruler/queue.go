@@ -75,7 +75,11 @@ type tenantQueue struct {
 	inRound [tiers]bool
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
-	outages knownOutages
+	// outages are those that the outlooks have shown. The jobs were last woken to log them at loggedAt, as logged.
+	outages, logged knownOutages
+	loggedAt        time.Duration
+	// checkedAt is the owner partition's clock when mayMissOutage last looked.
+	checkedAt int64
 	// lookedAt is the owner partition's clock when it was last decided whether to ask for one.
 	lookedAt int64
 	// catchingUp is a job that has just taken a step, and is still far behind its early passes or is stalled. Those
@@ -92,7 +96,7 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 	if o.Tenant > l.outlook.Tenant {
 		l.advancedAt = now
 	}
-	l.outlook, l.outages = o, l.outages.with(&o)
+	l.outlook, l.outages = o, l.outages.with(o.OwnFailures())
 	for _, jobs := range []*jobHeap{&l.waiting, &l.ready[early]} {
 		for len(*jobs) > 0 && (*jobs)[0].due < o.Tenant {
 			j := (*jobs)[0]
@@ -101,6 +105,7 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 		}
 	}
 	l.wakeEarly(now)
+	l.wakeToLogOutages(now)
 }
 
 func (l *tenantQueue) mayStart(t tier) bool {

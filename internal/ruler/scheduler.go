@@ -171,6 +171,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
 		Partition: r.ID(),
 		Expr:      func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Route:     func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},

@@ -10,12 +10,14 @@ const (
 	coolDownTicks ticks = 100
 	// A node may move a sixteenth of its replicas' leaders at once, and all of them in budgetTicks.
 	budgetTicks ticks = 300
-	leastBurst        = 4
 	// A node that was short of CPU counts as weak for weakTicks. Its groups return over about minRestedTicks, and one
 	// peer gives it one at least every longestReturnGap.
 	weakTicks        ticks = 6000
 	longestReturnGap ticks = 30
 )
+
+// leastBurst is what a node with few replicas may move at once.
+const leastBurst = 4
 
 // moveBudget is a node's allowance of moves between nodes that are short of CPU.
 type moveBudget struct {
