@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
@@ -53,6 +54,7 @@
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
