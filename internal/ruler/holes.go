@@ -46,11 +46,11 @@ func (known knownOutages) with(more []watermark.Span) knownOutages {
 // mayMissOutage reports whether to ask for an outlook although no window is due. A hold may fit between two windows.
 func (l *tenantQueue) mayMissOutage(owner Replica, t *tenant.Tenant) bool {
 	clock, every := owner.Clock(), t.Settings.RetryHorizon().Milliseconds()/3
-	if clock-max(l.askedAt, l.lookedAt) < every {
+	if l.checkedAt <= clock && clock < l.checkedAt+every {
 		return false
 	}
-	l.lookedAt = clock
-	return owner.Mark(t) < clock-t.Settings.Lateness().Milliseconds()-every/2
+	l.checkedAt = clock
+	return owner.Outlook(t).Tenant < clock-t.Settings.Lateness().Milliseconds()-every/2
 }
 
 // wakeToLogOutages starts a step for the jobs that have no window to take one for.
@@ -59,7 +59,7 @@ func (l *tenantQueue) wakeToLogOutages(now time.Duration) {
 		return
 	}
 	l.logged, l.loggedAt = l.outages, now
-	for _, j := range slices.Clone(l.due) {
+	for _, j := range slices.Clone(l.waiting) {
 		if j.due > l.outlook.Limit+logOutagesEvery.Milliseconds() && j.due != never {
 			l.remove(j)
 			l.enqueue(j, immediately)
