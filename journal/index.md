@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
@@ -30,6 +31,7 @@
 - [Where dashboards live, and whose format they have](dashboards.md)
 - [How to delete from files that never change?](deleting.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
 - [Even nodes from the start](even-nodes.md)
 - [A graph and a rule get the same bits](exact-answers.md)
@@ -53,6 +55,7 @@
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
@@ -80,6 +83,7 @@
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
 - [A pager for each of 30,000 teams](pager.md)
 - [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
+- [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
@@ -135,5 +139,6 @@
 - [Watermarks outside the model](watermarks.md)
 - [A UI that shows how far to trust it](web-ui.md)
 - [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
+- [Which known limits of pages are faults?](what-is-left-of-pages.md)
 - [Widening a tenant without moving data](widening.md)
 - [Less work for each write](write-path.md)

@@ -56,6 +56,7 @@ type node struct {
 	paused   bool
 	draining bool
 	unread   atomic.Bool  // requests lie in its sockets
+	lag      atomic.Int64 // for so long, each of them
 	skew     atomic.Int64 // of the wall clock
 	slept    atomic.Int64 // what monotonic time has missed
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
@@ -231,6 +232,9 @@ func (n *node) start() {
 }
 
 func (n *node) catchUp(ctx context.Context) bool {
+	if lag := time.Duration(n.lag.Load()); lag > 0 && !clock.Sleep(ctx, lag) {
+		return false
+	}
 	for n.unread.Load() && clock.Sleep(ctx, 20*time.Millisecond) {
 	}
 	return !n.unread.Load()
@@ -417,6 +421,7 @@ func (p *partition) elect() {
 }
 
 func (r replica) DeletedAt(string) uint64 { return 0 }
+func (r replica) Written(string) uint64   { return 1 }
 
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)

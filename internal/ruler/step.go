@@ -59,6 +59,7 @@ type work struct {
 	stall            stall
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
+	dependences *rules.Dependences
 
 	took time.Duration
 }
@@ -81,6 +82,9 @@ type step struct {
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
+	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
+	tier, yieldsTo tier
+	admitted       bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
 	streak streak
 
@@ -89,6 +93,8 @@ type step struct {
 	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
 	gapsAwaited []model.Partition
 	lostGaps    []catalog.DroppedGap
+	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
+	askedForGaps time.Duration
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
 }
@@ -136,7 +142,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
 		due, err = immediately, s.oweHandover(ctx, state, owed)
 	}
-	return due, cmp.Or(err, s.releaseHeld(ctx))
+	return due, cmp.Or(err, s.logOutages(ctx), s.releaseHeld(ctx))
 }
 
 // advance does what the group's state calls for. That is nil for a new group.
@@ -157,6 +163,8 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		err = s.resume(ctx, state, s.afterOldDate(state))
 	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
 		// The watermark has yet to follow a leap of the date, which may be a mistake. An early pass through those years would not end.
+	case state.Revision == s.source.Revision && s.tier < s.neededTier(state):
+		s.yieldsTo = s.neededTier(state)
 	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
@@ -180,6 +188,29 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		s.streak = streak{}
 	}
 	return s.due(state), nil
+}
+
+// neededTier returns the tier of the group's next evaluation.
+func (s *step) neededTier(state *rulestate.Group) tier {
+	switch due := s.due(state); {
+	case due < s.outlook.Tenant:
+		return tierOf(due, s.work.group, &s.outlook)
+	case due < s.outlook.Limit && s.outlook.Held():
+		return early
+	}
+	return current
+}
+
+func (s *step) admit(ctx context.Context, class scheduler.Class) (leave func(), err error) {
+	defer s.noteAdmitted()
+	return s.cfg.Engine.AdmitRules(ctx, s.tenantID, class)
+}
+
+func (s *step) noteAdmitted() {
+	if !s.admitted {
+		s.admitted = true
+		s.unadmitted[s.tier].Add(-1)
+	}
 }
 
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
@@ -255,8 +286,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
-	passedBy := time.Duration(s.outlook.Tenant-s.due(state)) * time.Millisecond
-	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID, scheduler.ClassOfWindow(passedBy, g.Interval))
+	leave, err := s.admit(ctx, classOf(s.due(state), g, &s.outlook))
 	if err != nil {
 		return err
 	}
@@ -271,7 +301,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err != nil {
 		return err
 	}
-	s.noteExcused(s.work.window.Excused())
 	if outcome.Stalled != nil {
 		return s.stallOn(ctx, state, outcome)
 	}
@@ -299,7 +328,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetCorrector(s)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
-	s.work.window.SetOutages(s.outages)
+	s.work.window.SetHoles(s.holes())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
@@ -314,6 +343,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 func (s *step) noteEvaluated(state *rulestate.Group, took time.Duration) {
 	now := s.cfg.Clock.Now().UnixMilli()
 	s.work.window = nil
+	s.work.early.progress.Wake()
 	s.work.took = took
 	s.metrics.duration.Observe(took.Seconds())
 	s.metrics.delay.Observe(float64(now-state.Next-state.Delay) / 1000)
@@ -366,7 +396,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
 		s.noteRecovery(a)
-		if a != nil && o.AsksForLagging() {
+		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}

@@ -37,6 +37,8 @@ type Message struct {
 	Reports []*watermarkpb.Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	// For each report, how many of the node's partitions it is for, and then those.
 	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
+	// How long after its time the heartbeat was sent, if that is a second or more. An intake that is slow to read its requests repeats its last.
+	Age           uint32 `protobuf:"varint,14,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Message) GetReportTargets() []uint32 {
 		return x.ReportTargets
 	}
 	return nil
+}
+
+func (x *Message) GetAge() uint32 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 // Probes are an intake's of --external-url, in the last 5 s.
@@ -531,8 +540,10 @@ type Reading struct {
 	Outlook []byte `protobuf:"bytes,1,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	Tick    int64  `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
 	// The outlook has these only from cluster version 9 on.
-	Waits         []*watermarkpb.Wait `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
-	GivenUp       []*watermarkpb.Wait `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Waits   []*watermarkpb.Wait `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
+	GivenUp []*watermarkpb.Wait `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// So has it this number, which rises whenever the tenant's points change in the partition.
+	Written       uint64 `protobuf:"varint,15,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,11 +606,18 @@ func (x *Reading) GetGivenUp() []*watermarkpb.Wait {
 	return nil
 }
 
+func (x *Reading) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xc4\x02\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xd6\x02\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
@@ -607,7 +625,8 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
 	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
 	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
-	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x9c\x01\n" +
+	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\x12\x10\n" +
+	"\x03age\x18\x0e \x01(\rR\x03age\"\x9c\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
@@ -640,12 +659,13 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12\x12\n" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\"C\n" +
 	"\bReadings\x127\n" +
-	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\x9c\x01\n" +
+	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xb6\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\aoutlook\x18\x01 \x01(\fR\aoutlook\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12.\n" +
 	"\x05waits\x18\x03 \x03(\v2\x18.tidemark.watermark.WaitR\x05waits\x123\n" +
-	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUpB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x12\x18\n" +
+	"\awritten\x18\x0f \x01(\x04R\awrittenB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once

@@ -9,6 +9,9 @@
 //   - If some half has missed no scrape in a window of two intervals or more, the window has all the points of such
 //     a half, and no others. Otherwise it has only points that were sent, and those of different halves are half an
 //     interval apart. The exception is a target that stamps its own points, of which a window has all.
+//   - A rate, or another function of the steps between points, has that only where no half takes over. But as long as
+//     no interval passes without a scrape, its window begins no later than that of a range less an interval before has
+//     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph as in a rule.
@@ -56,6 +59,8 @@ type Pair struct {
 
 // A half is what one server has sent.
 type half struct {
+	// rank is its place among the halves. The preferred one has 0.
+	rank int
 	// stored has its points and stale markers.
 	stored chunk.Points
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
@@ -66,6 +71,8 @@ type half struct {
 	filtered chunk.Points
 	// holes lists the measured points after which some window may find that the half has missed a scrape.
 	holes []int
+	// falls is empty until fallsIn needs it.
+	falls []int
 	// The current window has the measured points from lo up to hi. Those from knownFrom on may show its interval.
 	lo, hi    int
 	knownFrom int64
@@ -83,9 +90,10 @@ func (p *Pair) Reset(l model.Labels) {
 // order of time, before it adds another.
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
-	stored := &p.halves[len(p.halves)-1].stored
-	stored.Reset()
-	return stored
+	h := &p.halves[len(p.halves)-1]
+	h.rank = len(p.halves) - 1
+	h.stored.Reset()
+	return &h.stored
 }
 
 // Halves yields the stored points of each half, the preferred first.
@@ -107,7 +115,7 @@ func (p *Pair) Count(minT int64) (points int) {
 }
 
 // NeedsLongHistory reports whether halves that were read from History before minT must be read from LongHistory before.
-// That tells a slow series from a new one, and a slow half that reaches its target from a dead one.
+// That shows a slow series' interval, tells it from a new one, and a slow half that reaches its target from a dead one.
 func (p *Pair) NeedsLongHistory(minT int64) bool {
 	fewest, most, hasFailed := math.MaxInt, 0, false
 	for h := range p.halves {
@@ -116,7 +124,7 @@ func (p *Pair) NeedsLongHistory(minT int64) bool {
 		fewest, most = min(fewest, earlier), max(most, earlier)
 		hasFailed = hasFailed || (p.isUp && slices.Contains(stored.V[earlier:], 0))
 	}
-	return most == 0 || (hasFailed && fewest <= usualGaps)
+	return most < 2 || (hasFailed && fewest <= usualGaps)
 }
 
 // Disputed reports whether two halves have different values for one time, from minT on. That happens if one sender's
@@ -143,7 +151,7 @@ func contradict(a, b float64) bool {
 
 // valueAt is a float, a histogram's count, or a stale marker.
 func valueAt(points *chunk.Points, i int) float64 {
-	if len(points.H) == 0 || points.H[i] == nil {
+	if !isHistogram(points, i) {
 		return points.V[i]
 	}
 	if model.IsStaleHistogram(points.H[i]) {
@@ -152,10 +160,12 @@ func valueAt(points *chunk.Points, i int) float64 {
 	return model.HistogramCount(points.H[i])
 }
 
+func isHistogram(points *chunk.Points, i int) bool { return len(points.H) > 0 && points.H[i] != nil }
+
 func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }
 
 func copyPoint(into, from *chunk.Points, i int) {
-	if len(from.H) > 0 && from.H[i] != nil {
+	if isHistogram(from, i) {
 		into.AddHistogram(from.T[i], from.H[i])
 	} else {
 		into.AddFloat(from.T[i], from.V[i])
