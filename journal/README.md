@@ -34,6 +34,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Why should one sender delay every alert?](series-watermarks.md) | Find each series' gaps when it is read, and page ahead for the rest | Holding the whole tenant; a stored cursor for each series (1207c51) |
 | [Which of the watermark's cases are needed?](watermark-cases.md) | All, and they are now in tables | Removing the twelve that no test missed |
 | [Which clock to believe?](clocks.md) | Monotonic time, from the intake on | A speed limit at each partition |
+| [Is a point from the future the sender's fault?](judging-the-date.md) | All intakes' requests witness the date | A verdict for each sender; storing the point |
 | [What of requests that a node has not read?](unread-requests.md) | Ask the kernel before each heartbeat | A fixed sleep; estimates; a canary |
 | [Whose connection is closed?](connections.md) | Charge each to its client, and evict only what cannot hide a write | Ceasing to accept; a limit for each address; freezing at each eviction |
 | [How are late pages caught?](measuring-page-delay.md) | Time real pages, classed by what happened to their points | A rule that fires for every window; the server's own account |
@@ -109,6 +110,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Where is what all nodes must know?](catalog.md) | In one log, with a whole copy on each node | Keeping leaders in it |
 | [Who is a node, and where do replicas go?](membership.md) | The disk has the identity; replicas are spread | Refilling under the old identity; copysets |
 | [Who founds a cluster?](founding.md) | Only an operator, with `tidemark init` | Empty nodes that deduce their past (until 8159ec6b) |
+| [Which limits of storage can lose data?](judging-the-storage-limits.md) | Three could, and now refuse or keep the survivor's points | Hashing all blocks; a second volume for the chart; a version 9 without heads |
 | [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; fixed margins of time (aee6398) |
 | [How do the nodes get even, and stay so?](even-nodes.md) | A large tenant is sized by its limit, and partitions and leaders are weighed from the first poll | Always 8 partitions; resharding by series alone |
 | [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |
@@ -121,6 +123,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to read OTLP and line protocol?](other-formats.md) | Walk the bytes in place | Generated types |
 | [How does a pair of Prometheus servers count once?](pairs.md) | Store both halves, and merge them as they are read | Electing one; interleaving them |
 | [Which of a pair's points does a query see?](one-whole-half.md) | One whole half for each window | One spliced timeline; always one half; an election |
+| [Where does a pair's window begin and end?](edges-of-a-pair.md) | At the points of the most preferred half that is running | One whole half also across a takeover; other edges for short ranges only |
 | [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
 | [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [Who learns that series were rejected?](rejected-series.md) | A leased note in the catalog | The settings alone; a series; the first partition |

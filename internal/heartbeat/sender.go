@@ -32,14 +32,14 @@ const (
 	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
 	readyTimeout = 5 * second
 
+	unheard = "no partition records its heartbeats"
+
 	// missedEvery is how often senders that are turned away unidentified start a new epoch.
 	missedEvery = 3 * second
 
 	// manyPeers is the number of nodes from which sending to them all is most of what an idle intake does.
 	manyPeers = 100
 
-	// catchUpWithin keeps the age of a heartbeat within the tolerance for clocks.
-	catchUpWithin  = 3 * time.Second
 	sendTimeout    = 2500 * time.Millisecond
 	goodbyeTimeout = 2500 * time.Millisecond
 )
@@ -97,6 +97,7 @@ type Sender struct {
 	probes             probeLog
 	handover           handover
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
+	repeated           int64 // when the intake last waited to read its requests, and so was not paused
 	goodbye            int64 // the time from which heartbeats say so, or zero
 	leaving, suspended bool
 	missed             string // how senders were turned away unidentified in this epoch
@@ -201,14 +202,24 @@ func (s *Sender) Ready() bool {
 func (s *Sender) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for {
-		if hb, ok := s.next(); ok && s.catchUp(ctx) {
-			for to, m := range s.complete(hb) {
-				calls.Go(func() {
-					s.send(ctx, to, m)
-					s.askWhyOutvoted(ctx, to)
-				})
+	var last map[rpc.NodeID]*message
+	sendLast := func() {
+		for to, m := range last {
+			if m = s.withAge(m); m == nil {
+				return
 			}
+			calls.Go(func() {
+				s.send(ctx, to, m)
+				s.askWhyOutvoted(ctx, to)
+			})
+		}
+	}
+	for {
+		if hb, ok := s.next(); ok && s.catchUp(ctx, sendLast) {
+			last = s.complete(hb)
+			sendLast()
+		} else {
+			last = nil
 		}
 		select {
 		case <-time.After(untilPhase(s.Now().UnixMilli(), 0)):
@@ -217,23 +228,6 @@ func (s *Sender) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// catchUp comes between a heartbeat's time and its holds. An intake that cannot read
-// its requests sends no heartbeat, and so fares like one that is cut off.
-func (s *Sender) catchUp(ctx context.Context) bool {
-	within, cancel := context.WithTimeout(ctx, catchUpWithin)
-	defer cancel()
-	if s.cfg.CatchUp(within) {
-		return true
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unanswered += int(catchUpWithin / time.Second)
-	if s.ready && ctx.Err() == nil {
-		s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
-	}
-	return false
 }
 
 // untilPhase returns the time until a clock next reads phase past a whole
@@ -392,7 +386,9 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	return messages
 }
 
-func (s *Sender) wasPaused(now int64) bool { return s.lastSent != 0 && now-s.lastSent > longPause }
+func (s *Sender) wasPaused(now int64) bool {
+	return s.lastSent != 0 && now-max(s.lastSent, s.repeated) > longPause
+}
 
 // checkContinuity sets the time of the next heartbeat, and starts a new epoch if
 // senders may have been missed since the last.
@@ -400,6 +396,9 @@ func (s *Sender) checkContinuity() {
 	mono := s.mono()
 	oldStep := s.time.step
 	gap := mono - s.time.followed
+	if s.repeated != 0 {
+		gap = min(gap, s.now()-s.repeated)
+	}
 	if longPause < gap && gap <= shortPause {
 		s.lastHeard += second // Or it would refuse the very requests that have waited for it.
 	}
@@ -416,7 +415,7 @@ func (s *Sender) checkContinuity() {
 			resumes = s.epoch
 		}
 	case lostTouch:
-		why = "no partition records its heartbeats"
+		why = unheard
 	case s.time.step != 0 && s.time.step-oldStep > tolerance:
 		// Monotonic time stands still in a suspension, and the senders that it kept out return with points of the old time.
 		why = "its clock was stepped forwards, or its machine was suspended"
@@ -447,6 +446,7 @@ func (s *Sender) forgetOldTime() {
 	s.tracker = newTracker(s.cfg.Partitions)
 	s.last = 0
 	s.lastSent = 0
+	s.repeated = 0
 	s.woke = 0
 	s.skew = 0
 	s.cfg.Time.objection.Store(nil)
@@ -490,7 +490,7 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	case err != nil:
 		delete(s.peers, to)
 	default:
-		s.peers[to] = s.applyAck(reply, m.At)
+		s.peers[to] = s.applyAck(reply, m)
 		if reply.skew != 0 || reply.disputedSkew != 0 || s.skew != 0 || s.cfg.Time.objection.Load() != nil {
 			s.checkSkew()
 		}
@@ -501,9 +501,9 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	}
 }
 
-func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
-	node := &peer{answered: sentAt}
-	if s.now()-sentAt <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
+func (s *Sender) applyAck(reply *ack, m *message) *peer {
+	node := &peer{answered: m.At}
+	if s.now()-m.sentAt() <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
 		node.skew = reply.skew
 		node.disputedSkew = reply.disputedSkew
 		node.confirmedAhead = reply.confirmedAhead
@@ -517,7 +517,7 @@ func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
 		node.leads.add(p.partition)
 		// A deposed leader that has not noticed knows only of older heartbeats.
 		if committed := &s.tracker.committed[p.partition]; p.at != 0 && p.at >= *committed {
-			progress = progress || p.at > *committed
+			progress = progress || p.at > *committed || (m.age > 0 && p.awaited && p.at == m.At)
 			*committed = p.at
 			s.waitedFor[p.partition] = p.awaited
 		}

@@ -6,6 +6,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Joining, replacing and recovering
 
+- [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -83,7 +84,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L100: a mark that a growth had left behind vouched for a restored process](l100-a-mark-that-was-left-behind.md)
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
-- [L374: a long range over the points that a recovery has lost still pages **(open)**](l374-a-long-range-over-lost-points.md)
+- [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
 - [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
 - [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)
@@ -396,7 +397,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
-- [D330: a list of version 8 keeps a block that only a copy of the bucket has **(open)**](d330-a-list-of-version-8-keeps-a-copys-block.md)
+- [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
+- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
+- [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -454,9 +457,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K31: many senders that stayed behind held their tenant's alerts for good](k31-many-late-senders-hold-for-good.md)
 - [K32: a steady trickle of failed requests held a tenant's alerts for as long as it lasted](k32-a-run-of-failures-holds-for-good.md)
 - [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
-- [K371: a fast agent's batch can stop a relay, whose hosts then page **(open)**](k371-a-fast-agent-heads-a-relays-queue.md)
-- [K372: slow nodes reject a backlog that is spread over many of them **(open)**](k372-a-backlog-over-many-slow-nodes.md)
-- [K373: a source that comes back with a fast clock is called silent **(open)**](k373-a-fast-source-is-called-silent.md)
+- [K371: a fast agent's batch can stop a relay, whose hosts then page](k371-a-fast-agent-heads-a-relays-queue.md)
+- [K372: slow nodes reject a backlog that is spread over many of them](k372-a-backlog-over-many-slow-nodes.md)
+- [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 
@@ -589,7 +592,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
 - [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
 - [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
-- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other](p32-a-pairs-rate-dips.md)
 - [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
 - [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
 - [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
@@ -624,7 +627,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
 - [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)
-- [Q310: a short range can miss a burst as one half of a pair takes over **(open)**](q310-a-short-range-misses-a-burst-at-a-takeover.md)
+- [Q310: a short range can miss a burst as one half of a pair takes over](q310-a-short-range-misses-a-burst-at-a-takeover.md)
 - [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
-- [Q313: halves that scrape at nearly one moment can be joined though one is whole **(open)**](q313-halves-that-scrape-at-nearly-one-moment.md)
+- [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)

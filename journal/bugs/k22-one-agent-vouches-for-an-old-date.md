@@ -2,6 +2,8 @@
 
 Area: Clocks
 
+**The proven time is gone.** A node now gives that 503 for an hour after its partitions were set back by over 10 minutes, and the test below asserts that. An agent that shares a slow date of which the logs know nothing is [a limit](../judging-the-date.md#what-cannot-be-told-apart).
+
 ## How it showed
 
 On a fake clock, a single node restarted two hours behind, and the first sender to return shared its clock. The node was then sure enough to reject the points of the others as too new.
