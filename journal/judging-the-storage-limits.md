@@ -69,7 +69,10 @@ The guarantee and the steps of a recovery now name exemplars and tokens. `TestAD
 
 **`init` while the rest of the cluster is down or cut off.** The nodes have the disks, flags and callers of a first founding, which must succeed. `--cluster-id` rules it out. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit.
 
-Second reading: agreed, for the limits as their authors left them. For what is left of D560 and D562 the reader wrote the fix, so there the second reading is pending.
+Second reading: agreed, for the limits as their authors left them. That reader wrote the fixes of D560 and D562, so a third read what is left of those, with the code:
+
+- **D562 is settled.** Nodes that nobody calls cannot know of a cluster, and a first founding must succeed.
+- **D560's rest is not impossible, but it is outside the promise.** The brief covers the loss of a minority. This needs every disk set back, and then an operator's `recover`, whose answers are marked.
 
 ## A store without conditional writes
 

@@ -10,4 +10,4 @@
 | `TestWipesAndRestartsNeverMakeASecondCluster` | It also demands a refusal whenever any member runs | D562 |
 | The rig | `localcluster` gives `--beside`, since clusters on one machine reuse ports | D562 |
 
-Second reading: pending.
+Second reading: agreed, from the table and the fixes' code. The two oracles only gained demands. D330's test at version 8 now accepts a failed read, which is a marked answer, and still demands every point in the end. The rig's `--beside` means that only D562's own tests play a bare `init`.
