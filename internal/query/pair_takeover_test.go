@@ -168,3 +168,68 @@ func TestEveryFunctionOfStepsShowsWhatHappensAtATakeover(t *testing.T) {
 		}
 	}
 }
+
+// The target restarts at 295 s, between the preferred half's last two scrapes. All its requests are fast, but for a few
+// at 290 s.
+func TestAShareOfAPairsRatesIsNoMoreThanAllThoughTheTargetRestarts(t *testing.T) {
+	p := newPairedNode(t)
+	for metric, slow := range map[string]float64{"fast": 0, "all": 50} {
+		valueAt := func(at float64) float64 {
+			if at < 295 {
+				return 1e6 + 10*at + slow*math.Floor(at/290)
+			}
+			return 10 * (at - 295)
+		}
+		p.send(metric, "h", p.preferred, valueAt, scrapeTimes(15, 0, 300)...)
+		p.send(metric, "h", p.other, valueAt, scrapeTimes(15, 8, 900)...)
+	}
+	require.Empty(t, p.graph(`rate(fast[1m]) / rate(all[1m]) > 1`, 200, 500, 1))
+}
+
+// One half's last scrape is at 300 s and the other's first is soon after, with a reset between them. A counter of its own,
+// or a wrong clock, would fall there too.
+func TestAResetThatNeitherHalfHasSeenIsShownForTwoIntervalsLessAtMost(t *testing.T) {
+	p := newPairedNode(t)
+	restarted := func(at float64) float64 { return math.Mod(at+1e6-300.5, 1e6) }
+	for gap := 1.0; gap <= 15; gap++ {
+		for first, second := range map[string]string{p.preferred: p.other, p.other: p.preferred} {
+			p.send("n", fmt.Sprint(first, gap), first, restarted, scrapeTimes(15, 0, 300)...)
+			p.send("n", fmt.Sprint(first, gap), second, restarted, scrapeTimes(15, 300+gap, 900)...)
+		}
+	}
+	for _, window := range []int{60, 300} {
+		all := p.ruleValues(fmt.Sprintf(`resets(n[%ds]) == 1`, window), 200.5, 800, 1)
+		require.Len(t, all, 30)
+		for _, s := range all {
+			require.GreaterOrEqual(t, len(s.Floats), window-3*15, "the seconds of %s over %d", s.Metric, window)
+		}
+		require.Empty(t, p.graph(fmt.Sprintf(`rate(n[%ds]) > 1.01`, window), 200.5, 800, 1))
+	}
+}
+
+// The preferred half's points from 150 s on are late, and all come just after a rule has run at 303 s. A counter rises at
+// each second around then. One server would show each rise for all of the range but one interval.
+func TestARuleLosesAnIntervalOfABurstAtMostAsALateHalfCatchesUp(t *testing.T) {
+	const bursts = 30
+	for _, offset := range []float64{1, 4, 14} {
+		p := newPairedNode(t)
+		send := func(half string, times []float64) {
+			for host := range bursts {
+				burst := func(at float64) float64 { return 1e6 + min(1, math.Floor(at/(280.5+float64(host)))) }
+				p.send("n", fmt.Sprint(host), half, burst, times...)
+			}
+		}
+		send(p.other, scrapeTimes(15, offset, 900))
+		send(p.preferred, scrapeTimes(15, 0, 149))
+		early := p.ruleValues(`increase(n[1m]) > 0`, 200, 303, 1)
+		send(p.preferred, scrapeTimes(15, 150, 900))
+		seconds := map[string]int{}
+		for _, s := range append(early, p.ruleValues(`increase(n[1m]) > 0`, 304, 500, 1)...) {
+			seconds[s.Metric.Get("host")] += len(s.Floats)
+		}
+		require.Len(t, seconds, bursts)
+		for host, shown := range seconds {
+			require.InDelta(t, 45, shown, 15, "the seconds of burst %s", host)
+		}
+	}
+}

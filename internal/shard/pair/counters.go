@@ -62,24 +62,25 @@ func (w *windows) isOneSeries(from, to ref) bool {
 	if isNative && from.value() == to.value() {
 		return bytes.Equal(from.measured.H[from.at], to.measured.H[to.at]) // A bucket that is lower would be a reset.
 	}
-	seen := math.Inf(1)
+	seen, falls := math.Inf(1), w.function.ofCounter && !(from.value() <= to.value())
 	if before, ok := to.previous(); ok && before.time() <= from.time() {
-		seen = w.mostChange(before, before.at-1)
+		seen = w.mostChange(before, before.at-1, falls)
 	}
 	if from.at+1 < from.hi && from.next().time() >= to.time() {
-		seen = min(seen, w.mostChange(from, from.at+1))
+		seen = min(seen, w.mostChange(from, from.at+1, falls))
 	}
 	if math.IsInf(seen, 1) {
-		return !w.function.ofCounter || from.value() <= to.value()
+		return !falls
 	}
 	return w.change(from, to) <= seen
 }
 
 // mostChange bounds what another half can see of the step from this point to the next. A wrong clock can add some of the
-// step that begins at a neighbouring point, which is taken to be no smaller. A reset in an outage bounds nothing.
-func (w *windows) mostChange(r ref, neighbour int) float64 {
+// step that begins at a neighbouring point, which is taken to be no smaller. A reset hides how far the counter had risen,
+// so it bounds only a step that falls too. In an outage it may be the half's own restart, and bounds nothing.
+func (w *windows) mostChange(r ref, neighbour int, falls bool) float64 {
 	next, beside := r.next(), ref{r.half, neighbour}
-	if w.function.ofCounter && next.value() < r.value() && r.beginsOutage() {
+	if w.function.ofCounter && next.value() < r.value() && (!falls || r.beginsOutage()) {
 		return math.Inf(1)
 	}
 	rise := w.change(r, next)

@@ -39,11 +39,35 @@ func takingTurns(r *rand.Rand, interval, scrapes int64) []chunk.Points {
 	return halves
 }
 
+// roughen delays each scrape by up to some jitter, and has a half that goes leave a stale marker half of the time.
+func roughen(r *rand.Rand, halves []chunk.Points, interval, jitter int64) {
+	for h, half := range halves {
+		halves[h] = chunk.Points{}
+		for i, at := range half.T {
+			late := at + r.Int64N(jitter+1)
+			halves[h].AddFloat(late, float64(late))
+			if goes := i+1 == half.Len() || half.T[i+1] > at+interval; goes && r.IntN(2) == 0 {
+				halves[h].AddFloat(at+interval, staleMarker())
+			}
+		}
+	}
+}
+
+// riseIn is what a function takes from the window of some width that ends at maxT.
+func riseIn(t *testing.T, halves []chunk.Points, f Function, width, maxT int64) rise {
+	minT := maxT - width + 1
+	points := windowOf(t, read("n", halves, minT, maxT), minT, maxT, f)
+	if last := points.Len() - 1; f.ofLastStep && last > 0 {
+		points = chunk.Points{T: points.T[last-1:], V: points.V[last-1:]}
+	}
+	return riseOf(points)
+}
+
 // One server's window begins where that of a range less an interval earlier has ended, and its points span all
-// the range's whole intervals but one.
+// the range's whole intervals but one. With jitter, that holds only for a window whose edges are clear of its scrapes.
 func TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer(t *testing.T) {
 	const scrapes = 60
-	r := rand.New(rand.NewPCG(11, 12))
+	r, rough := rand.New(rand.NewPCG(11, 12)), rand.New(rand.NewPCG(17, 18))
 	for range 300 * *scale {
 		interval := []int64{1, 15, 60, 300, 900}[r.IntN(5)] * second
 		halves := takingTurns(r, interval, scrapes)
@@ -53,21 +77,66 @@ func TestARateMissesNoRiseAndStretchesNoneFurtherThanOneServer(t *testing.T) {
 		if f.ofLastStep {
 			later = lessJitter(interval) // The other half's point can pass for the next scrape that much sooner.
 		}
-		riseUntil := func(maxT int64) rise {
-			minT := maxT - width + 1
-			points := windowOf(t, read("n", halves, minT, maxT), minT, maxT, f)
-			if last := points.Len() - 1; f.ofLastStep && last > 0 {
-				points = chunk.Points{T: points.T[last-1:], V: points.V[last-1:]}
+		jitter, roughened := rough.Int64N(2)*interval/200, slices.Clone(halves)
+		roughen(rough, roughened, interval, jitter)
+		check := func(halves []chunk.Points, at, jitter int64) {
+			now, next := riseIn(t, halves, f, width, at), riseIn(t, halves, f, width, at+later)
+			if next.from > now.until {
+				t.Fatalf("%+v over %d: the window at %d has %v and a later one %v, of %v",
+					f, width, at, now, next, timesOf(halves))
 			}
-			return riseOf(points)
+			least := (width/interval - 1) * (interval - jitter)
+			if f.byEdges && now.until-now.from < least-least/partsOfJitter {
+				t.Fatalf("over %d, the window at %d has only %v, of %v", width, at, now, timesOf(halves))
+			}
+		}
+		isAtAScrape := func(edge int64) bool {
+			return slices.ContainsFunc(halves, func(h chunk.Points) bool {
+				return (edge-h.T[0]+interval+2*jitter)%interval < 5*jitter
+			})
 		}
 		for at := width + 4*interval; at+width < scrapes*interval; at += 1 + r.Int64N(interval) {
-			now, next := riseUntil(at), riseUntil(at+later)
-			if next.from > now.until {
-				t.Fatalf("%+v over %d: the window at %d has %v and a later one %v, of %v", f, width, at, now, next, timesOf(halves))
+			check(halves, at, 0)
+			if !slices.ContainsFunc([]int64{at, at - width, at + later, at + later - width}, isAtAScrape) {
+				check(roughened, at, jitter)
 			}
-			if least := (width/interval - 1) * interval; f.byEdges && now.until-now.from < least-least/partsOfJitter {
-				t.Fatalf("over %d, the window at %d has only %v, of %v", width, at, now, timesOf(halves))
+		}
+	}
+}
+
+// A target restarts while the halves take turns. Its counters rise unevenly, and must all have the same edges, or a ratio
+// of their rates would be no server's. If one of two halves has scraped on both sides of the reset, no rise is lost.
+func TestAllCountersOfATargetHaveTheSameEdgesThoughItRestarts(t *testing.T) {
+	const interval, scrapes = 15, 40
+	r := rand.New(rand.NewPCG(19, 20))
+	for range 1000 * *scale {
+		times, resetAt := takingTurns(r, interval*second, scrapes), (15*interval+r.Int64N(10*interval))*second
+		counter := func(rise func() int) []chunk.Points {
+			sums := []float64{1e6}
+			for s := range scrapes * interval {
+				sums = append(sums, sums[s]+float64(rise()))
+			}
+			halves := make([]chunk.Points, len(times))
+			for h := range times {
+				for _, at := range times[h].T {
+					halves[h].AddFloat(at, sums[at/second]-sums[resetAt/second]*float64(min(at/resetAt, 1)))
+				}
+			}
+			return halves
+		}
+		even, bursty := counter(func() int { return 1 }), counter(func() int { return r.IntN(20) / 19 * r.IntN(100) })
+		isSeen := len(times) == 2 && slices.ContainsFunc(times, func(h chunk.Points) bool {
+			after := countBefore(h.T, resetAt)
+			return after > 0 && after < h.Len() && h.T[after]-h.T[after-1] == interval*second
+		})
+		f, width := FunctionNamed("rate"), []int64{2, 3, 4, 8}[r.IntN(4)]*interval*second
+		for at := resetAt - width; at < resetAt+width+2*interval*second; at += r.Int64N(interval * second / 2) {
+			now, other := riseIn(t, bursty, f, width, at), riseIn(t, even, f, width, at)
+			next := riseIn(t, bursty, f, width, at+width-interval*second)
+			isLeap := other.by > float64(other.until/second-other.from/second)
+			if now.from != other.from || now.until != other.until || isLeap || (isSeen && next.from > now.until) {
+				t.Fatalf("over %d with a reset at %d, the window at %d has %v and %v, and a later one %v, of %v",
+					width, resetAt, at, now, other, next, timesOf(times))
 			}
 		}
 	}
