@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	// methodDate asks an intake for its ahead.Word.
+	// methodDate asks an intake for its ahead.Testimony, by a clock that shows 0 as it answers.
 	methodDate rpc.Method = "intake.date"
 	// An intake that has not answered within dateTimeout has no say. The answers are used for dateLasts.
 	dateTimeout, dateLasts = 500 * time.Millisecond, 2 * time.Second
@@ -45,20 +44,20 @@ type dateWitnesses struct {
 	judge ahead.Judge
 
 	mu      sync.Mutex // held while the others are asked
-	others  ahead.Word
+	others  ahead.Testimony
 	expires time.Duration
 }
 
 func newDateWitnesses(cfg *Config) *dateWitnesses {
 	d := &dateWitnesses{cfg: cfg}
-	rpc.HandleJSON(cfg.Network, methodDate, func(context.Context, rpc.NodeID, struct{}) (ahead.Word, error) {
-		return d.judge.Word(cfg.Clock.Mono()), nil
+	rpc.HandleJSON(cfg.Network, methodDate, func(context.Context, rpc.NodeID, struct{}) (ahead.Testimony, error) {
+		return d.judge.Testimony().Shift(-cfg.Clock.Mono()), nil
 	})
 	return d
 }
 
-// askOthers returns the greatest word of the other intakes. Requests share the answer, so none of them can cancel it.
-func (d *dateWitnesses) askOthers() ahead.Word {
+// askOthers returns the joint testimony of the other intakes. Requests share the answer, so none of them can cancel it.
+func (d *dateWitnesses) askOthers() ahead.Testimony {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.cfg.Clock.Mono() < d.expires {
@@ -67,16 +66,21 @@ func (d *dateWitnesses) askOthers() ahead.Word {
 	ctx, cancel := context.WithTimeout(context.Background(), dateTimeout)
 	defer cancel()
 	intakes := d.cfg.Intakes()
-	words := make([]ahead.Word, len(intakes))
+	answers := make([]ahead.Testimony, len(intakes))
 	var calls sync.WaitGroup
 	for i, id := range intakes {
 		if id != d.cfg.Network.Self() {
 			calls.Go(func() {
-				words[i], _ = rpc.CallJSON[ahead.Word](ctx, d.cfg.Network, id, rpc.Control, methodDate, struct{}{})
+				if seen, err := rpc.CallJSON[ahead.Testimony](ctx, d.cfg.Network, id, rpc.Control, methodDate, struct{}{}); err == nil {
+					answers[i] = seen.Shift(d.cfg.Clock.Mono())
+				}
 			})
 		}
 	}
 	calls.Wait()
-	d.others, d.expires = slices.Max(append(words, ahead.None)), d.cfg.Clock.Mono()+dateLasts
+	d.others, d.expires = ahead.Testimony{}, d.cfg.Clock.Mono()+dateLasts
+	for _, seen := range answers {
+		d.others = d.others.Join(seen)
+	}
 	return d.others
 }

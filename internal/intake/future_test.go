@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func TestASenderWithAFastClockIsAwaitedWhileNobodyConfirmsTheDate(t *testing.T) {
@@ -87,5 +89,26 @@ func TestAJumpOfTheClustersOnlySenderIsAwaited(t *testing.T) {
 func TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		require.Regexp(t, "^$|clock", c.holdsAfterAJump(3*time.Minute), "it is called silent")
+	})
+}
+
+// The cluster's only right sender is heard too seldom to keep the date confirmed.
+func TestAFastAgentHoldsItsTenantOnlyBetweenTheRequestsOfARareSender(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const every = 5 * time.Minute
+		team := c.configure("team", func(*tenant.Settings) {})
+		var worst time.Duration
+		for at := time.Duration(0); at < 6*every; at += 10 * time.Second {
+			if at%every == 0 {
+				c.post("other", hosts("up", 0, 1, time.Now(), 1)).is(t, 204, "")
+			}
+			c.post("team", hosts("up", 0, 1, time.Now().Add(time.Hour), 1))
+			time.Sleep(10 * time.Second)
+			if at > every {
+				worst = max(worst, time.Since(time.UnixMilli(c.mark(team))))
+			}
+		}
+		t.Log(worst)
+		require.Less(t, worst, 2*every)
 	})
 }

@@ -4,8 +4,8 @@
 // good point. If it is that of one agent behind a relay, a 503 stops the queue that the others share. The point cannot
 // settle that, so the cluster's other requests do: each one that can be stored is a witness for the date or against it.
 //
-// The invariant: the greatest Word among the intakes decides for every point, whoever sent it. A point that it does not
-// reject waits, for LongestWait at most.
+// The invariant: the intakes' joint Testimony decides for every point, whoever sent it. A point that it does not reject
+// waits, for LongestWait at most.
 package ahead
 
 import (
@@ -22,46 +22,32 @@ const (
 	// memory is how long a witness counts, and how long after the first request one may be part of a backlog. After an
 	// outage each sender brings a backlog that crosses a slow clock, but all have returned within a retry horizon.
 	memory = 2 * time.Minute
-	// sweep is how many requests in a row are ahead when a backlog runs past a clock that has stood still.
-	sweep = 8
-	// glance is how long a cluster without witnesses waits for some, and then how long it is Glancing.
+	// A point can be stored for so many minutes beyond the tolerance. A backlog that runs past a clock which has stood
+	// still is seen in at least sweep of them, and a sender that is merely fast in one or two.
+	minutesAhead, sweep = 8, 6
+	// An intake that gets so many requests in a second would see a backlog run past by itself.
+	busy = 8
+	// glance is how long a cluster without witnesses waits for some, and then how long it is glancing.
 	glance = time.Minute
 	// longestGap allows for a sender's backoff, and for an intake that gets few of the requests.
 	longestGap = 10 * time.Minute
 )
 
-// A Word is what an intake's recent requests say of its date. Its values are sent between nodes.
-type Word int
-
-const (
-	// None means that no request could be stored. Points wait.
-	None Word = iota
-	// Current means that no request that could be stored was ahead. Points are rejected.
-	Current
-	// Ahead means that some were, as when a backlog has run past a slow clock. Points wait.
-	Ahead
-	// Glancing means that points are rejected, to see whether witnesses are queued behind them.
-	Glancing
-	// KeptPace means that a request has agreed with the date which was no backlog passing by. Points are rejected.
-	KeptPace
-)
-
-// A Judge keeps one intake's Word. It is safe for concurrent use, and its zero value has seen no request. All times
+// A Judge keeps one intake's Testimony. It is safe for concurrent use, and its zero value has seen no request. All times
 // that it is given are monotonic.
 type Judge struct {
-	mu sync.Mutex
+	mu   sync.Mutex
+	seen Testimony
 	// requests is all that it is told of, and ahead the witnesses against the date.
 	requests, ahead streak
-	// These are when the last witnesses cease to count: for the date, for it and in no backlog, and against it.
-	currentUntil, keptPaceUntil, aheadUntil time.Duration
-	// futureUntil is the same for the last point from the future.
+	// notAhead has the times of the last requests that were not ahead, the latest first.
+	notAhead [busy]time.Duration
+	// futureUntil is when the last point from the future ceases to count.
 	futureUntil time.Duration
-	// aheadInARow counts the witnesses against the date since the last request that was none.
-	aheadInARow int
-	// waiting is the points that have met a doubt, and unheard those of them that have met None.
+	// waiting is the points that have met a doubt, and unheard those of them that have met no witness.
 	waiting, unheard streak
-	// glanceEnds is the end of its own glance. After any intake's that has found it no witness, it waits for nextGlance.
-	glanceEnds, nextGlance time.Duration
+	// After any intake's glance that has found it no witness, it waits for nextGlance.
+	nextGlance time.Duration
 }
 
 // A streak is a run of events without a gap of longestGap.
@@ -88,67 +74,65 @@ func (j *Judge) Witness(oldest, newest, now time.Duration) {
 		j.requests.extend(now)
 		// One sender that stays a few minutes fast must not raise a doubt again and again.
 		if j.ahead.extend(now); j.ahead.length() < LongestWait {
-			j.aheadUntil = now + memory
-			j.aheadInARow++
+			for m := minuteOf(oldest); m <= minuteOf(newest); m++ {
+				j.seen.Ahead[m] = now + memory
+			}
 		}
 		return
 	}
-	j.aheadInARow = 0
+	j.seen.NotAhead = now + memory
+	copy(j.notAhead[1:], j.notAhead[:])
+	j.notAhead[0] = now
 	if newest < -maxAge && now >= j.futureUntil {
 		return // An old request says nothing of the date, unless it comes after later ones, and so from a second clock.
 	}
 	j.requests.extend(now)
-	j.currentUntil, j.nextGlance = now+memory, 0
-	if j.requests.length() >= memory || now < j.glanceEnds {
-		j.keptPaceUntil = now + memory
+	j.seen.Current, j.nextGlance = now+memory, 0
+	if j.requests.length() >= memory || now < j.seen.Glance {
+		j.seen.KeptPace = now + memory
 	}
-	if j.word(now) != Ahead {
+	if j.seen.word(now) != ahead {
 		j.waiting, j.unheard = streak{}, streak{}
 	}
 }
 
-// Word returns what this intake's requests say.
-func (j *Judge) Word(now time.Duration) Word {
+// minuteOf returns the place in Testimony.Ahead of a point that is so far ahead.
+func minuteOf(lead time.Duration) int { return min(int((lead-tolerance)/time.Minute), minutesAhead-1) }
+
+// Testimony returns what this intake has seen.
+func (j *Judge) Testimony() Testimony {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.word(now)
+	return j.seen
 }
 
-func (j *Judge) word(now time.Duration) Word {
-	switch {
-	case now < j.keptPaceUntil && j.aheadInARow < sweep:
-		return KeptPace
-	case now < j.glanceEnds:
-		return Glancing
-	case now < j.aheadUntil:
-		return Ahead
-	case now < j.currentUntil:
-		return Current
+// MustWait reports whether a request is to be sent again for its points from the future. others gives the joint
+// Testimony of the other intakes, and is not called by one that is busy with senders that keep pace.
+func (j *Judge) MustWait(now time.Duration, others func() Testimony) bool {
+	j.mu.Lock()
+	seen, isBusy := j.seen, now-j.notAhead[busy-1] < time.Second
+	j.mu.Unlock()
+	if seen.word(now) != keptPace || !isBusy {
+		seen = seen.Join(others())
 	}
-	return None
-}
-
-// MustWait reports whether a request is to be sent again for its points from the future. others gives the greatest
-// Word of the other intakes, and is called only if that could matter.
-func (j *Judge) MustWait(now time.Duration, others func() Word) bool {
-	word := j.Word(now)
-	if word != KeptPace {
-		word = max(word, others())
-	}
+	word := seen.word(now)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.requests.extend(now)
 	j.futureUntil = now + memory
-	if word != None || now < j.nextGlance {
+	if seen.showsSweep(now) {
+		j.seen.Swept = now + memory
+	}
+	if word != none || now < j.nextGlance {
 		j.unheard = streak{}
 	} else if j.unheard.extend(now); j.unheard.length() >= glance {
-		j.glanceEnds, word = now+glance, Glancing
+		j.seen.Glance, word = now+glance, glancing
 	}
 	switch word {
-	case Current, KeptPace:
+	case current, keptPace:
 		j.waiting = streak{}
 		return false
-	case Glancing:
+	case glancing:
 		j.nextGlance = now + LongestWait
 		return false
 	}

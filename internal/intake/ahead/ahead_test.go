@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type cluster struct {
 	random      *rand.Rand
 	nodes       []*Judge
 	now, slowBy time.Duration
+	ticks       time.Duration
 }
 
 func newCluster(seed uint64, sizes ...int) *cluster {
@@ -39,11 +41,22 @@ func (c *cluster) restart() {
 	}
 }
 
-func (c *cluster) greatestWord() (word Word) {
-	for _, j := range c.nodes {
-		word = max(word, j.Word(c.now))
-	}
-	return word
+// mustWait asks one intake.
+func (c *cluster) mustWait(j *Judge) bool {
+	return j.MustWait(c.tick(), func() (others Testimony) {
+		for _, other := range c.nodes {
+			if other != j {
+				others = others.Join(other.Testimony())
+			}
+		}
+		return others
+	})
+}
+
+// tick returns the time of a request, which is later than that of the one before.
+func (c *cluster) tick() time.Duration {
+	c.ticks++
+	return c.now + c.ticks
 }
 
 // upTo returns a random multiple of the interval.
@@ -87,8 +100,8 @@ func (c *cluster) send(q *queue) (done bool) {
 	j, ahead := c.nodes[c.random.IntN(len(c.nodes))], q.unsent[0].timestamp-(c.now-c.slowBy)
 	switch {
 	case ahead <= maxAhead:
-		j.Witness(ahead, ahead, c.now)
-	case j.MustWait(c.now, c.greatestWord):
+		j.Witness(ahead, ahead, c.tick())
+	case c.mustWait(j):
 		return false
 	default:
 		q.rejected++
@@ -163,16 +176,18 @@ func TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint(t *testing.T) {
 	}
 }
 
-// The node was not restarted, and its senders had kept pace with it.
-func TestABacklogThatRunsPastASuspendedNodeLosesNoPoint(t *testing.T) {
-	c, q := newCluster(0, 1), rightSender()
-	c.run(time.Hour, q)
-	c.slowBy = time.Hour
-	for at := c.now - c.slowBy; at < c.now; at += interval {
-		q.unsent = append(q.unsent, request{at})
+// The nodes were not restarted, and their senders had kept pace with them.
+func TestABacklogThatRunsPastSuspendedNodesLosesNoPoint(t *testing.T) {
+	for seed := range *seeds {
+		c, q := newCluster(seed, 1, 3, 10, 100), rightSender()
+		c.run(time.Hour, q)
+		c.slowBy = time.Hour
+		for at := c.now - c.slowBy; at < c.now; at += interval {
+			q.unsent = append(q.unsent, request{at})
+		}
+		c.run(LongestWait, q)
+		require.Zero(t, q.rejected, "seed %d: %d nodes", seed, len(c.nodes))
 	}
-	c.run(LongestWait, q)
-	require.Zero(t, q.rejected)
 }
 
 // A relay whose first agent is fast has sent the same until the glance, and must not stand for ever. So this is a limit.
@@ -199,16 +214,17 @@ func TestASenderThatSharesASlowClockIsBelieved(t *testing.T) {
 	require.Equal(t, 4, right.rejected)
 }
 
-// One sender is five minutes fast, and its bursts fall between the right sender's requests and those from the future.
+// A relay's agents are fast by every number of minutes, and its bursts fall between the right sender's requests and those
+// from the future.
 func TestBurstsThatAreAheadDoNotKeepUpADoubtForEver(t *testing.T) {
 	c, bursts, fast := newCluster(0, 1), &queue{}, &queue{fastBy: []time.Duration{24 * time.Hour}}
-	for range 2 * sweep {
-		bursts.fastBy = append(bursts.fastBy, 5*time.Minute)
+	for by := tolerance + interval; by < maxAhead; by += 2 * interval {
+		bursts.fastBy = append(bursts.fastBy, by)
 	}
 	c.run(LongestWait+interval, rightSender(), fast, bursts)
 	for range 100 {
 		c.run(interval, rightSender(), bursts)
-		require.False(t, c.nodes[0].MustWait(c.now, c.greatestWord))
+		require.False(t, c.mustWait(c.nodes[0]))
 	}
 }
 
@@ -228,5 +244,43 @@ func TestALongBacklogIsNoWitnessBeforeItReachesTheDate(t *testing.T) {
 		}
 		c.run(10*time.Minute, q)
 		require.Zero(t, q.rejected, "seed %d", seed)
+	}
+}
+
+func TestABusyIntakeAsksNobody(t *testing.T) {
+	c := newCluster(0, 1)
+	c.run(memory+interval+step, &queue{fastBy: make([]time.Duration, busy)})
+	require.False(t, c.nodes[0].MustWait(c.tick()-step, func() Testimony { panic("it asks") }))
+}
+
+// The neighbour's bursts fall between the right sender's requests and the relay's.
+func TestANeighbourThatIsSomeMinutesFastStopsNoRelay(t *testing.T) {
+	for seed := range *seeds {
+		c := newCluster(seed, 1, 3, 10)
+		right, relay := &queue{fastBy: make([]time.Duration, len(c.nodes))}, &queue{fastBy: []time.Duration{0, 24 * time.Hour}}
+		neighbour := &queue{fastBy: slices.Repeat([]time.Duration{c.upTo(maxAhead)}, 100)}
+		c.run(2*memory, right, neighbour)
+		for range 40 {
+			c.run(interval, right, neighbour, relay)
+			require.Empty(t, relay.unsent, "seed %d, at %v", seed, c.now)
+		}
+	}
+}
+
+// The second sender's backlog passes the nodes' time while the first keeps trying.
+func TestALateBacklogCostsTheSendersThatWaitNoPoint(t *testing.T) {
+	for seed := range *seeds {
+		c, first, late := newCluster(seed, 1, 3, 10), rightSender(), rightSender()
+		c.run(c.upTo(4*memory), first) // The nodes may have been running.
+		c.slowBy = time.Hour
+		for at := c.now - c.slowBy; at < c.now; at += interval {
+			first.unsent, late.unsent = append(first.unsent, request{at}), append(late.unsent, request{at})
+		}
+		c.run(interval+c.upTo(20*time.Minute), first)
+		for c.send(late) {
+			late.unsent = late.unsent[1:]
+			c.send(first)
+			require.Zero(t, first.rejected+late.rejected, "seed %d: %d nodes", seed, len(c.nodes))
+		}
 	}
 }
