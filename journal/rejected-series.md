@@ -17,6 +17,8 @@ We reasoned about four places for the knowledge, and built the last.
 
 **It marks too much** by up to a minute before and ten after, by whole metrics, and by all that a reading group records. **It marks too little** on a node whose copy of the catalog is behind, and until an upgrade is finalized. A recording rule that is added meanwhile is marked from the next renewal.
 
+Second reading: agreed that a missing mark is no wrong answer. The answer has every acknowledged point, the tenant chose the rejection, and the sender got 400. The mark could be made exact as retention's is, by a version in the probe, but each tenant's rejection would then make every lagging node's reads wait for the catalog. This is from reading the code.
+
 ## `ALERTS` of a full tenant
 
 They stopped at 90% of `max_series`, so that a flood of alerts could not get a sender stuck. Simply raising that would bring the stuck sender back. So a group whose `ALERTS` are at most a 20th of the limit may go over it, half as far as recorded series may, and a larger one stops as before.

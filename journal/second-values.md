@@ -82,5 +82,5 @@ These are the author's doubts. They come from reasoning, unless a run is named.
 - A retry costs the leader about 1.3 µs for each point. A large second import searches all the tenant's series for each batch, which was not measured. `evictedMaxT` is one for each shard, so evicted points with future dates make all its writes read back.
 - Reading back is limited for each tenant, and not for each node. Its memory, up to 32 MiB and a copy of the head's stream, is in no budget. Nothing ran with 30,000 tenants, and no flood of large requests on a large node.
 - No test restores a backup of version 8 and checks that the two label settings stay off. None covers `import --label NAME=`, or the skipping of blocks that are not local.
-- Two versions of one library share a scope's name, and get 400.
+- Two versions of one library shared a scope's name, which was [Y640](bugs/y640-two-versions-of-one-library.md).
 - Each stored MiB of exemplars still costs a retry two round trips (D37).

@@ -28,7 +28,7 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 	if b.IsDated() {
 		in.date.judge.Witness(time.UnixMilli(b.Oldest).Sub(now), time.UnixMilli(b.Newest).Sub(now), mono)
 	}
-	if b.Future() == 0 || !in.date.judge.MustWait(mono, in.date.askOthers) {
+	if b.Future() == 0 || !in.date.judge.MustWait(in.date.askOthers(), in.clock.Mono()) {
 		return nil
 	}
 	return limits.Refuse(limits.ClockAhead, 10*time.Second,
@@ -69,7 +69,7 @@ func (d *dateWitnesses) askOthers() ahead.Testimony {
 	answers := make([]ahead.Testimony, len(intakes))
 	var calls sync.WaitGroup
 	for i, id := range intakes {
-		if id != d.cfg.Network.Self() {
+		if id != d.cfg.Network.Self() && d.cfg.Network.Reachable(id) {
 			calls.Go(func() {
 				if seen, err := rpc.CallJSON[ahead.Testimony](ctx, d.cfg.Network, id, rpc.Control, methodDate, struct{}{}); err == nil {
 					answers[i] = seen.Shift(d.cfg.Clock.Mono())

@@ -108,7 +108,6 @@ func TestAFastAgentHoldsItsTenantOnlyBetweenTheRequestsOfARareSender(t *testing.
 				worst = max(worst, time.Since(time.UnixMilli(c.mark(team))))
 			}
 		}
-		t.Log(worst)
-		require.Less(t, worst, 2*every)
+		require.Less(t, worst, every)
 	})
 }

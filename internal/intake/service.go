@@ -52,6 +52,7 @@ const (
 type Network interface {
 	forward.Network
 	rpc.Caller
+	Reachable(id rpc.NodeID) bool
 }
 
 // Config configures a Service.

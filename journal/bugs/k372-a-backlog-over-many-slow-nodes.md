@@ -12,12 +12,12 @@ Each node [judged a sender by itself](../running-time.md#the-future-ask-the-send
 
 ## The fix
 
-An intake [asks the others](../judging-the-date.md) before it rejects a point, unless senders have kept pace with its date.
+An intake [asks the others](../judging-the-date.md) before it rejects a point.
 
 ## The tests
 
 `TestABacklogThatIsSpreadOverSlowNodesLosesNoPoint` was the marked test. `TestAnIntakeJudgesTheDateByTheOthersSenders` has real processes.
 
-## What is left
+## What failed first
 
-Nodes that are all suspended, and not restarted, had senders that kept pace a moment ago by their clocks. Each then needs to see eight of the backlog's requests, as [the limits](../judging-the-date.md#what-cannot-be-told-apart) say.
+Nodes that are all suspended, and not restarted, had senders that kept pace a moment ago by their clocks. Each had to see eight of the backlog's requests by itself. In 300 histories, three nodes rejected good points in 109, and ten in all. The intakes now [join what they have seen](../judging-the-date.md#the-second-reading), and `TestABacklogThatRunsPastSuspendedNodesLosesNoPoint` has up to 100 of them.

@@ -57,6 +57,11 @@ These are 8,192 histograms from 64 pods, sent twice to a single node with 8 part
 
 The price is the second reading, and a commit for each part even if its series are known. A request that runs out of its nine seconds gets 503, and its retry finds the earlier parts' series known. A request's labels are still bounded, at 1 GiB, since a body of 32 MiB could otherwise keep a core busy for hours. That is 7 KB for each series of such a batch. The check that one request does not mix up a pair's halves sees one part at a time.
 
+## How it was attacked
+
+A second reader sent 16 full batches of delta histograms with exemplars through a real Collector and HAProxy, to three nodes of 1 or 1.5 GiB. While a request was between its parts they killed its node, killed another, paused another for 11 s, cut the connection, and resharded the tenant, once with a cut too. Other batches met `max_series` and `max_points_per_second`.
+After each fault the counts, buckets and sums were exact, and every exemplar was there until `exemplar_bytes` was full. No second reading was left running, and no node passed 531 MiB. The runs took 90 s each, so a slow leak would not have shown.
+
 ## The tests
 
 `TestPartsHoldWhatTheWholeRequestWould` cuts random requests of three formats at random places, and compares them with the uncut ones. `internal/intake/parts_test.go` has a failure between parts, and a limit on series.

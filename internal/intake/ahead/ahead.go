@@ -25,8 +25,6 @@ const (
 	// A point can be stored for so many minutes beyond the tolerance. A backlog that runs past a clock which has stood
 	// still is seen in at least sweep of them, and a sender that is merely fast in one or two.
 	minutesAhead, sweep = 8, 6
-	// An intake that gets so many requests in a second would see a backlog run past by itself.
-	busy = 8
 	// glance is how long a cluster without witnesses waits for some, and then how long it is glancing.
 	glance = time.Minute
 	// longestGap allows for a sender's backoff, and for an intake that gets few of the requests.
@@ -40,8 +38,6 @@ type Judge struct {
 	seen Testimony
 	// requests is all that it is told of, and ahead the witnesses against the date.
 	requests, ahead streak
-	// notAhead has the times of the last requests that were not ahead, the latest first.
-	notAhead [busy]time.Duration
 	// futureUntil is when the last point from the future ceases to count.
 	futureUntil time.Duration
 	// waiting is the points that have met a doubt, and unheard those of them that have met no witness.
@@ -81,8 +77,6 @@ func (j *Judge) Witness(oldest, newest, now time.Duration) {
 		return
 	}
 	j.seen.NotAhead = now + memory
-	copy(j.notAhead[1:], j.notAhead[:])
-	j.notAhead[0] = now
 	if newest < -maxAge && now >= j.futureUntil {
 		return // An old request says nothing of the date, unless it comes after later ones, and so from a second clock.
 	}
@@ -106,18 +100,13 @@ func (j *Judge) Testimony() Testimony {
 	return j.seen
 }
 
-// MustWait reports whether a request is to be sent again for its points from the future. others gives the joint
-// Testimony of the other intakes, and is not called by one that is busy with senders that keep pace.
-func (j *Judge) MustWait(now time.Duration, others func() Testimony) bool {
-	j.mu.Lock()
-	seen, isBusy := j.seen, now-j.notAhead[busy-1] < time.Second
-	j.mu.Unlock()
-	if seen.word(now) != keptPace || !isBusy {
-		seen = seen.Join(others())
-	}
-	word := seen.word(now)
+// MustWait reports whether a request is to be sent again for its points from the future. others is the joint Testimony
+// of the other intakes.
+func (j *Judge) MustWait(others Testimony, now time.Duration) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	seen := j.seen.Join(others)
+	word := seen.word(now)
 	j.requests.extend(now)
 	j.futureUntil = now + memory
 	if seen.showsSweep(now) {

@@ -43,14 +43,13 @@ func (c *cluster) restart() {
 
 // mustWait asks one intake.
 func (c *cluster) mustWait(j *Judge) bool {
-	return j.MustWait(c.tick(), func() (others Testimony) {
-		for _, other := range c.nodes {
-			if other != j {
-				others = others.Join(other.Testimony())
-			}
+	var others Testimony
+	for _, other := range c.nodes {
+		if other != j {
+			others = others.Join(other.Testimony())
 		}
-		return others
-	})
+	}
+	return j.MustWait(others, c.tick())
 }
 
 // tick returns the time of a request, which is later than that of the one before.
@@ -245,12 +244,6 @@ func TestALongBacklogIsNoWitnessBeforeItReachesTheDate(t *testing.T) {
 		c.run(10*time.Minute, q)
 		require.Zero(t, q.rejected, "seed %d", seed)
 	}
-}
-
-func TestABusyIntakeAsksNobody(t *testing.T) {
-	c := newCluster(0, 1)
-	c.run(memory+interval+step, &queue{fastBy: make([]time.Duration, busy)})
-	require.False(t, c.nodes[0].MustWait(c.tick()-step, func() Testimony { panic("it asks") }))
 }
 
 // The neighbour's bursts fall between the right sender's requests and the relay's.

@@ -20,29 +20,23 @@ type Testimony struct {
 	Glance time.Duration
 }
 
-func (t *Testimony) times() []*time.Duration {
-	times := []*time.Duration{&t.Current, &t.KeptPace, &t.NotAhead, &t.Swept, &t.Glance}
-	for m := range t.Ahead {
-		times = append(times, &t.Ahead[m])
-	}
-	return times
-}
-
 // Join returns the testimony of both, which must be by one clock.
 func (t Testimony) Join(other Testimony) Testimony {
-	theirs := other.times()
-	for i, ours := range t.times() {
-		*ours = max(*ours, *theirs[i])
+	for m, until := range other.Ahead {
+		t.Ahead[m] = max(t.Ahead[m], until)
 	}
-	return t
+	return Testimony{
+		Current: max(t.Current, other.Current), KeptPace: max(t.KeptPace, other.KeptPace), Ahead: t.Ahead,
+		NotAhead: max(t.NotAhead, other.NotAhead), Swept: max(t.Swept, other.Swept), Glance: max(t.Glance, other.Glance),
+	}
 }
 
 // Shift returns the testimony by a clock that shows so much more.
 func (t Testimony) Shift(by time.Duration) Testimony {
-	for _, at := range t.times() {
-		*at += by
+	for m := range t.Ahead {
+		t.Ahead[m] += by
 	}
-	return t
+	return Testimony{t.Current + by, t.KeptPace + by, t.Ahead, t.NotAhead + by, t.Swept + by, t.Glance + by}
 }
 
 // A word sums up a Testimony.

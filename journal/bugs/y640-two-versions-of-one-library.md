@@ -1,0 +1,19 @@
+# Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter
+
+Area: Queries, the UI and the commands
+
+## How it showed
+
+We had written that such versions get 400. That needs two values in one millisecond. On a real node, two counters that were stamped a millisecond apart got 200, and their rate was 10,071 for a true 10.1. Two equal ones got 200 too, and counted half.
+
+## The fix
+
+Where one resource has a scope's name in several versions, each gets `otel_scope_version`. Both rates are now exact. `testdata/formats/otlp` in `internal/intake/decode` has the test.
+
+## What is left
+
+A series' name now depends on its request, which [we had avoided](../second-values.md#labels-that-keep-series-apart). But only series that were being mixed up, and the others of their scope, are renamed. A request that has one version alone, as when a Collector splits a batch, is stored without the label.
+
+Such a request is the same bytes as one after an upgrade of the library, and there the series must go on. Labelling every version would serve the first history. In the second it would rename all of a Collector's series at each of its upgrades, which doubles their sums for five minutes and pages their absence. So we propose the rest as a limit.
+
+Second reading: pending.
