@@ -31,6 +31,7 @@
 - [Where dashboards live, and whose format they have](dashboards.md)
 - [How to delete from files that never change?](deleting.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
 - [Even nodes from the start](even-nodes.md)
 - [A graph and a rule get the same bits](exact-answers.md)
@@ -95,6 +96,7 @@
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
