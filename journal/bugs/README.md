@@ -460,6 +460,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K371: a fast agent's batch can stop a relay, whose hosts then page](k371-a-fast-agent-heads-a-relays-queue.md)
 - [K372: slow nodes reject a backlog that is spread over many of them](k372-a-backlog-over-many-slow-nodes.md)
 - [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
+- [K503: a late backlog vouched for a slow clock, and other senders lost points](k503-a-late-backlog-vouches-for-a-slow-clock.md)
+- [K504: a neighbour that was five minutes fast stopped a relay for an hour](k504-a-fast-neighbour-stops-a-relay.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 
@@ -561,6 +563,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
 - [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
 - [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
+- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter](y640-two-versions-of-one-library.md)
 
 ## Checking the fixes
 
