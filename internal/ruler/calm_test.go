@@ -30,29 +30,44 @@ func TestAnEarlyPassIsRepeatedOnlyOnceItsTenantIsWritten(t *testing.T) {
 	})
 }
 
+// The node has no time to spare, and hundreds of early passes or old windows wait for it.
 func TestWorkThatWaitsForSpareTimeHoldsUpNoCurrentWindow(t *testing.T) {
-	for _, held := range []bool{true, false} {
+	for _, trouble := range []string{"sender", "agents"} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
 			w.send(`load{host="a"} 0-125=1 125-1000=9`)
-			const groups = 2 * maxRunningPerTenant
-			for i := range groups {
-				w.load(fmt.Sprintf(`{name: g%d, interval: 10s, rules: [{alert: Old%[1]d, expr: load > 5}]}`, i), 0)
+			for i := range 4 * maxRunningPerTenant {
+				w.load(fmt.Sprintf(`{name: g%d, interval: 2m, rules: [{alert: Old, expr: load > 50}]}`, i), 0)
 			}
 			require.Empty(t, w.runTo(100))
 			w.fail("spare time", true)
-			trouble := map[bool]string{true: "sender", false: "agents"}[held]
 			w.fail(trouble, true)
-			require.Empty(t, w.runTo(150))
+			w.runTo(350)
 			w.fail(trouble, false)
-			w.runTo(155)
-			w.load(`{name: new, interval: 10s, rules: [{alert: New, expr: load > 5}]}`, 0)
-			assert.Regexp(t, `^a: New{host="a"} fires from 1[56]\ds\n$`, w.runTo(190))
-
-			w.fail("spare time", false)
-			assert.Equal(t, groups, strings.Count(w.runTo(200), "fires"))
+			w.runTo(352)
+			w.load(`{name: new, interval: 5s, rules: [{alert: New, expr: load > 5}]}`, 0)
+			assert.Contains(t, w.runTo(375), `New{host="a"} fires`)
 		})
 	}
+}
+
+func TestGroupsCatchUpInTheirUsualRhythmWithoutSpareTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-125=1 125-1000=9`)
+		const groups = 4 * maxRunningPerTenant
+		for i := range groups {
+			w.load(fmt.Sprintf(`{name: g%d, interval: 30s, rules: [{alert: Old%[1]d, expr: load > 5}]}`, i), 0)
+		}
+		require.Empty(t, w.runTo(100))
+		w.fail("spare time", true)
+		w.fail("agents", true)
+		require.Empty(t, w.runTo(200))
+		w.fail("agents", false)
+		early := strings.Count(w.runTo(215), "fires")
+		assert.InDelta(t, groups/2, early, groups/4, "paced")
+		assert.Equal(t, groups, early+strings.Count(w.runTo(233+maxUnadmitted), "fires"), "but within an interval, or the guarantee's time for those that had begun to wait")
+	})
 }
 
 func TestALeaderThatReturnsParsesOnlyWhatHasChanged(t *testing.T) {

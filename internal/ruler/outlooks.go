@@ -59,11 +59,8 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	if passing := first(l.ready[early]); passing != nil && (j == nil || passing.Before(j)) {
 		j = passing
 	}
-	stale := now-l.askedAt >= outlookEvery
-	if stale {
-		j = cmp.Or(first(l.ready[old]), j)
-	}
-	j = cmp.Or(catchingUp, j)
+	behind := first(l.ready[old])
+	j = cmp.Or(catchingUp, j, behind)
 	if j == nil || l.asking {
 		return false
 	}
@@ -77,11 +74,17 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 		return false
 	}
 	l.known, l.lookedAt = t, clock
-	if clock-t.Settings.Lateness().Milliseconds() <= j.due {
+	switch limit := clock - t.Settings.Lateness().Milliseconds(); {
+	case behind != nil && moved && limit > l.nextTurn:
+		return true
+	case limit <= j.due:
 		return l.mayMissOutage(j.owner, t)
-	}
-	if stale || catchingUp != nil {
-		return stale || moved
+	case now-l.askedAt >= outlookEvery:
+		return true
+	case j == catchingUp:
+		return moved
+	case j == behind:
+		return false
 	}
 	own := j.owner.Outlook(t)
 	l.outages = l.outages.with(own.OwnFailures())

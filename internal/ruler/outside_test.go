@@ -105,8 +105,10 @@ func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	return nil
 }
 
+// AdmitRules gives the later classes only their guarantee while there is no spare time.
 func (w *world) AdmitRules(ctx context.Context, _ string, class scheduler.Class) (func(), error) {
-	for class > scheduler.Dashboard && w.fails("spare time") && clock.Sleep(ctx, time.Second) {
+	if class > scheduler.Dashboard && w.fails("spare time") {
+		clock.Sleep(ctx, w.guarantee.Reserve().Delay())
 	}
 	return func() {}, ctx.Err()
 }

@@ -33,6 +33,10 @@ type job struct {
 	due int64
 	// tier is that of its last or next step.
 	tier tier
+	// turnAt is the limit of the outlook at which it has its next turn among the current windows, if it is still old then.
+	// hasTurn says that it has been made ready for that. See catching_up.go.
+	turnAt, lastTurn int64
+	hasTurn          bool
 	// heap is the one that the job is in, or nil, and index its position there.
 	heap    *jobHeap
 	index   int
@@ -87,6 +91,8 @@ type tenantQueue struct {
 	catchingUp          *job
 	askedAt, advancedAt time.Duration
 	asking, unreachable bool
+	// nextTurn is no later than the turnAt of any job that is ready in the old tier.
+	nextTurn int64
 }
 
 func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
@@ -104,6 +110,7 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 			l.enqueue(j, j.due)
 		}
 	}
+	l.giveTurns()
 	l.wakeEarly(now)
 	l.wakeToLogOutages(now)
 }
@@ -155,7 +162,10 @@ func (l *tenantQueue) enqueue(j *job, due int64) {
 }
 
 func (l *tenantQueue) makeReady(j *job, t tier) {
-	j.tier, j.heap = t, &l.ready[t]
+	if t == old {
+		l.planTurn(j)
+	}
+	j.tier, j.heap, j.hasTurn = t, &l.ready[t], false
 	heap.Push(j.heap, j)
 }
 

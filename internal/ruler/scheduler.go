@@ -23,7 +23,7 @@ const (
 	maxRunningPerTenant = 32
 	// maxUnadmitted bounds those of a later tier that have yet to be admitted. The rest wait in their queues, where
 	// their outlooks stay fresh and the watermark may spare them an early pass.
-	maxUnadmitted = 32
+	maxUnadmitted = 16
 
 	firstRetry  = 100 * time.Millisecond
 	lastRetry   = 2 * time.Second
@@ -295,10 +295,13 @@ func (s *Scheduler) dispatch(ctx context.Context) {
 func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l := j.queue
 	l.remove(j)
+	if previous != nil {
+		j.tier, j.hasTurn = previous.tier, previous.hasTurn
+	}
 	l.running[j.tier]++
 	s.running[j.tier]++
 	st := &step{
-		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier,
+		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier, hasTurn: j.hasTurn,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
 	if !s.cfg.writesV8() { // Until then, nothing says which series came by OTLP.

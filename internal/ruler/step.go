@@ -85,6 +85,8 @@ type step struct {
 	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
 	tier, yieldsTo tier
 	admitted       bool
+	// hasTurn says that whatever the step finds to do counts as current.
+	hasTurn bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
 	streak streak
 
@@ -193,6 +195,7 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 // neededTier returns the tier of the group's next evaluation.
 func (s *step) neededTier(state *rulestate.Group) tier {
 	switch due := s.due(state); {
+	case s.hasTurn:
 	case due < s.outlook.Tenant:
 		return tierOf(due, s.work.group, &s.outlook)
 	case due < s.outlook.Limit && s.outlook.Held():
@@ -203,6 +206,9 @@ func (s *step) neededTier(state *rulestate.Group) tier {
 
 func (s *step) admit(ctx context.Context, class scheduler.Class) (leave func(), err error) {
 	defer s.noteAdmitted()
+	if s.hasTurn {
+		class = scheduler.CurrentWindow
+	}
 	return s.cfg.Engine.AdmitRules(ctx, s.tenantID, class)
 }
 

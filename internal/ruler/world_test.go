@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
@@ -80,6 +81,8 @@ type world struct {
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
 
+	guarantee *rate.Limiter
+
 	database
 	alertmanagers
 }
@@ -103,7 +106,7 @@ func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(
 
 func newWorld(t *testing.T, destinations ...string) *world {
 	w := &world{
-		t: t, epoch: time.Now().UnixMilli(), failing: map[string]bool{},
+		t: t, epoch: time.Now().UnixMilli(), failing: map[string]bool{}, guarantee: rate.NewLimiter(1, 1),
 		tenant: tenant.New("acme", tenant.Defaults(), 1, partitions),
 	}
 	w.database.init()

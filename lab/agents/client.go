@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,6 +32,9 @@ type ClientConfig struct {
 	URLs []string
 	// Connections bounds those open to all the nodes together. The default is as many as the process can bear.
 	Connections int
+	// Front, unless it is empty, is the host that the senders write to. Their requests then say so, and each whose it
+	// is, as if a load balancer had passed them on. Without it, a node can tell that it was written to directly.
+	Front string
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
 	// Transport replaces the network. A request then counts as Sent once it reports WroteHeaders.
@@ -190,6 +195,11 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 		"X-Prometheus-Remote-Write-Version": {"0.1.0"},
 		"X-Scope-Orgid":                     {r.Tenant.ID},
 		"User-Agent":                        {r.Agent},
+	}
+	if c.cfg.Front != "" {
+		sender := crc32.ChecksumIEEE([]byte(r.Agent))
+		req.Header.Set("X-Forwarded-Host", c.cfg.Front)
+		req.Header.Set("X-Forwarded-For", netip.AddrFrom4([4]byte{10, byte(sender >> 16), byte(sender >> 8), byte(sender)}).String())
 	}
 	maps.Copy(req.Header, r.Header)
 	req.URL.Path = cmp.Or(r.Path, req.URL.Path)

@@ -158,7 +158,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.nodes, "nodes", 6, "nodes to start")
 	f.IntVar(&o.intakes, "intakes", 0, "how many of the first nodes take the writes and the dashboards (default all)")
 	f.IntVar(&o.zones, "zones", 0, "divide them into so many zones, in order (default 3 if a scenario loses one)")
-	f.BoolVar(&o.probes, "probes", false, "give them the agents' load balancer as --external-url (default true with the scenario rolling)")
+	f.BoolVar(&o.probes, "probes", false, "put them behind a load balancer, which they have as --external-url (default true with zone, surge and rolling)")
 	f.StringVar(&o.binary, "binary", "", "the tidemark program that they run (default: the one beside this program)")
 	f.StringVar(&o.data, "data", "", "where to keep their data during the run (default the temporary folder)")
 	f.IntVar(&o.port, "port", 0, "their first port (default any free ones)")
@@ -194,11 +194,12 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
 	}
-	if !flags.Changed("zones") && (slices.Contains(o.scenarios, "zone") || slices.Contains(o.scenarios, "surge")) {
+	losesZone := slices.Contains(o.scenarios, "zone") || slices.Contains(o.scenarios, "surge")
+	if !flags.Changed("zones") && losesZone {
 		o.zones = defaultZones
 	}
 	if !flags.Changed("probes") {
-		o.probes = slices.Contains(o.scenarios, "rolling")
+		o.probes = losesZone || slices.Contains(o.scenarios, "rolling")
 	}
 	if !flags.Changed("warmup") {
 		o.warmup = 10 * time.Second

@@ -33,7 +33,8 @@ type run struct {
 	meter   *meter
 	past    *past // nil without --history
 
-	origin  int64 // the oldest timestamp that is sent
+	front   string // the host of the load balancer, with --probes
+	origin  int64  // the oldest timestamp that is sent
 	agents  *agents.Agents
 	live    atomic.Bool // agents is set
 	points  atomic.Int64
@@ -63,6 +64,9 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	if err != nil {
 		return nil, err
 	}
+	if o.probes {
+		r.front = listener.Addr().String()
+	}
 	door, routes := newFrontDoor(), http.NewServeMux()
 	routes.Handle("/", r.pager)
 	routes.Handle("/-/ready", door)
@@ -77,7 +81,7 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer func() { r.servers.stop(log, err == nil && rep.failure() == nil) }()
 	r.system = newSystem(o, r.servers.urls())
 	defer r.system.http.CloseIdleConnections()
-	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token, UnderWay: o.writers})
+	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Front: r.front, Token: o.token, UnderWay: o.writers})
 	defer r.client.Close()
 	ready := r.servers.readyURLs()
 	door.pick.Store(new(func() (string, bool) { return ready[r.client.Pick()], !r.client.InOutage() }))
