@@ -296,7 +296,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l := j.queue
 	l.remove(j)
 	if previous != nil {
-		j.tier, j.hasTurn = previous.tier, previous.hasTurn
+		j.tier, j.hasTurn = previous.tier, true // Most of a streak's work was admitted with its first step.
 	}
 	l.running[j.tier]++
 	s.running[j.tier]++
