@@ -1,0 +1,5 @@
+# Trouble makes less work
+
+Area: Tenants, strangers and overload
+
+To come.
