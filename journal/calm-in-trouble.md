@@ -2,4 +2,88 @@
 
 Area: Tenants, strangers and overload
 
-To come.
+**Problem.** A cluster in trouble did more work than one in health. With the load balancer down, four nodes evaluated 3,383 rules a second early, where 1,500 come due, and used as much processor time with no writes as with all.
+One slow node set off over 1,200 elections in 65 groups, and each new leader parsed its rules again. With 30,000 tenants, a change of `_default` could stop the cluster for good.
+[The admission controller](admission.md) decides what goes first. This page is about not asking for the work at all.
+
+**Invariants.**
+
+- An early pass is repeated only if it could find something new.
+- A group that is behind waits no longer for its turn than a healthy one would.
+- A leader moves for processor time only to a node that has some to spare.
+
+*The large load* is `tidemark-lab bench --tenants 30000 --rules 400000 --qps 10 --fill 2m --range 2m` on six nodes. *The half load* has 15,000 tenants and 200,000 rules.
+Unless a row says otherwise, the runs shared a machine with other work, on which the same steady phase took 1.1 cores once and 1.6 the next time. So trust the counts, and not the latencies.
+
+## A change of `_default`
+
+We started the large load on d4e525f4 to profile it in health, and it never got there. On six cores it collapsed at the benchmark's change of `_default`, and each node logged three to nine pauses of its intake.
+We had put that down to one long hold of the catalog's lock. But 90 s later a fifth of a node was still in `configureTemplate`. The change took longer than the 1.5 s after which an attempt is sent again, so it was applied over and over, twice on each node.
+
+| Choice | Verdict |
+|---|---|
+| Working a tenant's settings out when it is first read | Not built. It costs nothing, but `Revision` must change exactly when the settings do, and every reader would have to write. |
+| **Copying only the named settings, to the tenants that do not override them** | Kept. `BenchmarkChangeOfTheTemplate` fell from 387 ms and 123 MB to 62 ms and 23 MB. A repeated change replaces no tenant. |
+| **Doing that beside the copy, and swapping it in** | Kept. Writes now wait for none of the 62 ms. |
+
+The oracle is a copy built from the snapshot, which decodes everything anew.
+
+## Early passes
+
+A rule that found a series awaited looked again every 3 s. Three things can change what it finds: a write, a change in the tenant's troubles, and time, since some gaps are given up a horizon after they closed.
+
+| How to know that nothing has changed | Verdict |
+|---|---|
+| Looking less often | Not built. Pages would come later. |
+| A query that only lists the lagging series | Not built. It is exact, but by the profile that listing is half of a pass on the nodes, and the calls remain. |
+| Asking whether those very series were written | Not built. It needs another call, and the halves of a pair have other IDs than the series that a rule sees. |
+| Only late writes count | Wrong. A point that is on time ends a wait that is only for silent series. |
+| **One number for the tenant's writes, in its outlook** | Kept. The node that reads a series also says whether it `Stays`, by asking the same function again with the clock far ahead. So the ruler knows none of the watermark's rules. |
+
+With the load balancer down, early evaluations fell from 3,383 a second to 1,500: one for each window. While the senders caught up they peaked at 2,200.
+A large tenant is written all the time, and a pair never `Stays`, so those retry as before. A random test checks `Stays` against `Outlook.Series`, and the simulations run with the real number.
+
+## Outlooks and `/metrics`
+
+Each node asked for the outlook of every held tenant once a second, which is eight readings, and read its own watermark five times a second. That was 11 to 16% of a node. A tenant's outlook is never further on than one partition's,
+so now the owner's is read once a second, and the others only if that shows work, or after 10 s. With all 15,000 tenants of the half load held, outlooks took 5% of a node.
+
+**A mistake.** The first version paged falsely in `TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged`. The ruler learns of outages from the outlooks that it happens to see, and now missed the end of one. It takes them from the owner's own outlook too.
+
+`/metrics` still looks at every tenant, but only in the partitions that the node leads, and one survey serves all scrapes for 50 times as long as it took. Scraped every 5 s with all tenants held, it took 0.6% of a node. Frequent scrapes had taken up to 30%.
+
+## Catching up
+
+With the controller, all 512 of the ruler's places filled with early passes that waited for admission, and no current window could even ask. So current windows, early passes and old windows each have their own places,
+and only 16 of the later two wait for admission at once. The rest stay in their queues, where the watermark may spare them the pass.
+
+After a hold *every* window is old, and a busy node admits those about one at a time. Meanwhile no early pass runs, so the lowest class held every page.
+
+| Choice | Verdict |
+|---|---|
+| Early passes go on while a group waits | Not built. One costs about as much as catching up, and decides a quarter of the benchmark's rules. |
+| A short backlog counts as current | Not built. That is the old rush, now ahead of dashboards. |
+| **A group that is still behind gets the turn of its next window** | Kept. Groups' phases are spread over their interval, so the work is too. In the test, with one old window admitted a second, 128 groups catch up within an interval and 16 s. |
+
+At first each window of a batch asked for admission again, though its results had been read. The test showed that, and now only the first does.
+
+A node keeps the parsed groups of a partition for ten minutes after it has ceased to lead. That helps only when leadership returns. A node that has restarted still parses all its groups at once, which was 17% of its next 18 s.
+
+## Leaders
+
+A node whose ticks were late handed over all its groups at once, and got them all back a minute later. A starved node also has long round trips, so it fled by the rule for slow links too, which asked nothing of the successor's load.
+These are elections on simulated time, with six nodes:
+
+| | Before | Now |
+|---|---|---|
+| Five nodes are busy, and each is starved in turn, for two minutes (96 groups) | 336 | 0 |
+| One node keeps up with 16 of its 32 groups: the second three minutes | 192, and it leads none or all | 0, and it leads 26 |
+
+We did not give the balancer a cluster-wide budget. Each node already hears its peers' health, and needs no catalog for that. Replicas are still placed without regard to a node's size, and nothing steers writes away from a slow node.
+
+## The benchmark
+
+The first rolling restart held every tenant from its first stop, although no probe failed. The benchmark's agents chose a node for each request and wrote straight to it, so each node was a *source*, and fell silent when it stopped.
+With `--probes` their requests now look as a load balancer's do. Senders that really balance by themselves are still held by a rolling restart: 125 s in that run.
+
+With as many tenants as hosts, no service has two hosts, so no incident is cued and no page is checked. The large load needs `--scale 0.4` or more.
