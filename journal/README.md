@@ -47,6 +47,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What does a small rule cost?](cost-of-a-rule.md) | A group is one query, and windows keep time with the writes | Even spreading (before 09f37dc); reading without a probe |
 | [And when a node fails, or 400,000 are loaded?](rules-after-a-failure.md) | One batch for early and missed windows; flows in the catalog | A query for each rule or window (before 215c2ab); parsing every group on every node |
 | [Which alerts can fire while series are awaited?](alerts-that-no-late-point-can-undo.md) | Those in breach on the complete series, if more series could not undo that | A list of shapes, judged on the points that have come |
+| [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md) | Holding the page in the log, and reporting it | Taking the alert out of the result |
+| [Which known limits of pages are faults?](what-is-left-of-pages.md) | Four were, and are mended | |
 | [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md) | One notice for each set of the rules' labels | One for each group, or for each source |
 
 ## Never lose a point

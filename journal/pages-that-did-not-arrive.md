@@ -41,7 +41,7 @@ Our first version then sent `[FIRING:101]` for 5,000 alerts, which is a wrong an
 
 ## What is left
 
-vmalert's fields of a single rule, `debug` and `update_entries_limit`, are still refused by name. An outside Alertmanager's `Retry-After` is not read.
+vmalert's fields of a single rule, `debug` and `update_entries_limit`, were at first still refused, and are now ignored. An outside Alertmanager's `Retry-After` is now honoured for a minute at most, but not for Tidemark's own notices or a post through another node.
 
 ## How it was attacked
 

@@ -81,7 +81,7 @@ func (s ruleSet) read(path string) error {
 	for first := true; ; first = false {
 		var document ruleFile
 		var located ruleDocument[yaml.Node]
-		err := cmp.Or(strict.Decode(&document), withLines.Decode(&located))
+		err := cmp.Or(rules.WithoutIdleFields(strict.Decode(&document)), withLines.Decode(&located))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}

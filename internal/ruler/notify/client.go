@@ -36,6 +36,7 @@ import (
 	"sync"
 	"time"
 
+	amnotify "github.com/prometheus/alertmanager/notify"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
@@ -273,9 +274,21 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	defer response.Body.Close()
 	reply, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	if response.StatusCode/100 != 2 {
-		return response.StatusCode, fmt.Errorf("%s answered %s: %s", shown, response.Status, bytes.TrimSpace(reply))
+		err = fmt.Errorf("%s answered %s: %s", shown, response.Status, bytes.TrimSpace(reply))
 	}
-	return response.StatusCode, nil
+	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable {
+		err = &busyError{err, min(amnotify.ParseRetryAfter(response.Header, time.Now()), longestPause)}
+	}
+	return response.StatusCode, err
+}
+
+// longestPause bounds the Retry-After that is honoured, since all of a tenant's pages wait for it.
+const longestPause = time.Minute
+
+// A busyError is the answer of an Alertmanager that may have said when to try again.
+type busyError struct {
+	error
+	retryAfter time.Duration
 }
 
 type postable struct {

@@ -228,6 +228,9 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
+	if busy, ok := errors.AsType[*busyError](err); ok {
+		state.retryAt = max(state.retryAt, d.Clock.Mono()+busy.retryAfter)
+	}
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a

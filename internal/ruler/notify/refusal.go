@@ -44,6 +44,9 @@ func (f *refusalFinder) isRefused(ctx context.Context, c *Client, r route, err e
 	if errors.Is(err, errRefused) {
 		return true
 	}
+	if busy, ok := errors.AsType[*busyError](err); ok && busy.retryAfter > 0 {
+		return false
+	}
 	f.doubts++
 	if c.Post(ctx, r.destination, r.tenant, nil) != nil {
 		f.doubts = 0

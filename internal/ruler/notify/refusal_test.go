@@ -29,6 +29,7 @@ type proxy struct {
 	hangsUp bool
 	// status, if set, is what it answers in place of 413.
 	status int
+	header http.Header
 
 	mu              sync.Mutex
 	limit, requests int
@@ -44,7 +45,7 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, io.ErrClosedPipe
 	}
 	if len(body) > p.limit {
-		return &http.Response{StatusCode: cmp.Or(p.status, http.StatusRequestEntityTooLarge), Body: http.NoBody}, nil
+		return &http.Response{StatusCode: cmp.Or(p.status, http.StatusRequestEntityTooLarge), Header: p.header, Body: http.NoBody}, nil
 	}
 	var alerts []postable
 	err := json.NewDecoder(bytes.NewReader(body)).Decode(&alerts)
@@ -159,6 +160,18 @@ func TestAlertsThatLookLikeAnOutageHoldUpNoOthers(t *testing.T) {
 				p.limit = 1 << 30
 			})
 			p.after(2*maxBackoff, func() { require.Equal(t, 303, len(p.taken)) })
+		})
+	}
+}
+
+func TestAnAlertmanagersRetryAfterIsHonouredForAMinuteAtMost(t *testing.T) {
+	for asked, pause := range map[string]time.Duration{"20": 20 * time.Second, "86400": time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			p := &proxy{status: http.StatusTooManyRequests, header: http.Header{"Retry-After": {asked}}}
+			dispatchTo(t, p)(alertsOf(1, "A", 1, 1)...)
+			p.after(time.Second, func() { p.limit, p.requests = 1<<30, 0 })
+			p.after(pause-2*time.Second, func() { require.Empty(t, p.taken) })
+			p.after(2*time.Second, func() { require.Contains(t, p.taken, "A0") })
 		})
 	}
 }

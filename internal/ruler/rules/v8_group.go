@@ -1,8 +1,11 @@
 package rules
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -14,7 +17,9 @@ func CheckForV8(text []byte) error {
 		return err
 	}
 	err = query.CheckSize(1, expressionsOf(group.RuleGroup)...)
-	if group.ForeignFields != (ForeignFields{}) {
+	strict := yaml.NewDecoder(bytes.NewReader(text))
+	strict.KnownFields(true)
+	if group.ForeignFields != (ForeignFields{}) || errors.As(strict.Decode(&group), new(*yaml.TypeError)) {
 		err = errors.New("it has a field of Thanos's or vmalert's")
 	}
 	if err != nil {

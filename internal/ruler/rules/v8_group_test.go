@@ -14,6 +14,7 @@ func TestWhatTheLastReleaseCannotParseIsValidButRefusedDuringAnUpgrade(t *testin
 	}
 	for _, text := range []string{
 		routes,
+		"{name: vmalert, rules: [{alert: A, expr: up, debug: true, update_entries_limit: 5}]}",
 		"{name: thanos, partial_response_strategy: warn}",
 		"{name: vmalert, type: prometheus, concurrency: 2, eval_delay: 30s, eval_alignment: false, debug: true}",
 	} {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
@@ -50,6 +52,19 @@ type ForeignFields struct {
 	Debug         *bool           `yaml:"debug,omitempty"`
 }
 
+// idleField matches the error for those of vmalert's fields of a rule that change only its logs and pages of status.
+var idleField = regexp.MustCompile(`^line \d+: field (debug|update_entries_limit) not found in type rulefmt.Rule$`)
+
+// WithoutIdleFields returns the error of a strict decoder, or nil if that has only met fields that change no result.
+func WithoutIdleFields(err error) error {
+	if wrong, ok := errors.AsType[*yaml.TypeError](err); ok {
+		if wrong.Errors = slices.DeleteFunc(wrong.Errors, idleField.MatchString); len(wrong.Errors) == 0 {
+			return nil
+		}
+	}
+	return err
+}
+
 // groupNodes are the parts of a group, with their line numbers.
 type groupNodes struct {
 	Name, Interval, Limit, Labels yaml.Node
@@ -80,7 +95,7 @@ func decodeYAML(text []byte) (group Definition, nodes groupNodes, _ error) {
 	// Only a Decoder can refuse unknown fields, and it does not take a tree.
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true)
-	if err := strict.Decode(&group); err != nil {
+	if err := WithoutIdleFields(strict.Decode(&group)); err != nil {
 		// The library reports a bad duration without its line.
 		if node := badDuration(&root); node != nil {
 			err = fmt.Errorf("line %d: %w", node.Line, err)
