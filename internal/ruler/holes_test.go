@@ -158,3 +158,12 @@ func TestAGroupWithALongIntervalKnowsOfAnOutageBetweenItsWindows(t *testing.T) {
 		assert.Contains(t, pages, gapAlert)
 	})
 }
+
+// The host fails its requests from before the gap until long after it. The alert with the longest "for" comes to fire in it.
+func TestAGapNeitherEndsAnAlertNorRestartsItsFor(t *testing.T) {
+	for _, rule := range ordinaryRules[len(ordinaryRules)-3:] {
+		s := holeStory{rule: rule, holeEnd: 700, badFrom: 470, badTo: 1100}
+		heard := regexp.MustCompile(`.*`+gapAlert+`.*\n`).ReplaceAllString(s.play(t, true), "")
+		assert.Equal(t, rulePages(s.play(t, false)), rulePages(heard), rule)
+	}
+}

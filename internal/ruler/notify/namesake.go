@@ -50,7 +50,7 @@ func Namesakes(pages []*rulestate.Page, to uint64, labels []model.Labels) (found
 	for _, page := range pages {
 		isNext, wanted := next[string(page.Labels)]
 		delivery, taken := page.Delivery(to)
-		over := delivery.Resolved || page.Settled || page.Listed || (page.Held && page.EndsAt != 0)
+		over := delivery.Resolved || page.Settled || page.Listed || (!page.IsToFire() && page.EndsAt != 0)
 		if !wanted || over || (!taken && !isNext) {
 			continue
 		}
