@@ -18,7 +18,7 @@ Points are now hidden and refused by the time that the cluster has run, which fi
 
 `TestADateThatStaysForAWholeRetentionIsBelieved`, `TestATokenGoesByAWrongDateButGetsNo401ForIt` and `TestAFastAgentDoesNotStopTheQueueThatItShares` assert the limits on points and tokens. Those on silences and windows are known by reading. Ordinary use meets none, since each needs most nodes' clocks to be wrong.
 
-Second reading: agreed for the five rows, whose twins hold. The rows on silences and windows have no test. Two more cases had been counted in, but have no twin, and so are no limits. A date that no sender shares was believed too, which is [fixed](k13-wrong-date-for-six-hours.md). A backlog that is spread over many nodes is [K372](k372-a-backlog-over-many-slow-nodes.md).
+Second reading: agreed for the five rows, whose twins hold. The rows on silences and windows have no test. Two more cases had been counted in, but have no twin, and so are no limits. A date that no sender shares was believed too, which is [fixed](k13-wrong-date-for-six-hours.md). A backlog that is spread over many nodes is [K372](k372-a-backlog-over-many-slow-nodes.md), also fixed. The fifth row [has since been widened](../judging-the-date.md#what-cannot-be-told-apart), with a reading of its own.
 
 ## How it showed
 

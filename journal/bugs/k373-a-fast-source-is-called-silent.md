@@ -2,20 +2,18 @@
 
 Area: Clocks
 
-## Known issue
+## How it showed
 
-If the only agent of a source scrapes several hosts, and comes back from a pause with a clock that is over 10 minutes fast, the source stays silent while its requests get `clock_ahead`. Its alerts are withheld for up to `patience_seconds`, and the notice does not name the clock. Look for `clock_ahead` in the agent's log.
+The only agent of a source came back from a pause with a clock that was an hour fast. The source stayed silent while its requests got `clock_ahead`, so its alerts were withheld, and the notice did not name the clock.
 
 ## The cause
 
-A deferred request does not count as heard, since a relay's good points may be stuck behind it. So the wait is right. But nothing tells the partitions why the source is not getting through.
+A deferred request did not count as heard, and nothing told the partitions why the source was not getting through.
 
-## Why it is not fixed
+## The fix
 
-It needs the same new report as [K371](k371-a-fast-agent-heads-a-relays-queue.md).
+[No request is deferred any more](../judging-the-date.md). It gets 400, or else a 503 like any other, whose hold names the clock.
 
 ## The tests
 
-`TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent` is marked as failing.
-
-We expected the same of a clock that jumps while its agent runs, and were wrong (`TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert`). That agent is heard for two more minutes, with 400s, and by then none of its series counts as running.
+`TestAnAgentThatComesBackWithAFastClockIsNotCalledSilent` was the marked test, and passes unchanged. `TestAnAgentWhoseClockJumpsAheadWithholdsNoAlert` has the same agent beside another tenant.
