@@ -41,6 +41,21 @@ An alert that a gap would end is kept, for twice the gap at most. If a pending o
 Reading the old design for ordinary cases found two more. A group whose interval is longer than the hold never saw the outage, even under one leader, since outlooks were fetched only for windows that were due.
 And a series' interval was its shortest step, so one export out of turn, as after a retry, hid all its gaps. It is now the median.
 
+## With the real SDK
+
+The Go SDK exported twice a second to real nodes, under an absence, a count over a range, an absence of a recorded series, and one alert that fired throughout. In one run each, the first three were reported, and none paged.
+
+| Fault | Nodes |
+|---|---|
+| Killed or stopped for 10 s, or paused for 45 s | One |
+| The SDK's node killed for 10 s. The two others killed for 45 s | Three |
+| Two killed for 45 s, with series on all partitions | Five |
+| Refused by `max_points_per_second` for 45 s | One |
+
+The last was at first no outage, since one refusal had once been enough to lose a true page. Refusals now count if they go on for five seconds, and only up to the last of them.
+
+The oracle held for 195 seeds. It fails if recording rules are not followed, if outages are not logged, or if a page is never let go.
+
 ## What it costs
 
 - A true alert of the kind that a hole can start reaches its team as the report, until its range has passed the hole. With `offset 1w` that is a week after a recovery. The report has the labels that all its alerts share, so a route by `alertname` does not take it.

@@ -37,6 +37,20 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	return gaps
 }
 
+// leastRefused is how long refusals must go on for an SDK to give up. Each tries for about ten seconds.
+const leastRefused = 5 * second
+
+// withOutage adds to a trouble's outlook the time for which Tidemark has kept turning the tenant's senders away. That
+// lies within the trouble, so it holds no more.
+func (s *State) withOutage(o Outlook, t *trouble, terms Terms) Outlook {
+	if last := t.until - terms.Horizon; t.kind == Refused && last-t.origin.since >= leastRefused && s.version >= versionSources {
+		outage := o.Troubles[0]
+		outage.Own, outage.To = true, min(outage.To, last)
+		o.Troubles = append(o.Troubles, outage)
+	}
+	return o
+}
+
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
 func (o *Outlook) OwnFailures() (spans []Span) {
 	for _, t := range o.Troubles {

@@ -23,7 +23,7 @@ type Trouble struct {
 	// FreshHoles says that a hole is awaited all the same until a horizon after it closed, and for as
 	// long as its series stays silent.
 	FreshHoles bool `json:",omitempty"`
-	// Own says that Tidemark was out of reach, so that no retry could help. Version 8 never says so.
+	// Own says that Tidemark was out of reach or kept refusing, so that no retry could help. Version 8 never says so.
 	Own bool `json:",omitempty"`
 	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
@@ -170,7 +170,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	for _, trouble := range s.troubles[t.Tenant] {
-		o = o.Merge(trouble.outlook(t, limit, s.lasts()))
+		o = o.Merge(s.withOutage(trouble.outlook(t, limit, s.lasts()), trouble, t))
 	}
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))

@@ -32,7 +32,7 @@ const (
 // reportKinds have the name and the summary of a report.
 var reportKinds = map[rulestate.Cause]struct{ name, summary string }{
 	rulestate.Dropped: {"TidemarkOutageGap", "Some OpenTelemetry series have no points for a time in which Tidemark " +
-		"was out of reach. These alerts may be due to that, and have not paged"},
+		"did not take them. These alerts may be due to that, and have not paged"},
 	rulestate.Lost: {"TidemarkRecovered", "Tidemark was recovered from a loss. These alerts may be new, have paged " +
 		"already, or be due to lost points, and are not sent"},
 	rulestate.Late: {"TidemarkEarlierBreach", "These alerts have paged, and late data shows that they also fired before"},
