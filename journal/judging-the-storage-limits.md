@@ -52,7 +52,7 @@ A second reader, who had written none of that code, sorted them as of d4e525f4. 
 | A deleted rule's resolution waits (W27) | Safe | A delay |
 | Lists of rules are marked early (P68), or answered by an earlier build (P72) | Safe; gone | Builds before version 8 share no cluster with this one |
 | Routes and new series take memory (H30, P77) | Safe | No answer changes. The routes are still in no budget |
-| A pair's rate dips, or holds one more leap (Q40, Q45, Q48) | Gone | These came from splicing halves. [One whole half](one-whole-half.md) has limits and open bugs of its own |
+| A pair's rate dips, or holds one more leap (Q40, Q45, Q48) | Gone | These came from splicing halves. [One whole half](one-whole-half.md) has limits of its own |
 
 ## What is settled
 
@@ -69,7 +69,10 @@ The guarantee and the steps of a recovery now name exemplars and tokens. `TestAD
 
 **`init` while the rest of the cluster is down or cut off.** The nodes have the disks, flags and callers of a first founding, which must succeed. `--cluster-id` rules it out. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit.
 
-Second reading: agreed, for the limits as their authors left them. For what is left of D560 and D562 the reader wrote the fix, so there the second reading is pending.
+Second reading: agreed, for the limits as their authors left them. That reader wrote the fixes of D560 and D562, so a third read what is left of those, with the code:
+
+- **D562 is settled.** Nodes that nobody calls cannot know of a cluster, and a first founding must succeed.
+- **D560's rest is not impossible, but it is outside the promise.** The brief covers the loss of a minority. This needs every disk set back, and then an operator's `recover`, whose answers are marked.
 
 ## A store without conditional writes
 
