@@ -52,7 +52,8 @@ The Go SDK exported twice a second to real nodes, under an absence, a count over
 | Two killed for 45 s, with series on all partitions | Five |
 | Refused by `max_points_per_second` for 45 s | One |
 
-The last was at first no outage, since one refusal had once been enough to lose a true page. Refusals now count if they go on for five seconds, and only up to the last of them.
+The last was at first no outage, since one refusal had once been enough to lose a true page. Refusals now count if they go on for five seconds.
+Our first version ended that outage at the last refusal, and both absences paged. We took the SDK's backoff to be why, and gave the outage the retry horizon that follows. That run also had a horizon of 35 s in place of 8, so it does not show which change was needed.
 
 The oracle held for 195 seeds. It fails if recording rules are not followed, if outages are not logged, or if a page is never let go.
 

@@ -40,15 +40,9 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 // leastRefused is how long refusals must go on for an SDK to give up. Each tries for about ten seconds.
 const leastRefused = 5 * second
 
-// withOutage adds to a trouble's outlook the time for which Tidemark has kept turning the tenant's senders away. That
-// lies within the trouble, so it holds no more.
-func (s *State) withOutage(o Outlook, t *trouble, terms Terms) Outlook {
-	if last := t.until - terms.Horizon; t.kind == Refused && last-t.origin.since >= leastRefused && s.version >= versionSources {
-		outage := o.Troubles[0]
-		outage.Own, outage.To = true, min(outage.To, last)
-		o.Troubles = append(o.Troubles, outage)
-	}
-	return o
+// isOutage reports whether Tidemark has kept turning a tenant's senders away. The trouble includes their last backoff.
+func (s *State) isOutage(t *trouble, terms Terms) bool {
+	return t.kind == Refused && t.until-terms.Horizon-t.origin.since >= leastRefused && s.version >= versionSources
 }
 
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.

@@ -17,14 +17,10 @@ func TestAnUnevenSeriesHasDroppedPointsOnlyWhereItsStepIsUnlikeThoseBefore(t *te
 	assert.Equal(t, []Span{{From: 148_011, To: 168_011}}, o.Dropped(e))
 }
 
-func TestOnlyRefusalsThatGoOnAreAnOutageAndOnlyUntilTheLast(t *testing.T) {
+func TestOnlyRefusalsThatGoOnAreAnOutage(t *testing.T) {
 	terms := Terms{Tenant: "a", Lateness: 15 * second, Horizon: 90 * second}
 	for last, want := range map[int64]bool{101 * second: false, 140 * second: true} {
 		refusals := &trouble{kind: Refused, until: last + terms.Horizon, origin: origin{since: 100 * second}}
-		held := Outlook{Limit: 200 * second, Troubles: []Trouble{{Span: Span{From: 85 * second, To: refusals.until}}}}
-		o := (&State{version: versionSources}).withOutage(held, refusals, terms)
-		if assert.Equal(t, want, len(o.OwnFailures()) > 0) && want {
-			assert.Equal(t, []Span{{From: 85 * second, To: last}}, o.OwnFailures())
-		}
+		assert.Equal(t, want, (&State{version: versionSources}).isOutage(refusals, terms))
 	}
 }

@@ -170,7 +170,9 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	for _, trouble := range s.troubles[t.Tenant] {
-		o = o.Merge(s.withOutage(trouble.outlook(t, limit, s.lasts()), trouble, t))
+		own := trouble.outlook(t, limit, s.lasts())
+		own.Troubles[0].Own = s.isOutage(trouble, t)
+		o = o.Merge(own)
 	}
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
