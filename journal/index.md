@@ -15,6 +15,7 @@
 - [From a request to a log entry](batching.md)
 - [A benchmark that checks every answer](benchmarking.md)
 - [Templates that can't take a node down](bounded-templates.md)
+- [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
 - [Cheaper ingest](cheaper-ingest.md)
