@@ -37,6 +37,14 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	return gaps
 }
 
+// leastRefused is how long refusals must go on for an SDK to give up. Each tries for about ten seconds.
+const leastRefused = 5 * second
+
+// isOutage reports whether Tidemark has kept turning a tenant's senders away. The trouble includes their last backoff.
+func (s *State) isOutage(t *trouble, terms Terms) bool {
+	return t.kind == Refused && t.until-terms.Horizon-t.origin.since >= leastRefused && s.version >= versionSources
+}
+
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
 func (o *Outlook) OwnFailures() (spans []Span) {
 	for _, t := range o.Troubles {

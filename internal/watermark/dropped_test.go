@@ -16,3 +16,11 @@ func TestAnUnevenSeriesHasDroppedPointsOnlyWhereItsStepIsUnlikeThoseBefore(t *te
 	}
 	assert.Equal(t, []Span{{From: 148_011, To: 168_011}}, o.Dropped(e))
 }
+
+func TestOnlyRefusalsThatGoOnAreAnOutage(t *testing.T) {
+	terms := Terms{Tenant: "a", Lateness: 15 * second, Horizon: 90 * second}
+	for last, want := range map[int64]bool{101 * second: false, 140 * second: true} {
+		refusals := &trouble{kind: Refused, until: last + terms.Horizon, origin: origin{since: 100 * second}}
+		assert.Equal(t, want, (&State{version: versionSources}).isOutage(refusals, terms))
+	}
+}
