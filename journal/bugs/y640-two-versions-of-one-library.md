@@ -16,4 +16,4 @@ A series' name now depends on its request, which [we had avoided](../second-valu
 
 Such a request is the same bytes as one after an upgrade of the library, and there the series must go on. Labelling every version would serve the first history. In the second it would rename all of a Collector's series at each of its upgrades, which doubles their sums for five minutes and pages their absence. So we propose the rest as a limit.
 
-Second reading: pending.
+Second reading: agreed. The request must be named and acknowledged before anything can tell the two histories apart, and by then it is two senders that write one series, which no store can undo. It takes two versions with one metric and equal attributes, and a split between them, which the Collector does not make by default. The second resource in that test asserts the limit.

@@ -14,4 +14,4 @@
 
 Second reading: agreed, with two tests added. The old test's sender beside a local agent cannot be served together with K371's relay, so dropping that demand is right, and the other rows are as strict or stricter.
 But the old test let a backlog go in pieces between another sender's requests. The replacements sent each backlog whole, and suspended only a cluster of one node. That hid [K503](../bugs/k503-a-late-backlog-vouches-for-a-slow-clock.md) and K372's remainder.
-`TestALateBacklogCostsTheSendersThatWaitNoPoint` and `TestABacklogThatRunsPastSuspendedNodesLosesNoPoint` demand those again. The bursts of `TestBurstsThatAreAheadDoNotKeepUpADoubtForEver` now cover every minute, since steady ones no longer raise the doubt that it bounds.
+`TestALateBacklogCostsTheSendersThatWaitNoPoint` and `TestABacklogThatRunsPastSuspendedNodesLosesNoPoint` demand those again. The bursts of `TestBurstsThatAreAheadDoNotKeepUpADoubtForEver` now cover every minute, since steady ones no longer raise the doubt that it bounds. A third reader agrees with that reason, and did not run the old bursts.
