@@ -34,7 +34,7 @@ In the one history whose rise is never seen, both halves missed the same scrape.
 | **As it is now**, with a counter's values telling which scrape came first | 404 and 135 | 389 and 84 | 205 and 67 | 1 | 136 |
 | A third healthy server | 304 and 479 | 173 and 150 | 78 and 68 | 0 | 133 |
 
-We tuned on that seed, and then ran seed 42 once. Over all ranges and clocks, the splice had 1,775 false pages and 449 lost, one whole half 999 and 1,435, and this design 1,107 and 419. Two of its histories with wrong clocks still stretched the rise, to 164 at most. The splice has the same two figures, and we did not trace them.
+We tuned on that seed, and then ran seed 42 once. Over all ranges and clocks, the splice had 1,775 false pages and 449 lost, one whole half 999 and 1,435, and this design 1,107 and 419. Two of its histories still stretched the rise, to 146 and 164, as the splice does. In each, both halves had missed the same scrape, and one server that misses it gives the same ([Q7](bugs/q7-pair-looks-like-a-reset.md)).
 
 **What it costs.** There are more false pages than with one whole half. Most have a `for` one interval short of the range, which is [Q49](bugs/q49-a-pair-shows-a-burst-for-longer.md). And a wrong clock again puts a rate off while its window has a takeover: over a minute by more than 1% in 1,736 of the 2,800 histories, against 551 with one whole half and 1,741 with the splice. [P32's page](bugs/p32-a-pairs-rate-dips.md#how-wrong-clocks-were-settled) says why no design has neither fault.
 
@@ -62,3 +62,24 @@ A window with a moved edge fits no timeline, and copying it at each step would c
 |---|---|---|---|
 | Before | 33–38 | 46–68 | 201–221 |
 | After | 25–39 | 63–75 | 116–134 |
+
+## How it was attacked
+
+A second reader found two bugs. A reset gave a target's counters different edges, which is [Q514](bugs/q514-a-reset-gives-counters-different-edges.md) and is fixed. And the invariant is about stored points, so a rule loses it as a late half catches up. That is [Q515](bugs/q515-a-late-half-catches-up.md), which 8159ec6b has too.
+
+**The oracle** passes with stale markers, and with jitter of 0.5%. With jitter it leaves out windows that have an edge within 2% of an interval of a scrape, where one server also has a point too few. We first allowed a span the jitter once, which failed by 6 ms in 19 s. The interval is taken from the shortest gap, so it is now allowed once for each interval. The oracle of resets checks lost rises only for two halves, since a third half's seeing the reset does not count. It leaves out `irate`, which then shows the step from the last point before the reset, as one server does.
+
+**Answers with resets, jitter, stale markers and uneven traffic** were compared with both halves as healthy servers, in 2,160 histories with clocks up to 0, 0.05 or 1.5 s apart. The table counts those with a step that lies outside what either server gave within an interval, by over 30% or by 0.03 for a share. It is from before the fix of Q514. Most that we looked at had a third sender, whose scrapes neither half has, or a scrape that both had missed.
+
+| | `rate` over 1 minute | Over 30 s | `irate` | A share of two rates | `histogram_quantile` | The same of a native histogram |
+|---|---|---|---|---|---|---|
+| 8159ec6b | 20 | 90 | 295 | 51 | 12 | 12 |
+| This design | 8 | 101 | 66 | 49 | 12 | 11 |
+
+**These held.**
+
+- The kernels and the engine gave the same bits for all seven functions, with offsets, `@`, subqueries, a resharding and cluster version 8, at intervals of 15, 200 and 600 s. Native histograms had the floats' rates.
+- `TestAPairsRateIsEvenWhileTwoReleasesShareACluster`, and the story `pairs` with seed 240557.
+- From reading alone: a cached step is dropped for any late point before its end, so it may reach back. A filter is refused only if it names the replica label, which a proxy that enforces a tenant's label does not.
+
+**Nothing could be removed.** We took out seven conditions, one at a time. Four broke a test, and each of the other three gave a wrong answer in a history for which there is now a test.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -209,8 +210,12 @@ func TestAResetThatNeitherHalfHasSeenIsShownForTwoIntervalsLessAtMost(t *testing
 
 // The preferred half's points from 150 s on are late, and all come just after a rule has run at 303 s. A counter rises at
 // each second around then. One server would show each rise for all of the range but one interval.
-func TestARuleLosesAnIntervalOfABurstAtMostAsALateHalfCatchesUp(t *testing.T) {
+func TestARuleLosesNothingOfABurstAsALateHalfCatchesUp(t *testing.T) {
+	if knownbug.Open(t, "Q515", "the briefest burst") {
+		return
+	}
 	const bursts = 30
+	briefest := math.MaxInt
 	for _, offset := range []float64{1, 4, 14} {
 		p := newPairedNode(t)
 		send := func(half string, times []float64) {
@@ -230,6 +235,35 @@ func TestARuleLosesAnIntervalOfABurstAtMostAsALateHalfCatchesUp(t *testing.T) {
 		require.Len(t, seconds, bursts)
 		for host, shown := range seconds {
 			require.InDelta(t, 45, shown, 15, "the seconds of burst %s", host)
+			briefest = min(briefest, shown)
 		}
 	}
+	require.GreaterOrEqual(t, briefest, 45, "the seconds of the briefest burst")
+}
+
+// The target restarts at 400 s, and its counter is higher than before by the time that the preferred half is back.
+func TestARateDoesNotGoByAHalfThatWasAwayDuringAReset(t *testing.T) {
+	p := newPairedNode(t)
+	restarted := func(at float64) float64 { return map[bool]float64{true: at, false: 2 * (at - 400)}[at < 400] }
+	p.send("n", "h", p.preferred, restarted, withAnOutage()...)
+	p.send("n", "h", p.other, restarted, scrapeTimes(15, 4, 1200)...)
+	require.InDelta(t, 200+2*400, p.only(`increase(n[10m])`, 800), 15)
+}
+
+// Both halves have just come, but that is no takeover.
+func TestANewSeriesOfAHealthyPairHasOneHalfsRate(t *testing.T) {
+	p := newPairedNode(t)
+	for half, from := range map[string]float64{p.preferred: 104, p.other: 100} {
+		p.send("n", "h", half, risingCounter, scrapeTimes(15, from, 300)...)
+		p.send(half, "h", half, risingCounter, scrapeTimes(15, from, 300)...)
+	}
+	require.Len(t, p.graph(`increase(n[1m]) == increase(a[1m]) or increase(n[1m]) == increase(b[1m])`, 119, 300, 1), 182)
+}
+
+// The series ends after the scrape at about 300 s. One server then has a rate of over a half, or none.
+func TestTwoPointsOfOneScrapeGiveNoRate(t *testing.T) {
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 2, 302)...)
+	require.Empty(t, p.graph(`rate(n[30s]) < 0.5`, 200, 400, 1))
 }

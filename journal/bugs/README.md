@@ -634,3 +634,5 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
 - [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)
+- [Q514: a reset at a takeover gave a target's counters different edges](q514-a-reset-gives-counters-different-edges.md)
+- [Q515: a rule can miss a burst as a late half catches up **(open)**](q515-a-late-half-catches-up.md)

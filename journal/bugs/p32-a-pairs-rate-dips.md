@@ -21,7 +21,7 @@ Each counter has the same points whether the other half's clock is true or 1.5 s
 
 `TestAWrongClockPutsAPairsRateOffOnlyAcrossAChangeOfHalf` asserts the limit.
 
-Second reading: pending.
+Second reading: agreed. A counter that rises once says nothing of the clocks, and its rise must be shown. An even counter alone could be corrected, but a correction for each series puts ratios off, as [Q52](q52-a-bound-on-rates-put-ratios-off.md) did. The error is that of 8159ec6b, lasts one range, and is 0.1% over a minute for clocks that are 50 ms apart.
 
 ## How it showed
 

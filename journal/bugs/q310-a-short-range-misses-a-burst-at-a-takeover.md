@@ -2,7 +2,7 @@
 
 Area: Checking the fixes
 
-**Fixed** by [the edges of a pair's windows](../edges-of-a-pair.md). What is left with wrong clocks is proposed as a [limit](../../docs/guarantees.md#limits-of-a-pair).
+**Fixed** by [the edges of a pair's windows](../edges-of-a-pair.md). What is left with wrong clocks is settled, as a [limit](../../docs/guarantees.md#limits-of-a-pair).
 
 ## How it showed
 
@@ -32,7 +32,7 @@ True clocks give the same points if each half has a counter of its own, and neit
 
 If neither half scrapes for over an interval, the points are those of one server that has missed a scrape, as [Q7](q7-pair-looks-like-a-reset.md) says.
 
-Second reading: pending.
+Second reading: agreed. The two histories have the same points, so a design that shows the step in one makes up a rise in the other, and a leap between counters is a false page. Arrival times do not help, since a sender's delay passes for its clock. With true clocks nothing is lost, and a clock that is kept by NTP costs milliseconds.
 
 ## The tests
 

@@ -2,7 +2,7 @@
 
 Area: Checking the fixes
 
-**Fixed** for halves that have both scraped lately. The rest is proposed as a [limit](../../docs/guarantees.md#limits-of-a-pair).
+**Fixed** for halves that have both scraped lately. The rest is settled, as a [limit](../../docs/guarantees.md#limits-of-a-pair).
 
 ## How it showed
 
@@ -24,4 +24,4 @@ A target that stamps its points gives both halves the same time for a scrape. So
 
 One half has 10.05, 20.05 and 30.05 s, and the other's first point is at 40. At 40 s, the first may be whole and about to scrape, which demands its points alone. Or the target stamps its points with some jitter, and the first half has missed the one at 40, which demands that it be shown. We show it, since it is a true measurement in both histories, and is at most a hundredth of an interval early. `TestHalvesThatHaveNeverOverlappedAreJoinedWithinTheirJitter` asserts that.
 
-Second reading: pending.
+Second reading: agreed. The two histories have the same points until the window's end, and a rule cannot wait for the next without being later than one server. What is shown was really measured, and a count is one too high for a hundredth of an interval.

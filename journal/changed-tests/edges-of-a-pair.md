@@ -25,4 +25,9 @@ Promise S7 has changed: across a takeover, a function of the steps between point
 - `TestAStepOfAGraphHasThePointsThatItWouldHaveAlone` draws from more functions, and so has other histories. Where a kernel gets only the edges and resets, it compares those, the rise and the number of points. For `irate` it compares the last two points.
 - The new oracle was narrowed twice after it had failed. All halves but one now stay for two scrapes, because halves that each miss every other scrape have the points of a slower pair. And `irate` may be a hundredth of an interval short, which is the limit of [Q313](../bugs/q313-halves-that-scrape-at-nearly-one-moment.md).
 
-Second reading: pending.
+Second reading: agreed, with two additions. One half's exact answer and no lost rise cannot both hold across a takeover, so the old tests demanded what loses pages.
+
+- The oracle of answers leaves out only the windows whose promise has changed. But what took them over checked times alone, with no resets, and so missed [Q514](../bugs/q514-a-reset-gives-counters-different-edges.md). It now has jitter and stale markers, and `TestAllCountersOfATargetHaveTheSameEdgesThoughItRestarts` has resets and values.
+- The three tests of wrong clocks allow just the error that [P32](../bugs/p32-a-pairs-rate-dips.md#how-wrong-clocks-were-settled) proves necessary. The first is now checked at every second. The fuzzer still allows only the first point to lie outside.
+- Both narrowings are sound, since each leaves out only histories that have the points of another history with another right answer. An `irate` that is 150 ms short is no worse than one server's jitter.
+- Three conditions could be taken out with no test failing. Each now has one, at the end of `internal/query/pair_takeover_test.go`.
