@@ -62,26 +62,28 @@ func (w *windows) isOneSeries(from, to ref) bool {
 	if isNative && from.value() == to.value() {
 		return bytes.Equal(from.measured.H[from.at], to.measured.H[to.at]) // A bucket that is lower would be a reset.
 	}
-	seen, falls := math.Inf(1), w.function.ofCounter && !(from.value() <= to.value())
+	seen := math.Inf(1)
 	if before, ok := to.previous(); ok && before.time() <= from.time() {
-		seen = w.mostChange(before, before.at-1, falls)
+		seen = w.mostChange(from, to, before, before.at-1)
 	}
 	if from.at+1 < from.hi && from.next().time() >= to.time() {
-		seen = min(seen, w.mostChange(from, from.at+1, falls))
+		seen = min(seen, w.mostChange(from, to, from, from.at+1))
 	}
 	if math.IsInf(seen, 1) {
-		return !falls
+		return !w.isReset(from, to)
 	}
 	return w.change(from, to) <= seen
 }
 
-// mostChange bounds what another half can see of the step from this point to the next. A wrong clock can add some of the
-// step that begins at a neighbouring point, which is taken to be no smaller. A reset hides how far the counter had risen,
-// so it bounds only a step that falls too. In an outage it may be the half's own restart, and bounds nothing.
-func (w *windows) mostChange(r ref, neighbour int, falls bool) float64 {
+// mostChange bounds the step between two halves' points by the one around it, which begins at r. A wrong clock can add
+// some of the step that begins at a neighbouring point, which is taken to be no smaller.
+func (w *windows) mostChange(from, to, r ref, neighbour int) float64 {
 	next, beside := r.next(), ref{r.half, neighbour}
-	if w.function.ofCounter && next.value() < r.value() && (!falls || r.beginsOutage()) {
-		return math.Inf(1)
+	switch falls, hasReset := w.isReset(from, to), w.isReset(r, next); {
+	case falls && (!hasReset || from.value() < r.value()):
+		return math.Inf(-1) // The half has seen no reset there, so the points are swapped.
+	case hasReset && (!falls || r.beginsOutage()):
+		return math.Inf(1) // A reset hides how far the counter had risen. In an outage it may be the half's own restart.
 	}
 	rise := w.change(r, next)
 	if neighbour < 0 || neighbour+1 >= r.hi || beside.time() < r.knownFrom || beside.beginsOutage() {
@@ -93,9 +95,14 @@ func (w *windows) mostChange(r ref, neighbour int, falls bool) float64 {
 func (r ref) next() ref          { return ref{r.half, r.at + 1} }
 func (r ref) beginsOutage() bool { return r.next().time()-r.time() > r.spacing()*3/2 }
 
-// change is the size of a step. It takes a counter's fall for a reset, as PromQL does.
+// isReset takes a counter's fall for a reset, as PromQL does.
+func (w *windows) isReset(from, to ref) bool {
+	return w.function.ofCounter && to.value() < from.value()
+}
+
+// change is the size of a step.
 func (w *windows) change(from, to ref) float64 {
-	if w.function.ofCounter && to.value() < from.value() {
+	if w.isReset(from, to) {
 		return to.value()
 	}
 	return math.Abs(to.value() - from.value())

@@ -163,6 +163,29 @@ func TestARateSeesNoResetThoughClocksDiffer(t *testing.T) {
 	}
 }
 
+// A counter is small just after a restart, so that a fall to its value is no larger than an ordinary step.
+func TestARateSeesNoSecondResetThoughClocksDiffer(t *testing.T) {
+	const interval, scrapes = 15 * second, 30
+	r := rand.New(rand.NewPCG(21, 22))
+	for range 1000 * *scale {
+		halves, resetAt := takingTurns(r, interval, scrapes), 15*interval+r.Int64N(interval)
+		for _, half := range halves {
+			skew := r.Int64N(interval / 2)
+			for i, at := range half.T {
+				half.T[i], half.V[i] = at+skew, float64((at-resetAt+1e9)%1e9)
+			}
+		}
+		p, width := pairOf("n", halves...), 2*interval+r.Int64N(3*interval)
+		for at := resetAt; at < resetAt+2*width; at += r.Int64N(interval / 2) {
+			got := windowOf(t, p, at-width+1, at, FunctionNamed("rate"))
+			restarted := max(0, slices.IndexFunc(got.V, func(v float64) bool { return v < 1e8 }))
+			if !slices.IsSorted(got.V[:restarted]) || !slices.IsSorted(got.V[restarted:]) {
+				t.Fatalf("over %d, the window at %d has %v, of %v", width, at, got, halves)
+			}
+		}
+	}
+}
+
 // Each half counts for itself, and one is away for a while, after which it may begin again. The other misses nothing.
 func TestARateDoesNotLeapToACounterThatTheOtherHalfKeeps(t *testing.T) {
 	const interval, scrapes = 15 * second, 120
