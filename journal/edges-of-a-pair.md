@@ -65,11 +65,11 @@ A window with a moved edge fits no timeline, and copying it at each step would c
 
 ## How it was attacked
 
-A second reader found two bugs. A reset gave a target's counters different edges, which is [Q514](bugs/q514-a-reset-gives-counters-different-edges.md) and is fixed. And the invariant is about stored points, so a rule loses it as a late half catches up. That is [Q515](bugs/q515-a-late-half-catches-up.md), which 8159ec6b has too.
+A second reader found three bugs with resets, which no oracle had had. A reset [gave a target's counters different edges](bugs/q514-a-reset-gives-counters-different-edges.md), [was shown twice](bugs/q516-a-second-reset-at-a-takeover.md) for a wrong clock, and [lost the point before it](bugs/q517-a-cut-drops-the-point-before-a-reset.md). They are fixed. And the invariant is about stored points, so a rule loses it as a late half catches up. That is [Q515](bugs/q515-a-late-half-catches-up.md), which 8159ec6b has too.
 
 **The oracle** passes with stale markers, and with jitter of 0.5%. With jitter it leaves out windows that have an edge within 2% of an interval of a scrape, where one server also has a point too few. We first allowed a span the jitter once, which failed by 6 ms in 19 s. The interval is taken from the shortest gap, so it is now allowed once for each interval. The oracle of resets checks lost rises only for two halves, since a third half's seeing the reset does not count. It leaves out `irate`, which then shows the step from the last point before the reset, as one server does.
 
-**Answers with resets, jitter, stale markers and uneven traffic** were compared with both halves as healthy servers, in 2,160 histories with clocks up to 0, 0.05 or 1.5 s apart. The table counts those with a step that lies outside what either server gave within an interval, by over 30% or by 0.03 for a share. It is from before the fix of Q514. Most that we looked at had a third sender, whose scrapes neither half has, or a scrape that both had missed.
+**Answers with resets, jitter, stale markers and uneven traffic** were compared with both halves as healthy servers, in 2,160 histories with clocks up to 0, 0.05 or 1.5 s apart. The table counts those with a step that lies outside what either server gave within an interval, by over 30% or by 0.03 for a share. It is from before those fixes. Most that we looked at had a third sender, whose scrapes neither half has, or a scrape that both had missed.
 
 | | `rate` over 1 minute | Over 30 s | `irate` | A share of two rates | `histogram_quantile` | The same of a native histogram |
 |---|---|---|---|---|---|---|
@@ -78,8 +78,10 @@ A second reader found two bugs. A reset gave a target's counters different edges
 
 **These held.**
 
-- The kernels and the engine gave the same bits for all seven functions, with offsets, `@`, subqueries, a resharding and cluster version 8, at intervals of 15, 200 and 600 s. Native histograms had the floats' rates.
+- The kernels and the engine gave the same bits for all seven functions, with offsets, `@`, subqueries, a resharding and cluster version 8, at intervals of 15, 200 and 600 s. Native histograms had the floats' rates. At 200 s they also had up to four values in 2,000 that the floats lacked. Only the floats had stale markers, but we did not trace that.
 - `TestAPairsRateIsEvenWhileTwoReleasesShareACluster`, and the story `pairs` with seed 240557.
 - From reading alone: a cached step is dropped for any late point before its end, so it may reach back. A filter is refused only if it names the replica label, which a proxy that enforces a tenant's label does not.
+
+Counters that each half keeps for itself never leapt with true clocks. But over two intervals they had no rate for a moment in 75 of 200 restarts that overlap by one scrape.
 
 **Nothing could be removed.** We took out seven conditions, one at a time. Four broke a test, and each of the other three gave a wrong answer in a history for which there is now a test.

@@ -133,8 +133,10 @@ func TestAllCountersOfATargetHaveTheSameEdgesThoughItRestarts(t *testing.T) {
 		for at := resetAt - width; at < resetAt+width+2*interval*second; at += r.Int64N(interval * second / 2) {
 			now, other := riseIn(t, bursty, f, width, at), riseIn(t, even, f, width, at)
 			next := riseIn(t, bursty, f, width, at+width-interval*second)
-			isLeap := other.by > float64(other.until/second-other.from/second)
-			if now.from != other.from || now.until != other.until || isLeap || (isSeen && next.from > now.until) {
+			// A reset hides the rise since the point before it, and a cut may be one and a half intervals long.
+			hidden := other.until/second - other.from/second - int64(other.by)
+			isLost := hidden > interval*3/2+1 || next.from > now.until
+			if now.from != other.from || now.until != other.until || hidden < 0 || (isSeen && isLost) {
 				t.Fatalf("over %d with a reset at %d, the window at %d has %v and %v, and a later one %v, of %v",
 					width, resetAt, at, now, other, next, timesOf(times))
 			}

@@ -381,16 +381,20 @@ func (w *windows) join(ctx context.Context, at ref) error {
 
 // dropBesideCut drops an inner point from a window that begins and ends in different halves. A short gap at the cut
 // would lower the mean gap, by which PromQL would take an ordinary distance from the edge for the end of the series.
+// A point beside a reset stays, since the rise until then would go with it.
 func (w *windows) dropBesideCut() {
 	if len(w.chosen) < 2 || w.chosen[0].Points == w.chosen[len(w.chosen)-1].Points {
 		return
 	}
-	switch first, second := &w.chosen[0], &w.chosen[1]; {
-	case second.Hi-second.Lo > 1:
-		second.Lo++
-	case len(w.chosen) > 2:
-		w.chosen = slices.Delete(w.chosen, 1, 2)
-	case first.Hi-first.Lo > 1:
+	count := w.count()
+	inner := min(w.chosen[0].Hi-w.chosen[0].Lo, count-2)
+	if inner == 0 || (w.function.ofCounter && w.turns(w.point(inner-1), w.point(inner), w.point(inner+1))) {
+		return
+	}
+	if first := &w.chosen[0]; inner < first.Hi-first.Lo {
 		first.Hi--
+	} else {
+		w.chosen[1].Lo++
+		w.keep(0, count)
 	}
 }
