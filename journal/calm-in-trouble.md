@@ -67,7 +67,20 @@ After a hold *every* window is old, and a busy node admits those about one at a 
 
 At first each window of a batch asked for admission again, though its results had been read. The test showed that, and now only the first does.
 
-A node keeps the parsed groups of a partition for ten minutes after it has ceased to lead. That helps only when leadership returns. A node that has restarted still parses all its groups at once, which was 17% of its next 18 s.
+A node keeps the parsed groups of a partition for ten minutes after it has ceased to lead. That helps only when leadership returns, and we did not measure it by itself.
+
+## A rolling restart
+
+Each stop of a node raised the writes' p99 for three seconds. The successors parsed their 2,500 new groups at once, as did the node that had just returned: 1.9 s of processor time each.
+Now a group that has nothing to do but its next window is parsed when that comes due. These are single runs of the half load with `--scale 0.2 --scenario rolling`, on six shared cores that were 60 to 64% busy:
+
+| | Write p99, ms: steady and rolling | Dashboard p99, ms | Oldest window, s |
+|---|---|---|---|
+| Parsed at once | 136, 966 | 89, 341 | 27 |
+| The same again | 125, 564 | 83, 261 | 21 |
+| **Parsed when due** | **115, 215** | **58, 124** | **18** |
+
+A healthy window is 17 s old. No write failed.
 
 ## Leaders
 

@@ -70,6 +70,24 @@ func TestGroupsCatchUpInTheirUsualRhythmWithoutSpareTime(t *testing.T) {
 	})
 }
 
+func TestANewLeaderParsesEachGroupAsItComesDue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-100=1 100-1000=9`)
+		const groups = 60
+		for i := range groups {
+			w.load(fmt.Sprintf(`{name: g%d, interval: 30s, rules: [{alert: High%[1]d, expr: load > 5}]}`, i), 0)
+		}
+		require.Empty(t, w.runTo(115))
+		parses := w.parses.Load()
+		w.elect(0, 1, false)
+		first := strings.Count(w.runTo(120), "fires")
+		// The first step also needs the flows that the catalog lacks, as it does for every third group here.
+		assert.Less(t, w.parses.Load()-parses, int64(groups*2/3))
+		assert.Equal(t, groups, first+strings.Count(w.runTo(148), "fires"))
+	})
+}
+
 func TestALeaderThatReturnsParsesOnlyWhatHasChanged(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")

@@ -49,6 +49,19 @@ func (s *Scheduler) forgetParsed(held map[model.Partition]Replica) {
 	maps.DeleteFunc(s.kept, func(p model.Partition, k keptGroups) bool { return held[p] == nil || now > k.until })
 }
 
+// firstDue returns what a new job waits for. Its first step parses the group, and a new leader has thousands. So one
+// that has nothing to do but its next window leaves that until then, which spreads the parsing over an interval.
+func (h *ownerPartition) firstDue(lane uint64, listed revisions) int64 {
+	if len(listed) != 1 || listed[0].Superseded() || lane != listed[0].Created {
+		return immediately
+	}
+	lanes := h.Rules().Lanes(lane)
+	if len(lanes) != 1 || lanes[0].Revision != listed[0].Revision || lanes[0].Next > h.Clock()+farAhead.Milliseconds() {
+		return immediately
+	}
+	return lanes[0].Next
+}
+
 // parse returns a revision of a lane's group.
 func (h *ownerPartition) parse(p Processors, lane uint64, source *catalog.RuleGroup) (*rules.Group, error) {
 	if g, ok := h.parsed.Load(lane); ok && g.(parsedGroup).source == source {

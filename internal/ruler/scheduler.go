@@ -240,7 +240,7 @@ func (s *Scheduler) assign(h *ownerPartition, id, lane uint64, tenant string, li
 		h.jobs[lane] = j
 		j.queue.jobs++
 		s.groups++
-		j.queue.enqueue(j, immediately)
+		j.queue.enqueue(j, h.firstDue(lane, listed))
 	}
 	j.listedAt = h.rulesVersion
 	if !slices.Equal(j.revisions, listed) {
