@@ -30,8 +30,12 @@ type Backend struct {
 	Checked func(address, userAgent string)
 }
 
-// AdmitsHeader tells a probe that a node which is not ready would still admit a write.
-const AdmitsHeader = "X-Tidemark-Admits-Writes"
+const (
+	// ProbeHeader marks a check of readiness that stands for a write, and so waits for a node that is starting.
+	ProbeHeader = "X-Tidemark-Probe"
+	// AdmitsHeader tells a probe that a node which is not ready would still admit a write.
+	AdmitsHeader = "X-Tidemark-Admits-Writes"
+)
 
 // A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
 // its cluster. It answers health checks itself, and passes all other requests to the Backend, waiting a few seconds
@@ -43,6 +47,7 @@ type FrontHandler struct {
 	backend   atomic.Pointer[Backend]
 	init      atomic.Pointer[http.Handler]
 	readiness atomic.Pointer[readiness]
+	started   atomic.Bool
 }
 
 type readiness struct {
@@ -72,6 +77,9 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
+		if !f.hasStarted() && r.Header.Get(ProbeHeader) != "" {
+			awaitStart(f.hasStarted)
+		}
 		b := f.backend.Load()
 		if b == nil || !f.isReady(b) {
 			conntrack.CloseAfterAnswer(w, r) // A probe must fare as a sender does.
@@ -79,8 +87,9 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		serveReady(w, r, b)
 	default:
 		h := f.handlerFor(r)
-		for deadline := time.Now().Add(startupTimeout); h == nil && time.Now().Before(deadline); h = f.handlerFor(r) {
-			time.Sleep(50 * time.Millisecond)
+		if h == nil {
+			awaitStart(func() bool { return f.handlerFor(r) != nil })
+			h = f.handlerFor(r)
 		}
 		if b := f.backend.Load(); b == nil || !f.isReady(b) {
 			conntrack.CloseAfterAnswer(w, r)
@@ -93,6 +102,22 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.ServeHTTP(w, r)
 	}
 }
+
+func awaitStart(hasStarted func() bool) {
+	for deadline := time.Now().Add(startupTimeout); !hasStarted() && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// hasStarted reports whether the node has been seen to take writes. One that stops doing so later refuses them at once.
+func (f *FrontHandler) hasStarted() bool {
+	if b := f.backend.Load(); !f.started.Load() && b != nil && (b.admits() || f.isReady(b)) {
+		f.started.Store(true)
+	}
+	return f.started.Load()
+}
+
+func (b *Backend) admits() bool { return b.Admits != nil && b.Admits() }
 
 func (f *FrontHandler) isReady(b *Backend) bool {
 	known := f.readiness.Load()
@@ -110,7 +135,7 @@ func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {
 	}
 	w.Header().Set("X-Tidemark-Node", b.Node)
 	if err := b.Ready(); err != nil {
-		if b.Admits != nil && b.Admits() {
+		if b.admits() {
 			w.Header().Set(AdmitsHeader, "true")
 		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

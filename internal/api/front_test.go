@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/writeloop"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
 func TestOnlyANodeThatIsNotReadyClosesEachConnectionAfterItsAnswer(t *testing.T) {
@@ -49,4 +51,36 @@ func TestOnlyANodeThatIsNotReadyClosesEachConnectionAfterItsAnswer(t *testing.T)
 			require.Equal(t, cutOff, answer.Close, path)
 		}
 	}
+}
+
+// A load balancer that has not dropped a node yet sends it writes as it starts again. Those wait, and then succeed.
+func TestAProbeWaitsForAStartingNodeAsAWriteDoes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var front FrontHandler
+		var admits atomic.Bool
+		check := func(asProbe bool) (admitted bool, took time.Duration) {
+			r, answer, began := httptest.NewRequest(http.MethodGet, "/-/ready", nil), httptest.NewRecorder(), time.Now()
+			if asProbe {
+				r.Header.Set(ProbeHeader, "true")
+			}
+			front.ServeHTTP(answer, r)
+			return answer.Header().Get(AdmitsHeader) != "", time.Since(began).Truncate(time.Second)
+		}
+		expect := func(asProbe, admitted bool, after time.Duration) {
+			t.Helper()
+			got, took := check(asProbe)
+			require.Equal(t, admitted, got)
+			require.Equal(t, after, took)
+		}
+		expect(false, false, 0)
+		expect(true, false, startupTimeout)
+
+		backend := &Backend{Ready: func() error { return errors.New("catching up") }, Admits: admits.Load}
+		time.AfterFunc(time.Second, func() { front.SetBackend(backend) })
+		time.AfterFunc(2*time.Second, func() { admits.Store(true) })
+		expect(true, true, 2*time.Second)
+
+		admits.Store(false)
+		expect(true, false, 0)
+	})
 }

@@ -44,6 +44,7 @@ func newProbe(externalURL string) heartbeat.Probe {
 		if err != nil {
 			return 0
 		}
+		request.Header.Set(api.ProbeHeader, "true")
 		response, err := clients[keptConnection].Do(request)
 		if err != nil {
 			return 0
