@@ -62,11 +62,11 @@ type round struct {
 	mostStopped    bool
 	patienceOf     func(tenant string) int64
 	isTokenDeleted func(token string) bool
+	gone           []rpc.NodeID // those of absent whose processes have ended
+	refusing       []rpc.NodeID // those of absent that refuse connections, and were never seen to run
 
 	// The rest is for the rules of version 8.
-	gone     []rpc.NodeID // those of absent whose processes have ended
-	refusing []rpc.NodeID // those of absent that refuse connections, and were never seen to run
-	running  []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
+	running []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
 	// horizons and longHorizons, if they are set, return those of each partition's tenants. They read all tenants, so they are called only for losses.
 	horizons, longHorizons func() map[model.Partition]map[string]int64
 }
@@ -160,6 +160,7 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 		reports = append(reports, r.arrivals[id].reports[l.partition]...)
 	}
 	state.AddReports(tick, reports)
+	tick.Gone = r.endsUnknownTo(state, tick.Lost)
 	tick.Way, tick.MostStopped = r.way, r.mostStopped
 	tick.GivenUp = state.Hopeless(r.patienceOf, r.isTokenDeleted)
 }

@@ -213,9 +213,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.ledRounds++
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
-	if round.way == watermark.WayUnknown {
-		p.findGone(ctx, round)
-	}
+	p.findGone(ctx, round)
 
 	finished := make(chan struct{}, len(leaders))
 	proposed := 0

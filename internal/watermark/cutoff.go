@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -12,6 +13,9 @@ import (
 //
 // One node fails by itself. But when several fall silent together, or the last of a zone, the cause is most likely
 // a network or a power supply that hosts share. Those hosts may be alive and cut off, so their series are in doubt.
+//
+// So are those of senders that choose their nodes themselves, if even one node is lost and may still be running. It
+// may be cut off and refusing them, and no load balancer takes them elsewhere.
 
 // removedNodeWait is how long the senders that knew only a removed node are awaited, since a wiped node is about to
 // return.
@@ -22,6 +26,8 @@ type cutoff struct {
 	nodes []rpc.NodeID
 	// untilLast says that it lasts while any of them is away, as the waits of cluster version 8 did.
 	untilLast bool
+	// unsteered says that it is one node, and lasts while that is away and may be running.
+	unsteered bool
 }
 
 // noteAway takes an intake off the list of those that the clock waits for.
@@ -47,21 +53,56 @@ func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
 	}
 	s.adoptSources(in, shard)
 	if cause == intakeSilent {
-		in.LostAt = s.now
+		in.LostAt, in.Ended = s.now, false
 	}
 }
 
 // doubtDirectSenders awaits the retries of the senders that no load balancer steers round a node.
 func (s *State) doubtDirectSenders() {
 	for _, t := range s.teams {
-		if slices.ContainsFunc(
-			t.sources[1:],
-			func(c *source) bool { return !c.isRelayed() && s.Clock() < c.dueBy()+reachBack },
-		) {
+		if slices.ContainsFunc(t.sources, s.writesStraight) {
 			d := &doubt{lost: &cutoff{}, quietFrom: never}
 			s.beginDoubt(t, d)
 			s.closeDoubt(t, d, s.now)
 		}
+	}
+}
+
+// writesStraight reports whether a source has lately written to a node without a load balancer.
+func (s *State) writesStraight(c *source) bool {
+	return c.name != "" && !c.isRelayed() && s.Clock() < c.dueBy()+reachBack
+}
+
+func (s *State) noteEnded(gone []rpc.NodeID) {
+	for _, id := range gone {
+		if i, ok := s.find(id); ok {
+			s.intakes[i].Ended = true
+		}
+	}
+}
+
+// doubtUnsteered begins a doubt for each tenant that writes straight to a node which this tick has lost, and to others.
+// If it knew no other, its source would be blocked.
+func (s *State) doubtUnsteered() {
+	for _, in := range s.intakes {
+		if !in.Away || in.LostAt != s.now || in.Ended {
+			continue
+		}
+		lost, address := &cutoff{nodes: []rpc.NodeID{in.ID}, unsteered: true}, in.address()
+		mayUseIt := func(c *source) bool { return s.writesStraight(c) && cmp.Or(c.onlyNode(), address) == address }
+		usesOthers := func(c *source) bool { return s.writesStraight(c) && c.onlyNode() != address }
+		for _, t := range s.teams {
+			if slices.ContainsFunc(t.sources, mayUseIt) && slices.ContainsFunc(t.sources, usesOthers) {
+				s.doubtLost(t, lost)
+			}
+		}
+	}
+}
+
+// doubtLost awaits the tenant's series that fall silent with a loss.
+func (s *State) doubtLost(t *team, lost *cutoff) {
+	if t.Horizon != 0 {
+		s.beginDoubt(t, &doubt{lost: lost, quietFrom: never, quietTo: s.now + loadBalancerDelay})
 	}
 }
 
@@ -88,9 +129,7 @@ func (s *State) noteCutoff() {
 		return
 	}
 	for _, t := range s.teams {
-		if t.Horizon != 0 {
-			s.beginDoubt(t, &doubt{lost: lost, quietFrom: never, quietTo: s.now + loadBalancerDelay})
-		}
+		s.doubtLost(t, lost)
 	}
 }
 
@@ -109,6 +148,9 @@ func (s *State) isCutOff(lost *cutoff) bool {
 		return s.isBalancerStillDown()
 	}
 	away := s.stillAway(lost)
+	if lost.unsteered {
+		return len(away) == 1 && !away[0].Ended
+	}
 	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || s.isZoneLost(away[0].Zone)))
 }
 

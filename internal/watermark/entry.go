@@ -17,6 +17,8 @@ type Tick struct {
 	Heartbeats     []Heartbeat
 	// Lost are the intakes that have fallen silent, and Removed those that are away and no longer members of the cluster.
 	Lost, Removed []rpc.NodeID
+	// Gone are intakes, lost now or earlier, whose processes are known to have ended.
+	Gone []rpc.NodeID
 	// Reports and SerialReports say which sources have been heard. GivenUp is what State.Hopeless returned.
 	Reports       []Report
 	SerialReports []SerialReport
@@ -27,8 +29,6 @@ type Tick struct {
 
 	// The fields from here to LongestHorizon are for the rules of version 8.
 
-	// Gone are intakes, lost now or earlier, whose processes are known to have ended.
-	Gone []rpc.NodeID
 	// PresumedGone are those of Gone that are only known to refuse connections. Running are those of earlier ticks that may be running after all.
 	PresumedGone, Running []rpc.NodeID
 	// LongHorizons has the partition's tenants for which Terms.HasLongHorizon, if the tick may record a loss.

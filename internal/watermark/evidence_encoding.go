@@ -205,7 +205,7 @@ func (d *doubt) toProto() *watermarkpb.Doubt {
 	if d.source != nil {
 		m.Source = d.source.serial
 	} else {
-		m.Nodes, m.UntilLast = idsToProto(d.lost.nodes), d.lost.untilLast
+		m.Nodes, m.UntilLast, m.Unsteered = idsToProto(d.lost.nodes), d.lost.untilLast, d.lost.unsteered
 	}
 	return m
 }
@@ -217,7 +217,7 @@ func doubtFromProto(m *watermarkpb.Doubt, c *source) *doubt {
 		closed: m.Closed, lastFailure: momentFromProto(m.LastFailure), horizon: m.Horizon,
 	}
 	if c == nil {
-		d.lost = &cutoff{nodes: idsFromProto(m.Nodes), untilLast: m.UntilLast}
+		d.lost = &cutoff{nodes: idsFromProto(m.Nodes), untilLast: m.UntilLast, unsteered: m.Unsteered}
 	}
 	return d
 }

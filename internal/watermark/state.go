@@ -70,6 +70,8 @@ type Intake struct {
 	Zone             string
 	// LostAt is when it fell silent. It is zero if it is back, has been replaced, stopped cleanly or was declared dead.
 	LostAt int64
+	// Ended says that the process which fell silent is known to have ended, so it is not just cut off.
+	Ended bool
 }
 
 // address stands for the name by which senders know the intake. A node that is wiped gets a new ID, but keeps its address.

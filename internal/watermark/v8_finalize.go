@@ -95,7 +95,7 @@ func (s *State) takeOverSigns(heartbeats []Heartbeat, horizons map[string]int64)
 		if t.Horizon == 0 || slices.ContainsFunc(t.doubts, isBalancer) {
 			continue
 		}
-		s.beginDoubt(t, &doubt{lost: &cutoff{untilLast: true}, quietFrom: never, quietTo: s.now + loadBalancerDelay})
+		s.doubtLost(t, &cutoff{untilLast: true})
 		t.whole().verdict = judgedForGood
 		s.doubtSource(t.whole()).quietFrom = s.Clock() - lookBack
 	}

@@ -1671,20 +1671,22 @@ func (x *Pause) GetMemory() int64 {
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The serial number of its source, or 0 if the senders were lost with nodes.
-	Source        uint64   `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	Nodes         []uint64 `protobuf:"fixed64,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	UntilLast     bool     `protobuf:"varint,3,opt,name=until_last,json=untilLast,proto3" json:"until_last,omitempty"`
-	From          *Ceiling `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	Own           *Ceiling `protobuf:"bytes,5,opt,name=own,proto3" json:"own,omitempty"`
-	QuietFrom     int64    `protobuf:"varint,6,opt,name=quiet_from,json=quietFrom,proto3" json:"quiet_from,omitempty"`
-	QuietTo       int64    `protobuf:"varint,7,opt,name=quiet_to,json=quietTo,proto3" json:"quiet_to,omitempty"`
-	Began         int64    `protobuf:"varint,8,opt,name=began,proto3" json:"began,omitempty"`
-	Waited        int64    `protobuf:"varint,9,opt,name=waited,proto3" json:"waited,omitempty"`
-	Deadline      int64    `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Unexplained   bool     `protobuf:"varint,11,opt,name=unexplained,proto3" json:"unexplained,omitempty"`
-	Closed        bool     `protobuf:"varint,12,opt,name=closed,proto3" json:"closed,omitempty"`
-	LastFailure   *Moment  `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
-	Horizon       int64    `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Source      uint64   `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Nodes       []uint64 `protobuf:"fixed64,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	UntilLast   bool     `protobuf:"varint,3,opt,name=until_last,json=untilLast,proto3" json:"until_last,omitempty"`
+	From        *Ceiling `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Own         *Ceiling `protobuf:"bytes,5,opt,name=own,proto3" json:"own,omitempty"`
+	QuietFrom   int64    `protobuf:"varint,6,opt,name=quiet_from,json=quietFrom,proto3" json:"quiet_from,omitempty"`
+	QuietTo     int64    `protobuf:"varint,7,opt,name=quiet_to,json=quietTo,proto3" json:"quiet_to,omitempty"`
+	Began       int64    `protobuf:"varint,8,opt,name=began,proto3" json:"began,omitempty"`
+	Waited      int64    `protobuf:"varint,9,opt,name=waited,proto3" json:"waited,omitempty"`
+	Deadline    int64    `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Unexplained bool     `protobuf:"varint,11,opt,name=unexplained,proto3" json:"unexplained,omitempty"`
+	Closed      bool     `protobuf:"varint,12,opt,name=closed,proto3" json:"closed,omitempty"`
+	LastFailure *Moment  `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	Horizon     int64    `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The senders write straight to nodes, and may be keeping to the one in nodes.
+	Unsteered     bool `protobuf:"varint,15,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1817,13 @@ func (x *Doubt) GetHorizon() int64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *Doubt) GetUnsteered() bool {
+	if x != nil {
+		return x.Unsteered
+	}
+	return false
 }
 
 type Wait struct {
@@ -1960,9 +1969,10 @@ type Intake struct {
 	Away    bool                   `protobuf:"varint,6,opt,name=away,proto3" json:"away,omitempty"`
 	Unready bool                   `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
 	Leaving bool                   `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// These two are set from cluster version 9 on.
+	// These three are set from cluster version 9 on.
 	Zone          []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 	LostAt        int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	Ended         bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2065,6 +2075,13 @@ func (x *Intake) GetLostAt() int64 {
 		return x.LostAt
 	}
 	return 0
+}
+
+func (x *Intake) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 // A Ceiling keeps a watermark at or below both mark and clock less the tenant's lateness. 2^63-1 means no limit.
@@ -2913,7 +2930,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
 	"outage_age\x18\x03 \x01(\x03R\toutageAge\x12\x16\n" +
-	"\x06memory\x18\x04 \x01(\x03R\x06memory\"\xcb\x03\n" +
+	"\x06memory\x18\x04 \x01(\x03R\x06memory\"\xe9\x03\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x06R\x05nodes\x12\x1d\n" +
@@ -2931,7 +2948,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\vunexplained\x18\v \x01(\bR\vunexplained\x12\x16\n" +
 	"\x06closed\x18\f \x01(\bR\x06closed\x12=\n" +
 	"\flast_failure\x18\r \x01(\v2\x1a.tidemark.watermark.MomentR\vlastFailure\x12\x18\n" +
-	"\ahorizon\x18\x0e \x01(\x03R\ahorizon\"\x99\x02\n" +
+	"\ahorizon\x18\x0e \x01(\x03R\ahorizon\x12\x1c\n" +
+	"\tunsteered\x18\x0f \x01(\bR\tunsteered\"\x99\x02\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\x14\n" +
@@ -2945,7 +2963,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x02to\x18\n" +
 	" \x01(\x03R\x02to\x12\x10\n" +
 	"\x03via\x18\v \x01(\aR\x03via\x12\x18\n" +
-	"\apartial\x18\f \x01(\bR\apartial\"\xdf\x01\n" +
+	"\apartial\x18\f \x01(\bR\apartial\"\xf5\x01\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -2957,7 +2975,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x12\x12\n" +
 	"\x04zone\x18\t \x01(\fR\x04zone\x12\x17\n" +
 	"\alost_at\x18\n" +
-	" \x01(\x03R\x06lostAt\"3\n" +
+	" \x01(\x03R\x06lostAt\x12\x14\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +

@@ -25,6 +25,8 @@ type agent struct {
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
 	direct bool
+	// roams says that it takes the nodes in turn by itself, and so has a new home for each request.
+	roams bool
 	// steered says that it is the load balancer which sends it there each time.
 	steered          bool
 	movedToFirstZone bool
@@ -126,6 +128,9 @@ func (a *agent) unsent() []model.Point {
 // address is where the next attempt goes, or nil if the load balancer has nowhere to send it.
 func (a *agent) address() *life {
 	w := a.w
+	if a.roams {
+		a.home = sim.Pick(w, w.nodes...)
+	}
 	if w.pinned || a.direct {
 		return a.home.life
 	}

@@ -129,32 +129,10 @@ func fateOf(err error) fate {
 	return ended
 }
 
-// newsOfGone returns the intakes whose processes have ended, and that the partition would otherwise wait for.
-//
-// A node that has not seen an intake end takes a refusal for that only if it has found the intake lost itself. An earlier
-// leader that did so, and did not call it gone, knew better: its lifeline showed a firewall, or its calls were not refused.
-func (l *leaderState) newsOfGone(r *round, state *watermark.State, lost []rpc.NodeID) (news []rpc.NodeID) {
-	l.foundLost = slices.DeleteFunc(l.foundLost, func(id rpc.NodeID) bool { return slices.Contains(lost, id) || !slices.Contains(r.absent, id) })
-	l.foundLost = append(l.foundLost, lost...)
-	for _, id := range r.absent {
-		hasEnded := slices.Contains(r.gone, id) || (slices.Contains(r.refusing, id) && slices.Contains(l.foundLost, id))
-		if hasEnded && (slices.Contains(lost, id) || state.MayBeRunning(id)) {
-			news = append(news, id)
-		}
-	}
-	return news
-}
-
-// newsOfRunning returns the intakes whose end the partition has only presumed, and of which some node knows better.
-// The leader that takes an end back may presume it again, as if it had found the intake lost.
-func (l *leaderState) newsOfRunning(r *round, state *watermark.State) (news []rpc.NodeID) {
-	for _, id := range r.running {
-		if state.IsPresumedGone(id) {
-			news = append(news, id)
-			if !slices.Contains(l.foundLost, id) {
-				l.foundLost = append(l.foundLost, id)
-			}
-		}
-	}
-	return news
+// endsUnknownTo returns the intakes whose processes have ended, and that the partition takes to be only cut off.
+func (r *round) endsUnknownTo(state *watermark.State, lost []rpc.NodeID) []rpc.NodeID {
+	return slices.DeleteFunc(slices.Concat(r.gone, r.refusing), func(id rpc.NodeID) bool {
+		in, _ := state.Intake(id)
+		return !slices.Contains(lost, id) && (in.LostAt == 0 || in.Ended)
+	})
 }
