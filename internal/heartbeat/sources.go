@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -119,25 +120,29 @@ type pendingReport struct {
 	first      int64 // the time of the first such heartbeat, or zero
 }
 
-// pendingReports are by tenant.
-type pendingReports map[string][]pendingReport
+// pendingReports are by tenant, and then sorted by source.
+type pendingReports map[string][]*pendingReport
 
 func (p pendingReports) add(source watermark.Source, partitions []model.Partition, h watermark.Heard) {
 	reports := p[source.Tenant]
-	matches := func(r pendingReport) bool { return r.Name == source.Name && r.Token == source.Token }
-	i := slices.IndexFunc(reports, matches)
-	if i < 0 && len(reports) >= watermark.MaxSources {
+	find := func() (int, bool) {
+		return sort.Find(len(reports), func(i int) int {
+			return cmp.Or(cmp.Compare(source.Name, reports[i].Name), cmp.Compare(source.Token, reports[i].Token))
+		})
+	}
+	i, found := find()
+	if !found && len(reports) >= watermark.MaxSources {
 		if source.Token != "" {
 			return
 		}
 		source.Name = ""
-		i = slices.IndexFunc(reports, matches)
+		i, found = find()
 	}
-	if i < 0 {
-		i, reports = len(reports), append(reports, pendingReport{})
+	if !found {
+		reports = slices.Insert(reports, i, &pendingReport{})
 		p[source.Tenant] = reports
 	}
-	reports[i] = pendingReport{
+	*reports[i] = pendingReport{
 		Report:     watermark.Report{Source: source, Heard: reports[i].With(h)},
 		partitions: partitions,
 	}
@@ -149,17 +154,15 @@ func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) 
 		left := p[tenant][:0]
 		for _, r := range p[tenant] {
 			r.first = cmp.Or(r.first, now)
-			if has := func(id model.Partition) bool { return committed[id] >= r.first }; slices.ContainsFunc(
-				r.partitions,
-				has,
-			) {
+			has := func(id model.Partition) bool { return committed[id] >= r.first }
+			if slices.ContainsFunc(r.partitions, has) {
 				r.partitions = slices.DeleteFunc(slices.Clone(r.partitions), has)
 			}
 			if len(r.partitions) > 0 {
-				left = append(left, r)
+				left, due = append(left, r), append(due, *r)
 			}
 		}
-		if due, p[tenant] = append(due, left...), left; len(left) == 0 {
+		if p[tenant] = left; len(left) == 0 {
 			delete(p, tenant)
 		}
 	}

@@ -62,7 +62,7 @@ func TestAReportIsSentUntilEachPartitionHasIt(t *testing.T) {
 	require.Equal(t, []model.Partition{1}, pending.due(2000, []int64{1000, 0})[0].partitions)
 	require.Empty(t, pending.due(3000, []int64{1000, 2000}))
 
-	for i := range 1000 {
+	for i := range 2 * watermark.MaxSources {
 		source.Name = fmt.Sprint(i)
 		pending.add(source, []model.Partition{0}, watermark.Heard{At: 3500})
 	}

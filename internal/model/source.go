@@ -5,6 +5,9 @@ import "github.com/zeebo/xxh3"
 // sourceBits are those of a number that name a source. The highest is a flag.
 const sourceBits = 1<<31 - 1
 
+// AnySource is no source's number, and stands for all of them.
+const AnySource = sourceBits
+
 // SourceMayDrop is the flag of a request by OTLP. An SDK drops the points that it cannot send within seconds.
 const SourceMayDrop = 1 << 31
 

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -108,32 +110,46 @@ type WrittenSeries = struct {
 func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
+	// A tenant's selections are sorted by source, so those of every source come first.
 	byTenant := make([][]int, len(sh.tenantsByNumber))
 	for i, s := range selections {
 		if t := sh.tenants[s.Tenant]; t != nil {
 			byTenant[t.number] = append(byTenant[t.number], i)
 		}
 	}
-	tallies := make([]seriestable.Tally, len(selections))
-	for _, rec := range sh.table.All() {
-		for _, i := range byTenant[rec.Tenant] {
-			if s := &selections[i]; !rec.Forgotten {
-				inTime := rec.At >= seconds(s.From) && rec.At <= seconds(s.To)
-				tallies[i].Add(rec, inTime && isRunningFrom(rec, s.Via))
+	for _, own := range byTenant {
+		slices.SortFunc(own, func(a, b int) int { return cmp.Compare(selections[a].Via, selections[b].Via) })
+	}
+	tallies, wholes := make([]seriestable.Tally, len(selections)), make([]seriestable.Tally, len(byTenant))
+	count := func(rec *seriestable.Record, own []int, via uint32) {
+		first, _ := slices.BinarySearchFunc(own, via, func(i int, via uint32) int { return cmp.Compare(selections[i].Via, via) })
+		for _, i := range own[first:] {
+			if s := &selections[i]; s.Via != via {
+				return
+			} else if rec.At >= seconds(s.From) && rec.At <= seconds(s.To) {
+				tallies[i].Add(rec, true)
 			}
 		}
 	}
+	for _, rec := range sh.table.All() {
+		own := byTenant[rec.Tenant]
+		if len(own) == 0 || rec.Forgotten {
+			continue
+		}
+		if wholes[rec.Tenant].Add(rec, false); rec.Running() {
+			count(rec, own, 0)
+			count(rec, own, max(rec.Via&^model.SourceMayDrop, 1))
+		}
+	}
 	running := make([]int, len(selections))
-	for i, tally := range tallies {
-		if running[i] = tally.Through; selections[i].Via != 0 {
-			running[i] = tally.Sticky()
+	for number, own := range byTenant {
+		for _, i := range own {
+			if running[i] = tallies[i].Through; selections[i].Via != 0 {
+				running[i] = tallies[i].StickyAmong(&wholes[number])
+			}
 		}
 	}
 	return running
-}
-
-func isRunningFrom(rec *seriestable.Record, source uint32) bool {
-	return rec.Running() && (source == 0 || model.SameSource(rec.Via, source))
 }
 
 // TenantsOf returns, in order, the tenants with a running series that keeps to a source.

@@ -225,7 +225,7 @@ func (s *State) takeBackLoss(in *Intake) {
 		s.hindered = latest(s.hindered, s.rough[len(s.rough)-1].end)
 	}
 	for _, t := range s.teams {
-		t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		t.dropDoubts(func(d *doubt) bool {
 			if d.began != in.LostAt || d.lost != nil {
 				return d.began == in.LostAt && slices.Equal(d.lost.nodes, []rpc.NodeID{in.ID})
 			}

@@ -2,6 +2,8 @@ package watermark
 
 import (
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // This file keeps the doubts: the waits for senders that may be late or dead.
@@ -40,9 +42,40 @@ func (s *State) doubtsOf(tenant string) []*doubt {
 	return nil
 }
 
+// listOf returns the list of a source's doubts or, for nil, of those about senders that were lost with nodes.
+func (t *team) listOf(c *source) *[]*doubt {
+	if c == nil {
+		return &t.lost
+	}
+	return &c.doubts
+}
+
+func (t *team) addDoubt(d *doubt) {
+	own := t.listOf(d.source)
+	t.doubts, *own = append(t.doubts, d), append(*own, d)
+}
+
+// dropDoubts asks about each once, before it drops any.
+func (t *team) dropDoubts(matches func(*doubt) bool) {
+	var dropped []*doubt
+	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+		goes := matches(d)
+		if goes {
+			dropped = append(dropped, d)
+		}
+		return goes
+	})
+	for _, d := range dropped {
+		own := t.listOf(d.source)
+		*own = slices.DeleteFunc(*own, func(other *doubt) bool { return other == d })
+	}
+}
+
 func (t *team) openDoubt(c *source) *doubt {
-	if i := slices.IndexFunc(t.doubts, func(d *doubt) bool { return d.source == c && !d.closed }); i >= 0 {
-		return t.doubts[i]
+	for _, d := range *t.listOf(c) {
+		if !d.closed {
+			return d
+		}
 	}
 	return nil
 }
@@ -54,17 +87,21 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed))
 	d.began, d.horizon = s.now, t.Horizon
 	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
-	for _, earlier := range t.doubts {
-		if earlier.source == d.source { // Its senders may not have had a try since.
-			d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
-		}
-		// Nothing says which sources the senders of a lost zone belong to, so each kind awaits the other's retries.
+	for _, earlier := range *t.listOf(d.source) { // Its senders may not have had a try since.
+		d.quietFrom = min(d.quietFrom, earlier.own.clock-Recent)
+	}
+	// Nothing says which sources the senders of a lost zone belong to, so each kind awaits the other's retries.
+	others := t.lost
+	if d.lost != nil {
+		others = t.doubts
+	}
+	for _, earlier := range others {
 		isOtherKind := (earlier.lost == nil) != (d.lost == nil)
 		if isOtherKind && earlier.closed && s.isFirstRetry(earlier.lastFailure, earlier.horizon) {
 			d.from, d.quietFrom = d.from.lower(earlier.own), min(d.quietFrom, earlier.own.clock-Recent)
 		}
 	}
-	t.doubts = append(t.doubts, d)
+	t.addDoubt(d)
 }
 
 // doubtSource begins the wait for a source that has fallen silent.
@@ -113,8 +150,8 @@ func (s *State) noteHeard(c *source, h Heard) {
 		}
 	}
 	// Late points show that a silence was an outage, however brief. The first accounts for them.
-	if i := slices.IndexFunc(t.doubts, func(d *doubt) bool { return d.source == c }); i >= 0 && h.Age > t.Lateness {
-		t.doubts[i].horizon = t.Horizon
+	if len(c.doubts) > 0 && h.Age > t.Lateness {
+		c.doubts[0].horizon = t.Horizon
 	}
 	c.hear(h)
 }
@@ -162,8 +199,8 @@ func (s *State) isHindered(t *team, since int64) bool {
 
 // passTime brings a tenant's doubts up to date after a tick, of which so much time was not shut.
 func (s *State) passTime(t *team, open int64) {
-	var silent []*source
-	for i, d := range t.doubts {
+	silent := map[*source]bool{}
+	for _, d := range t.doubts {
 		c := d.source
 		switch {
 		case d.closed:
@@ -183,13 +220,14 @@ func (s *State) passTime(t *team, open int64) {
 			d.unexplained = d.unexplained ||
 				(s.now > d.began+loadBalancerDelay && !s.isHindered(t, c.last))
 		}
-		if silent = append(silent, c); s.mayHaveTried(d) {
+		if silent[c] = true; s.mayHaveTried(d) {
 			continue
 		}
 		// A silence fails the retries that the same senders' earlier ones await. One that outlasts any backoff is
 		// shut time to them.
-		for _, earlier := range t.doubts[:i] {
-			if earlier.closed && earlier.source == c {
+		own := *t.listOf(c)
+		for _, earlier := range own[:slices.Index(own, d)] {
+			if earlier.closed {
 				earlier.lastFailure.at = s.now
 				if s.now-d.began > t.Horizon || (c != nil && s.isBlocked(c)) {
 					earlier.lastFailure.open += open
@@ -197,9 +235,9 @@ func (s *State) passTime(t *team, open int64) {
 			}
 		}
 	}
-	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+	t.dropDoubts(func(d *doubt) bool {
 		// A silence that is still brief may yet turn out to have failed these retries.
-		undecided := d.source != nil && s.isBrief(d.source) && slices.Contains(silent, d.source)
+		undecided := d.source != nil && s.isBrief(d.source) && silent[d.source]
 		return d.closed && !undecided && !s.timer(d.horizon).awaits(d.lastFailure)
 	})
 }
@@ -243,7 +281,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
 		case !s.hasMoved(d.source, running) || (d.lost != nil && s.Clock() <= d.quietTo):
 		case d.began == s.now:
-			t.doubts = slices.DeleteFunc(t.doubts, func(other *doubt) bool { return other == d })
+			t.dropDoubts(func(other *doubt) bool { return other == d })
 		default:
 			s.closeDoubt(t, d, d.began-recountEvery)
 		}
@@ -311,6 +349,22 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		}
 		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
 	}
+	own.Troubles = foldSources(own.Troubles)
 	own.Waits = s.waitsOf(t, func(*doubt) bool { return true })
 	return o.Merge(own)
+}
+
+// foldSources has the silences of many sources, and likewise their returns, stand for those of any source, so that they
+// can be joined. That awaits more series, and spares a reader from comparing each series with each source.
+func foldSources(troubles []Trouble) []Trouble {
+	count := map[bool]int{}
+	for _, t := range troubles {
+		count[t.Strangers]++
+	}
+	for i, t := range troubles {
+		if t.Via != 0 && count[t.Strangers] > maxTroubles {
+			troubles[i].Via = model.AnySource
+		}
+	}
+	return troubles
 }

@@ -161,16 +161,16 @@ func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
 		givenUp: codec.Convert(m.GivenUp, WaitFromProto),
 	}
 	t.sources = codec.Convert(m.Sources, sourceFromProto)
+	slices.SortStableFunc(t.sources, func(a, b *source) int { return a.compare(b.name, b.token) })
 	for _, c := range t.sources {
 		c.team, bySerial[c.serial] = t, c
 	}
 	if len(t.sources) == 0 || t.whole().name != "" {
 		d.fail("a tenant lacks the source that stands for all")
 	}
-	t.doubts = codec.Convert(
-		m.Doubts,
-		func(m *watermarkpb.Doubt) *doubt { return doubtFromProto(m, bySerial[m.Source]) },
-	)
+	for _, saved := range m.Doubts {
+		t.addDoubt(doubtFromProto(saved, bySerial[saved.Source]))
+	}
 	return t
 }
 

@@ -16,7 +16,7 @@ func (s *State) giveUp(t *team, matches func(*doubt) bool) {
 		t.givenUp = slices.DeleteFunc(t.givenUp, func(old Wait) bool { return old.compareCause(waits[i]) == 0 })
 	}
 	t.givenUp = mergeWaits(t.givenUp, waits)
-	t.doubts = slices.DeleteFunc(t.doubts, func(d *doubt) bool {
+	t.dropDoubts(func(d *doubt) bool {
 		if matches(d) && !d.closed && d.source != nil {
 			d.source.verdict = judgedForGood
 		}

@@ -92,7 +92,7 @@ func (s *State) knownAs(named Source) *source {
 		return nil
 	}
 	c := t.source(named.Name, named.Token)
-	if c == nil && len(t.sources) > MaxSources {
+	if c == nil && t.isFull() {
 		return t.whole()
 	}
 	return c

@@ -44,7 +44,8 @@ type Evidence struct {
 
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
-	return (t.Via == 0 || e.Via == 0 || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
+	namesNoSource := t.Via == 0 || t.Via == model.AnySource || e.Via == 0
+	return (namesNoSource || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
 }
 
 // silencesSource reports whether nothing at all gets through from the trouble's source.

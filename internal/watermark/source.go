@@ -1,7 +1,9 @@
 package watermark
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -9,8 +11,9 @@ import (
 // This file follows when each source is heard, and says when one is overdue.
 
 const (
-	// MaxSources bounds those that are told apart in one tenant. The others count only towards the tenant as a whole.
-	MaxSources = 64
+	// MaxSources bounds those that are told apart in one tenant. The others count only towards the tenant as a whole,
+	// until a source that need not be followed has made room.
+	MaxSources = 1024
 	// Recent is long enough for a sender with an interval of a minute to have written.
 	Recent = 62 * second
 	// followedAfter is how long a source must have written to be missed.
@@ -29,10 +32,11 @@ const (
 type team struct {
 	// Terms are those of its last request.
 	Terms
-	// sources begin with one that has no name, and is heard whenever any is. It stands for senders that change sources.
+	// sources are sorted. The first has no name, and is heard whenever any is. It stands for senders that change sources.
 	sources []*source
-	doubts  []*doubt // oldest first
-	givenUp []Wait
+	// doubts are all of them, and lost those without a source, oldest first.
+	doubts, lost []*doubt
+	givenUp      []Wait
 	// failed is when one of its requests was last seen to fail.
 	failed moment
 }
@@ -40,11 +44,21 @@ type team struct {
 func (t *team) whole() *source { return t.sources[0] }
 
 func (t *team) source(name, token string) *source {
-	if i := slices.IndexFunc(t.sources, func(c *source) bool { return c.name == name && c.token == token }); i >= 0 {
+	if i, found := t.findSource(name, token); found {
 		return t.sources[i]
 	}
 	return nil
 }
+
+func (t *team) findSource(name, token string) (int, bool) {
+	return sort.Find(len(t.sources), func(i int) int { return -t.sources[i].compare(name, token) })
+}
+
+func (c *source) compare(name, token string) int {
+	return cmp.Or(cmp.Compare(c.name, name), cmp.Compare(c.token, token))
+}
+
+func (t *team) isFull() bool { return len(t.sources) > MaxSources }
 
 type source struct {
 	team *team
@@ -72,6 +86,7 @@ type source struct {
 	series [2]int
 
 	verdict verdict
+	doubts  []*doubt // oldest first
 }
 
 // A verdict says how far a source's present silence has been dealt with.
@@ -197,29 +212,39 @@ func (s *State) teamOf(terms Terms) *team {
 
 // sourceOf returns a source's record. It adds one if need be, unless the tenant has too many, and then returns nil.
 func (s *State) sourceOf(t *team, name, token string) *source {
-	c := t.source(name, token)
-	if c == nil && len(t.sources) <= MaxSources {
+	i, found := t.findSource(name, token)
+	switch {
+	case found:
+	case t.isFull():
+		return nil
+	default:
 		s.lastSerial++
-		c = &source{team: t, serial: s.lastSerial, name: name, token: token}
-		t.sources = append(t.sources, c)
-		s.sources[c.serial] = c
+		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: name, token: token})
+		s.sources[s.lastSerial] = t.sources[i]
 	}
-	return c
+	return t.sources[i]
+}
+
+// isDispensable reports whether a source's silence has been dealt with, or would be its one host's own page.
+func (c *source) isDispensable(clock int64) bool {
+	isOneHost := !c.hasSeveralHosts() && clock-c.first > 2*Recent
+	return isOneHost || c.verdict != unjudged
 }
 
 // expireSources forgets those that have long been silent and are not awaited, and reports whether any are left.
+// A tenant that has too many also loses the dispensable ones.
 func (s *State) expireSources(t *team) bool {
-	old := s.Clock() - retention
-	isIdle := func(c *source) bool { return c.last+3*c.gap < old && len(t.doubts) == 0 }
+	old, full := s.Clock()-retention, t.isFull()
+	isIdle := func(c *source) bool { return c.last+3*c.gap < old }
 	t.givenUp = slices.DeleteFunc(t.givenUp, func(w Wait) bool { return w.Until < old })
 	t.sources = slices.DeleteFunc(t.sources, func(c *source) bool {
-		idle := c.name != "" && isIdle(c)
-		if idle {
+		goes := c.name != "" && len(c.doubts) == 0 && (isIdle(c) || (full && c.token == "" && c.isDispensable(s.Clock())))
+		if goes {
 			delete(s.sources, c.serial)
 		}
-		return idle
+		return goes
 	})
-	return len(t.sources) > 1 || len(t.givenUp) > 0 || !isIdle(t.whole())
+	return len(t.sources) > 1 || len(t.doubts)+len(t.givenUp) > 0 || !isIdle(t.whole())
 }
 
 // DeleteTenant forgets a tenant's sources, so that a later tenant of the name neither waits for them nor sees them.

@@ -3,6 +3,8 @@ package watermark
 import (
 	"fmt"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // IsSilence reports whether a cause is a Wait's.
@@ -13,6 +15,9 @@ func (c Cause) IsSilence() bool {
 // IsSilence reports whether one of the outlook's troubles is a Wait's.
 func (o *Outlook) IsSilence(t Trouble) bool {
 	return slices.ContainsFunc(o.Waits, func(w Wait) bool {
+		if t.Via == model.AnySource {
+			w.Trouble.Via = t.Via
+		}
 		t.Span = w.Trouble.Span
 		return t == w.Trouble
 	})

@@ -55,7 +55,7 @@ func (s *State) takeOverLossesOf(terms Terms) {
 	}
 	t := s.teamOf(terms)
 	t.Terms = terms
-	add := func(d doubt) { t.doubts = append(t.doubts, &d) }
+	add := func(d doubt) { t.addDoubt(&d) }
 
 	// Whatever else is awaited, the senders that a loss has turned away get the rest of their horizon.
 	freeze := d
@@ -89,10 +89,10 @@ func (s *State) takeOverSigns(heartbeats []Heartbeat, horizons map[string]int64)
 		return
 	}
 	s.noteRough(probesFailed, nil, true)
-	isBalancer := func(d *doubt) bool { return !d.closed && d.lost != nil && d.lost.isBalancer() }
+	isBalancer := func(d *doubt) bool { return !d.closed && d.lost.isBalancer() }
 	for _, id := range slices.Sorted(maps.Keys(horizons)) {
 		t := s.teamOf(presumedTerms(id, horizons[id]))
-		if t.Horizon == 0 || slices.ContainsFunc(t.doubts, isBalancer) {
+		if t.Horizon == 0 || slices.ContainsFunc(t.lost, isBalancer) {
 			continue
 		}
 		s.doubtLost(t, &cutoff{untilLast: true})

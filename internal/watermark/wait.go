@@ -109,10 +109,11 @@ func withoutWhole(waits []Wait) []Wait {
 func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
 	for _, d := range t.doubts {
 		if !d.closed && matches(d) {
-			waits = mergeWaits(waits, []Wait{s.waitOf(d, t.Terms)})
+			waits = append(waits, s.waitOf(d, t.Terms))
 		}
 	}
-	return waits
+	slices.SortStableFunc(waits, Wait.compareCause)
+	return mergeWaits(nil, waits)
 }
 
 func (s *State) waitOf(d *doubt, t Terms) Wait {

@@ -124,8 +124,11 @@ func (t *Tally) Add(rec *Record, through bool) {
 
 // Sticky returns the number of series whose senders seem to know no other intake. Where most series roam there
 // is a load balancer, and one recent change is taken as proof, since a young series may by chance have had no more.
-func (t *Tally) Sticky() int {
-	if 2*t.roaming > t.all {
+func (t *Tally) Sticky() int { return t.StickyAmong(t) }
+
+// StickyAmong is Sticky, where another tally has been given all of the tenant's series.
+func (t *Tally) StickyAmong(whole *Tally) int {
+	if 2*whole.roaming > whole.all {
 		return t.unmoved
 	}
 	return t.notRoaming
