@@ -21,6 +21,8 @@ const (
 	hangsAfter   = 2 * second
 	// probeMemory is how long the outcome of a probe counts.
 	probeMemory = 5 * second
+	// mendedAfter is how long a failure is news. It spans the time between two heartbeats.
+	mendedAfter = 3 * second / 2
 	// blindAfter is how long an intake goes without an answer before its probes say more about itself than about
 	// senders.
 	blindAfter = 10 * second
@@ -56,6 +58,8 @@ type probeCount struct {
 	answered, failed, hanging int
 	// bypassed says that writes come through the load balancer although the intake is blind.
 	blind, bypassed bool
+	// mended says that no failure is news any more.
+	mended bool
 }
 
 // RunProbes probes the external URL until ctx ends. New connections show whether the load balancer listens, and a
@@ -111,7 +115,7 @@ func (s *Sender) cannotReach(node rpc.NodeID) bool {
 // refuses.
 func (s *Sender) countProbes() probeCount {
 	now, log := s.mono(), &s.probes
-	count := probeCount{sent: s.cfg.Probe != nil, blind: log.isBlind(now)}
+	count := probeCount{sent: s.cfg.Probe != nil, blind: log.isBlind(now), mended: true}
 	count.bypassed = count.blind && log.relayedAt > max(log.answeredAt, s.startedAt)+blindAfter
 	for _, sent := range log.underWay {
 		if now-sent > hangsAfter {
@@ -123,6 +127,7 @@ func (s *Sender) countProbes() probeCount {
 		case o.at < now-probeMemory:
 		case o.failed || (now-o.at > sendTimeout.Milliseconds() && s.cannotReach(o.suspect)):
 			count.failed++
+			count.mended = count.mended && o.failed && now-o.at > mendedAfter
 		default:
 			count.answered++
 		}
@@ -144,12 +149,13 @@ func (s *Sender) balancerDown() bool {
 // judgeWay weighs the probes of all intakes. One that gets no answer while others do has a fault of its own.
 func judgeWay(counts []probeCount) watermark.Way {
 	var answered, failed, hanging int
-	var sent, bypassed, sighted bool
+	var sent, bypassed, sighted, failing bool
 	for _, c := range counts {
 		sent, bypassed = sent || c.sent, bypassed || c.bypassed
 		if c.sent && !c.blind {
 			sighted, answered, failed = true, answered+c.answered, failed+c.failed
 			hanging += c.hanging
+			failing = failing || c.hanging > 0 || !c.mended
 		}
 	}
 	switch {
@@ -163,6 +169,8 @@ func judgeWay(counts []probeCount) watermark.Way {
 		return watermark.WayOpen
 	case failed < leastFailures:
 		return watermark.WaySlow
+	case !failing:
+		return watermark.WayMended
 	case 10*failed > answered+failed:
 		return watermark.WayShut
 	}

@@ -38,15 +38,16 @@ func TestWhatProbesSayOfTheWay(t *testing.T) {
 		counts []probeCount
 		want   watermark.Way
 	}{
-		"nobody reports":                {nil, watermark.WayUnknown},
-		"there is no external URL":      {[]probeCount{{blind: true}}, watermark.WayUnprobed},
-		"two fail":                      {[]probeCount{fine, {sent: true, answered: 13, failed: 2}}, watermark.WayOpen},
-		"three of 45 fail":              {[]probeCount{fine, fine, {sent: true, answered: 12, failed: 3}}, watermark.WayRough},
-		"four of 30 fail":               {[]probeCount{fine, {sent: true, answered: 11, failed: 4}}, watermark.WayShut},
-		"three hang":                    {[]probeCount{fine, {sent: true, answered: 9, hanging: 3}}, watermark.WaySlow},
-		"one intake has no route":       {[]probeCount{fine, blind}, watermark.WayOpen},
-		"none is answered":              {[]probeCount{blind, blind}, watermark.WayClosed},
-		"none is, but writes come thus": {[]probeCount{blind, bypassed}, watermark.WayUnprobed},
+		"nobody reports":                   {nil, watermark.WayUnknown},
+		"there is no external URL":         {[]probeCount{{blind: true}}, watermark.WayUnprobed},
+		"two fail":                         {[]probeCount{fine, {sent: true, answered: 13, failed: 2}}, watermark.WayOpen},
+		"three of 45 fail":                 {[]probeCount{fine, fine, {sent: true, answered: 12, failed: 3}}, watermark.WayRough},
+		"four of 30 fail":                  {[]probeCount{fine, {sent: true, answered: 11, failed: 4}}, watermark.WayShut},
+		"four have failed, but not lately": {[]probeCount{{sent: true, answered: 11, failed: 4, mended: true}}, watermark.WayMended},
+		"three hang":                       {[]probeCount{fine, {sent: true, answered: 9, hanging: 3}}, watermark.WaySlow},
+		"one intake has no route":          {[]probeCount{fine, blind}, watermark.WayOpen},
+		"none is answered":                 {[]probeCount{blind, blind}, watermark.WayClosed},
+		"none is, but writes come thus":    {[]probeCount{blind, bypassed}, watermark.WayUnprobed},
 	} {
 		assert.Equal(t, c.want, judgeWay(c.counts), name)
 	}

@@ -61,7 +61,7 @@ func (m *message) encode() []byte {
 	if c := m.probes; c != nil {
 		encoded.Probes = &heartbeatpb.Probes{
 			Sent: c.sent, Answered: uint32(c.answered), Failed: uint32(c.failed), Blind: c.blind, Bypassed: c.bypassed,
-			Hanging: uint32(c.hanging),
+			Hanging: uint32(c.hanging), Mended: c.mended,
 		}
 	}
 	return codec.AppendProto(nil, encoded)
@@ -101,7 +101,7 @@ func decodeMessage(body []byte) (*message, error) {
 	if c := m.Probes; c != nil {
 		decoded.probes = &probeCount{
 			sent: c.Sent, answered: int(c.Answered), failed: int(c.Failed), hanging: int(c.Hanging),
-			blind: c.Blind, bypassed: c.Bypassed,
+			blind: c.Blind, bypassed: c.Bypassed, mended: c.Mended,
 		}
 	}
 	return decoded, nil

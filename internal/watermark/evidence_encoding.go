@@ -60,7 +60,7 @@ func (d *decoder) serialReports(numbers []uint64, now int64) (reports []SerialRe
 }
 
 func (d *decoder) way(way uint32) Way {
-	if way > uint32(WayClosed) {
+	if way > uint32(WayMended) {
 		d.fail("the unknown verdict %d of probes", way)
 	}
 	return Way(way)

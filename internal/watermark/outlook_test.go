@@ -40,6 +40,9 @@ func TestSeriesWatermark(t *testing.T) {
 		"irregular, and sending all along":              {times: slices.Concat(every(1, 0, 1), every(9, 10, 200)), want: 150},
 		"irregular, and silent since the trouble":       {times: slices.Concat(every(1, 0, 1), every(9, 10, 110)), want: 109, awaited: true},
 		"irregular, though its few intervals are alike": {times: []int64{8 * second, 18 * second, 33 * second, 47 * second, 73 * second, 86 * second, 104 * second}, want: 104, awaited: true},
+		"uneven, and sending all along":                 {times: byTurns(4, 6, 200), want: 200},
+		"uneven, with a hole":                           {times: slices.DeleteFunc(byTurns(4, 6, 200), func(t int64) bool { return t == 114*second }), want: 113, awaited: true},
+		"so uneven that a step could be two":            {times: byTurns(3, 7, 200), want: 150},
 		"no points lately":                              {want: 150},
 		"born lately":                                   {times: every(4, 160, 200), want: 150},
 		"born before Unseen":                            {times: every(4, 140, 200), want: 200},
@@ -205,5 +208,40 @@ func TestASeriesThatWasStaleForOneScrapeMayHaveBeenReplacedMeanwhile(t *testing.
 		e.IsStale = func(i int) bool { return e.Times[i] == 160 }
 		mark, _ := o.Series(e)
 		require.EqualValues(t, 159, mark, name)
+	}
+}
+
+// byTurns returns times whose steps are of two lengths in turn. It takes seconds.
+func byTurns(short, long, until int64) []int64 {
+	var times []int64
+	for t := int64(0); t < until; t += short + long {
+		times = append(times, t*second, (t+short)*second)
+	}
+	return append(times, until*second)
+}
+
+// The oracle knows which point is still on its way. Steps are drawn from ranges that are narrow, wide, or in between.
+func TestAMissingPointIsSeenHoweverUnevenTheSteps(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	const series = 20_000
+	for _, spread := range []int64{1, 2, 3, 4, 6, 10, 30} {
+		missed, whole := 0, 0
+		for range series {
+			times := []int64{0}
+			for range leastUnevenSteps + 1 + rng.IntN(40) {
+				times = append(times, times[len(times)-1]+4*second+rng.Int64N(spread*second))
+			}
+			if spacing := unevenSpacing(times); spacing != 0 {
+				whole++
+			}
+			lost := 1 + rng.IntN(len(times)-2)
+			hole := times[lost+1] - times[lost-1]
+			if hole < 2*unevenSpacing(slices.Delete(times, lost, lost+1)) {
+				missed++
+			}
+		}
+		t.Logf("steps of 4 to %d s: %d of %d series have known bounds, and %d holes are missed", 4+spread, whole, series, missed)
+		require.Zero(t, missed)
+		require.True(t, spread > 2 || whole == series)
 	}
 }

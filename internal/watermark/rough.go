@@ -214,11 +214,13 @@ const (
 	WayRough  // a few probes fail
 	WayShut   // over a tenth fail
 	WayClosed // none has been answered for a while
+	WayMended // some have failed, but none since the last heartbeat
 )
 
 // noteWay takes a leader's verdict. A way that stays closed is not rough time, or it would hold the tenants that write
 // straight to a node. The sources behind it are awaited instead.
-func (s *State) noteWay(way Way) {
+func (s *State) noteWay(way Way, sinceLastTick int64) {
+	knowsOfFailures := (s.way == WayRough || s.way == WayShut || s.way == WayMended) && sinceLastTick < 3*second/2
 	switch {
 	case way == WayUnknown:
 		return
@@ -230,6 +232,8 @@ func (s *State) noteWay(way Way) {
 		s.noteRough(probesFailed, nil, way == WayShut)
 	case way != s.way && (way == WayClosed || s.way == WayClosed):
 		s.noteRough(probesFailed, nil, true)
+	case way == WayMended && !knowsOfFailures:
+		s.noteRough(probesFailed, nil, false)
 	}
 	if s.way == WaySlow && way != WaySlow {
 		s.settleHangingProbes(way == WayOpen)

@@ -17,6 +17,8 @@ const (
 	longestInterval = 2 * minute
 	// leastPoints is how many points it takes to know a series' interval.
 	leastPoints = 4
+	// leastUnevenSteps is how many it takes to know the bounds of steps that are uneven.
+	leastUnevenSteps = 20
 )
 
 // SourceLabels are those that name one source of series. A source's new series are taken to arrive with its old ones.
@@ -295,7 +297,33 @@ func (o *Outlook) recordedSeries(e Evidence, spacing int64) (watermark int64, aw
 }
 
 // leastSpacing returns how soon after one point of a series the next can be. A point may come a quarter of an interval early.
-func leastSpacing(times []int64) int64 { return max(shortestInterval(times)*3/4, 1) }
+func leastSpacing(times []int64) int64 {
+	return max(shortestInterval(times)*3/4, unevenSpacing(times), 1)
+}
+
+// unevenSpacing is for a series whose steps vary, but so little that one cannot be taken for two, as when a timer sends
+// a gauge with the time of its last update. It returns the least spacing by which those steps are no gaps, or zero.
+func unevenSpacing(times []int64) int64 {
+	steps := len(times) - 1
+	if steps < leastUnevenSteps {
+		return 0
+	}
+	shortest := int64(longestInterval)
+	for i := range steps {
+		shortest = min(shortest, times[i+1]-times[i])
+	}
+	var usual int
+	var longest int64
+	for i := range steps {
+		if step := times[i+1] - times[i]; 10*step < 17*shortest {
+			usual, longest = usual+1, max(longest, step)
+		}
+	}
+	if 10*usual < 9*steps {
+		return 0
+	}
+	return max(longest/2+1, shortest*3/4)
+}
 
 // shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
 // zero if there are too few points to tell, or most are further apart. Then a point could be missing anywhere.

@@ -42,6 +42,8 @@ type rig struct {
 	patience int64
 	deleted  string // a token
 	next     Tick
+	// applyWith, if it is set, takes the place of apply.
+	applyWith func(entry []byte)
 }
 
 func newRig(t testing.TB) *rig {
@@ -81,6 +83,10 @@ func (r *rig) restart(i int) {
 }
 
 func (r *rig) apply(entry []byte) {
+	if r.applyWith != nil {
+		r.applyWith(entry)
+		return
+	}
 	require.Nil(r.t, r.state.Apply(entry, r))
 	if r.twin != nil {
 		r.twin.Apply(entry, r)
@@ -340,10 +346,9 @@ func TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons(t *testing.T) {
 	}
 }
 
-// A partition has this share of 30,000 tenants.
 func TestNothingCostsMoreAfterAHundredRestarts(t *testing.T) {
 	r := newRig(t)
-	for i := range 30_000 * 8 / 512 {
+	for i := range tenantsOfAPartition {
 		r.add(usual(fmt.Sprint("team-", i)), "lb", 1)
 	}
 	type cost struct{ spans, doubts, snapshotKiB int }
@@ -400,7 +405,7 @@ func TestRandomHistoriesOfSources(t *testing.T) {
 			case rng.IntN(3*calm) == 0:
 				r.lose(node)
 			case rng.IntN(calm) == 0:
-				r.way = []Way{WayOpen, WayOpen, WayOpen, WayRough, WayShut, WayClosed}[rng.IntN(6)]
+				r.way = []Way{WayOpen, WayOpen, WayOpen, WayRough, WayShut, WayClosed, WayMended}[rng.IntN(7)]
 			}
 			for _, o := range outages {
 				terms := o.hosts[0].Terms
@@ -437,4 +442,22 @@ func (r *rig) restoreTwin() {
 	var err error
 	r.twin, err = Restore(snapshot)
 	require.NoError(r.t, err)
+}
+
+func TestFailedProbesAreAwaitedForAHorizonFromTheLast(t *testing.T) {
+	for name, ways := range map[string][]Way{
+		"that the partition has heard of": {WayShut, WayMended, WayMended, WayMended},
+		"of which it hears only later":    {WayMended, WayMended, WayMended, WayMended},
+	} {
+		r, a := newRig(t), usual("a")
+		r.pass(minute)
+		for _, r.way = range ways {
+			r.pass(second)
+		}
+		r.way = WayOpen
+		r.pass(a.Horizon - 4*second)
+		require.Positive(t, r.delay(a), name)
+		r.pass(second)
+		require.Zero(t, r.delay(a), name)
+	}
 }

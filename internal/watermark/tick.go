@@ -29,7 +29,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	if s.way == WayClosed && t.Way != WayClosed && t.Way != WayUnknown {
 		s.noteUnblocked((*source).isRelayed)
 	}
-	s.noteWay(t.Way)
+	s.noteWay(t.Way, s.now-before)
 	s.takeOverSigns(heartbeats, t.LongHorizons)
 	s.noteSplit(heartbeats)
 	s.noteEnded(t.Gone)

@@ -132,7 +132,9 @@ type Probes struct {
 	// A write has come through a load balancer since then all the same.
 	Bypassed bool `protobuf:"varint,5,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	// How many have been under way for over 2 s.
-	Hanging       uint32 `protobuf:"varint,6,opt,name=hanging,proto3" json:"hanging,omitempty"`
+	Hanging uint32 `protobuf:"varint,6,opt,name=hanging,proto3" json:"hanging,omitempty"`
+	// None of those that failed did so in the last 1.5 s.
+	Mended        bool `protobuf:"varint,7,opt,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *Probes) GetHanging() uint32 {
 		return x.Hanging
 	}
 	return 0
+}
+
+func (x *Probes) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
 }
 
 // Targets are the partitions that a hold is for. None means all.
@@ -607,14 +616,15 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
 	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
 	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
-	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\x9c\x01\n" +
+	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\"\xb4\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\rR\x06failed\x12\x14\n" +
 	"\x05blind\x18\x04 \x01(\bR\x05blind\x12\x1a\n" +
 	"\bbypassed\x18\x05 \x01(\bR\bbypassed\x12\x18\n" +
-	"\ahanging\x18\x06 \x01(\rR\ahanging\")\n" +
+	"\ahanging\x18\x06 \x01(\rR\ahanging\x12\x16\n" +
+	"\x06mended\x18\a \x01(\bR\x06mended\")\n" +
 	"\aTargets\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +

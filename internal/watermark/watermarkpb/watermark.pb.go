@@ -150,7 +150,7 @@ type Tick struct {
 	SerialReports []uint64 `protobuf:"varint,14,rep,packed,name=serial_reports,json=serialReports,proto3" json:"serial_reports,omitempty"`
 	// The serial numbers of the sources that are awaited no longer.
 	GivenUp []uint64 `protobuf:"varint,15,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// 0 is no news, 1 no probes, 2 open, 3 slow, 4 rough, 5 shut and 6 closed.
+	// 0 is no news, 1 no probes, 2 open, 3 slow, 4 rough, 5 shut, 6 closed and 7 mended.
 	Way           uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
 	MostStopped   bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
