@@ -69,6 +69,8 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 		s.takeBackLoss(in)
 	case hb.Goodbye:
 		s.noteAway(in, intakeSilent, shard) // It may have missed senders, and it stays away.
+	case s.isProbed() && in.servesUpTo(hb):
+		s.noteRough(intakeRestarted, in, false) // It has served all along, and probes tell how many it turns away.
 	default:
 		s.noteAway(in, intakeRestarted, shard)
 	}
@@ -80,6 +82,11 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	case in.Away:
 		s.noteBack(in)
 	}
+}
+
+// servesUpTo reports whether a heartbeat follows the intake's last without a break in its service.
+func (in *Intake) servesUpTo(hb Heartbeat) bool {
+	return !in.Away && !hb.Unready && hb.At > in.At && hb.At <= in.At+leastGap
 }
 
 // noteSplit is for a sign that lost intakes may be serving beyond a split, where they turn senders away without a

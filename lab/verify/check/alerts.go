@@ -76,8 +76,8 @@ func (c *Checker) notice(n *record.Notice) {
 			c.broke(FalsePage, "tenant %s has no series limit, but was sent %s", c.w.Tenants[n.Tenant].Name, n.Rule)
 		}
 		return
-	case n.Rule == record.SourceSilent && len(c.report.Faults) == 0:
-		c.broke(FalsePage, "nothing has failed, but tenant %s was sent %s", c.w.Tenants[n.Tenant].Name, n.Rule)
+	case n.Rule == record.SourceSilent && !c.mayHaveSilencedSenders():
+		c.broke(FalsePage, "no fault has cut senders off, but tenant %s was sent %s", c.w.Tenants[n.Tenant].Name, n.Rule)
 		return
 	case n.Rule == record.Delayed, n.Rule == record.SourceSilent:
 		if t := &c.tenants[n.Tenant]; !t.warned {

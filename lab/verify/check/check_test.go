@@ -392,6 +392,11 @@ func wrongAlerts() []forgery {
 		{"a source is called silent in good health", func(s *story) {
 			s.add(time.Minute, record.Event{Notice: &record.Notice{Alert: world.Alert{Rule: record.SourceSilent}}})
 		}, breaks(check.FalsePage)},
+		{"a source is called silent while a partition is behind", func(s *story) {
+			s.add(time.Minute, record.Event{Fault: &record.Fault{ID: 99, Kind: "stall-partition"}})
+			s.add(time.Minute+time.Second, record.Event{Notice: &record.Notice{Alert: world.Alert{Rule: record.SourceSilent}}})
+			s.add(time.Minute+2*time.Second, record.Event{Fault: &record.Fault{ID: 99, Over: true}})
+		}, breaks(check.FalsePage)},
 		{"a long wait is not announced", func(s *story) { s.hold() }, breaks(check.SilentDelay)},
 		{"a long wait is announced", func(s *story) {
 			s.hold()
