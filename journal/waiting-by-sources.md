@@ -89,7 +89,7 @@ By reading, a source of several hosts that stops every night without stale marke
 
 ## What is left
 
-These are the author's doubts. They come from reasoning, unless a run is named.
+[A later page](finishing-the-wait-by-sources.md) takes up most of these. They were the author's doubts. They come from reasoning, unless a run is named.
 
 - Run the load of 30,000 tenants first. Each tick passes over all sources, and the table of series is read every minute and whenever a doubt opens.
 - Run more fresh seeds of `TestCutSources`. The weak place is `closeDoubt`, which puts a silence down to any recorded failure that it overlaps.

@@ -2,7 +2,7 @@
 
 Area: Late data
 
-**This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
+**This bug is fixed** for a node that may still be running, and **settled** for one that has ended, as a limit in [the guarantees](../../docs/guarantees.md). At first version 9 [waited only by sources](../waiting-by-sources.md), and paged for one sender that kept to a cut-off node. It now [awaits senders that no load balancer steers](../finishing-the-wait-by-sources.md#a-sender-that-keeps-to-a-cut-off-node-p14). The rest of this page is about version 8 and before.
 
 **It stayed open if the node has ended, or seems to have.**
 
@@ -101,3 +101,5 @@ By reading, an end is taken back for the whole loss. So if one tenant's horizon 
 The story of the late witness had kept only one tenant's rules, because with four its first seed did not replay, in 6 of about 13 runs. The leader that asks for all tenants' progress named the groups in a map's order, and the simulation sorts requests by their bytes. They are now named in order. With all four tenants, 36 runs of 36 replayed.
 
 Second reading: agreed as settled, and not as fixed, which this page had said. The history that first showed it has one sender. It had no false page on 8159ec6b, and has one again, after 97 s. To the majority a node that is cut off is a dark one, and a host that dies with a dark node must page within 150 s. No design can do both. `TestOneLostNodeDelaysNoPageForLong` asserts the limit.
+
+That reading was of the design before senders without a load balancer were awaited. Second reading of that change: pending.

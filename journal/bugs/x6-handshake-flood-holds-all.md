@@ -6,17 +6,28 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data by three retry horizons, and for as long as over a tenth of the probes fail or no other node serves. At a node that is starved of processor time, 30 clients can be enough. Have a load balancer end TLS and limit each client's rate of connections.
+With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data by three retry horizons, or four and a half without `--external-url`, and for as long as probes of that keep failing. At a node that is starved of processor time, 30 clients can be enough. Have a load balancer end TLS and limit each client's rate of connections.
 
 ## How it shows
 
 3,000 clients replayed handshakes from one address, and held a tenant at another: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time. The first case had one open connection with a `read` token, which spares an address from being throttled. Since the fix of [X17](x17-throttled-with-a-stranger.md), a stranger can do it too.
 
-A flood need not be steady. Each second of it holds those alerts for a retry horizon, so one such second in every horizon holds them for good.
+A flood need not be steady. Each second of it holds those alerts for a retry horizon, so at version 8 one such second in every horizon holds them for good.
 
 ## The cause
 
 While handshakes are slow or turned away, any sender may be among them, so the node reports that it may have missed anyone's.
+
+## At version 9 it is a bounded delay
+
+Each report is a new epoch, which makes a span of time rough. Rough spans end one by one, after three horizons of time that is not shut. So only shut time could hold alerts for good, and a flood makes it in two ways.
+
+- **No other node serves.** A new epoch counted as a moment out of service. With one node, or with all flooded in step, that made one second in three shut, and a dead host waited for 405 s. We had expected 270 s, and the simulation showed otherwise. Where there are probes, an intake whose heartbeats go on now leaves that question to them. Without probes the bound stays at 405 s.
+- **Over a tenth of the probes fail.** Then senders' requests fail too, and are awaited with no timer, as the promise says. `TidemarkAlertsDelayed` tells of it.
+
+`TestAFloodAtEveryNodeDelaysADeadHostsPageByThreeHorizons` asserts the bound in the simulation, for one node and for three. With the argument below, that no node can tell a flood from a sender, we propose to settle this bug and to have its marked test assert the bound.
+
+Second reading: pending.
 
 ## The tests
 
