@@ -51,7 +51,9 @@
 - [Where does history live?](history.md)
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
+- [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
 - [How long should an alert wait for its data?](late-data.md)
@@ -78,6 +80,7 @@
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
 - [A pager for each of 30,000 teams](pager.md)
 - [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)
+- [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
 - [What a surge of writes does to readers](peak-ingest.md)
@@ -133,5 +136,6 @@
 - [Watermarks outside the model](watermarks.md)
 - [A UI that shows how far to trust it](web-ui.md)
 - [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
+- [Which known limits of pages are faults?](what-is-left-of-pages.md)
 - [Widening a tenant without moving data](widening.md)
 - [Less work for each write](write-path.md)

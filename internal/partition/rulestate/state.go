@@ -24,6 +24,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // A Group is the state of one rule group, or of one of its lanes. Windows are named by the time of the
@@ -44,7 +45,7 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
-	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See recovery.go.
+	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See held.go.
 	DoubtedUntil int64
 	// Paces are written only at cluster version 8.
 	Paces Paces
@@ -124,6 +125,8 @@ type Alert struct {
 	FiredAt int64
 	// KeptSince is the first window without the breach, while keep_firing_for runs.
 	KeptSince int64
+	// Hole is zero unless it holds the alert's page.
+	Hole Hole
 
 	page uint64
 }
@@ -148,6 +151,8 @@ type State struct {
 	announcements map[string]Announcement
 	// turns are by tenant and destination.
 	turns map[string]map[uint64]int64
+	// outages are by tenant.
+	outages map[string][]watermark.Span
 	// askers are in the order of the log.
 	askers []Asker
 	// formerGaps are by group and rule. See former_gaps.go.
@@ -160,7 +165,7 @@ func New() *State {
 	return &State{
 		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
-		sideLanes: map[uint64][]uint64{}, turns: map[string]map[uint64]int64{},
+		sideLanes: map[uint64][]uint64{}, turns: map[string]map[uint64]int64{}, outages: map[string][]watermark.Span{},
 	}
 }
 
@@ -208,6 +213,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
 	delete(s.turns, tenant)
+	delete(s.outages, tenant)
 	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
 	for _, f := range s.allFormerGaps() {
 		if f.Tenant == tenant {
