@@ -73,6 +73,12 @@ func (s *State) writesStraight(c *source) bool {
 	return c.name != "" && !c.isRelayed() && s.Clock() < c.dueBy()+reachBack
 }
 
+// isUnsteered takes a source that goes from node to node for a user of the load balancer, if there is one. One that
+// passes on TCP adds no header, and senders may know it by another name than --external-url.
+func (s *State) isUnsteered(c *source) bool {
+	return s.writesStraight(c) && (c.onlyNode() != 0 || !s.isProbed())
+}
+
 func (s *State) noteEnded(gone []rpc.NodeID) {
 	for _, id := range gone {
 		if i, ok := s.find(id); ok {
@@ -89,8 +95,8 @@ func (s *State) doubtUnsteered() {
 			continue
 		}
 		lost, address := &cutoff{nodes: []rpc.NodeID{in.ID}, unsteered: true}, in.address()
-		mayUseIt := func(c *source) bool { return s.writesStraight(c) && cmp.Or(c.onlyNode(), address) == address }
-		usesOthers := func(c *source) bool { return s.writesStraight(c) && c.onlyNode() != address }
+		mayUseIt := func(c *source) bool { return s.isUnsteered(c) && cmp.Or(c.onlyNode(), address) == address }
+		usesOthers := func(c *source) bool { return s.isUnsteered(c) && c.onlyNode() != address }
 		for _, t := range s.teams {
 			if slices.ContainsFunc(t.sources, mayUseIt) && slices.ContainsFunc(t.sources, usesOthers) {
 				s.doubtLost(t, lost)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
@@ -21,6 +22,8 @@ var histories = flag.Uint64("histories", 20, "how many random histories to play 
 type host struct {
 	Source
 	stopped bool
+	// roams says that no header shows a load balancer, and that it comes to a different intake each time.
+	roams bool
 	// written and via are what the shard remembers.
 	written int64
 	via     uint32
@@ -109,6 +112,9 @@ func (r *rig) pass(d int64) {
 				continue
 			}
 			reports = append(reports, &Report{h.Source, Heard{At: r.now, Age: h.backlog(r.now), Target: uint32(i + 2)}})
+			if h.roams {
+				reports[len(reports)-1].Home = AddressOf(r.beats[1+r.now/second%4].Name)
+			}
 			if h.Token == "" {
 				h.written, h.via = r.now, model.SourceID(h.Name)
 			}
@@ -460,4 +466,47 @@ func TestFailedProbesAreAwaitedForAHorizonFromTheLast(t *testing.T) {
 		r.pass(second)
 		require.Zero(t, r.delay(a), name)
 	}
+}
+
+func TestANameThatLeadsToSeveralNodesIsTakenForTheLoadBalancersIfThereIsOne(t *testing.T) {
+	for way, awaited := range map[Way]bool{WayOpen: false, WayUnprobed: true} {
+		r, a := newRig(t), usual("a")
+		hosts := r.add(a, "tidemark.svc", 10)
+		for _, h := range hosts {
+			h.roams = true
+		}
+		r.way = way
+		r.pass(2 * minute)
+		hosts[0].stopped = true
+		r.lose(0)
+		r.restoreTwin()
+		r.pass(2 * minute)
+		require.Equal(t, awaited, r.delay(a) > 0)
+		r.restoreTwin()
+		r.next.Gone = []rpc.NodeID{r.beats[0].Intake}
+		r.pass(100 * second)
+		r.restoreTwin()
+		require.Zero(t, r.delay(a))
+	}
+}
+
+// The load balancer fails requests for five seconds, and the node is back after six.
+func TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget(t *testing.T) {
+	if knownbug.Open(t, "F522", "held for") {
+		return
+	}
+	r, a := newRig(t), usual("a")
+	r.pass(minute)
+	firstHeld := r.state.MarkFor(a) + 1
+	r.lose(0)
+	r.way = WayShut
+	r.pass(5 * second)
+	r.way = WayMended
+	r.pass(second)
+	r.restart(0)
+	for r.way = WayOpen; r.state.MarkFor(a) < firstHeld; {
+		r.pass(second)
+	}
+	const heartbeatAndDelivery = 2 * second
+	require.LessOrEqual(t, r.now+heartbeatAndDelivery-firstHeld, int64(110*second), "held for too long")
 }

@@ -1,0 +1,25 @@
+# F522: after one quick restart, the slowest page is three seconds late
+
+Area: Late data
+
+**This bug is open.**
+
+## Known issue
+
+After a node is killed and started again, an alert about missing data can page 113 s after its window. The target is 110 s.
+
+## How it shows
+
+`verify --scenario quick-restart --prometheus --vmagent --seed 940010` has its slowest page after 112.8 s, and 109.9 s at the 99th percentile. It was 116 s before [probes were dated better](../finishing-the-wait-by-sources.md#one-quick-restart), and 111 s on 8159ec6b. Each is one run.
+
+## The cause
+
+The watermark stops a lateness and up to a heartbeat before the kill, which is 16 s. HAProxy goes on failing requests for 4 to 5 s. Their retries are awaited for a horizon of 90 s. That makes 111 s, before any rule has run.
+
+## Why it is not mended
+
+Each term is a promise to senders, so we see nothing to leave out. We propose to settle this, and to set the target to 115 s. Second reading: pending.
+
+## The tests
+
+`TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget` is marked as failing.
