@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
@@ -30,6 +31,7 @@
 - [Where dashboards live, and whose format they have](dashboards.md)
 - [How to delete from files that never change?](deleting.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
 - [Even nodes from the start](even-nodes.md)
 - [A graph and a rule get the same bits](exact-answers.md)
@@ -41,6 +43,7 @@
 - [A crash in the race detector that was not bad luck](fake-time-and-races.md)
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
+- [Finishing the wait by sources](finishing-the-wait-by-sources.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Who founds a cluster?](founding.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
@@ -53,6 +56,7 @@
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
+- [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
@@ -93,6 +97,7 @@
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)

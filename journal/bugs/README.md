@@ -185,6 +185,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
 - [F423: an outage that began as the upgrade was finalized was not awaited](f423-an-outage-as-the-upgrade-is-finalized.md)
 - [F424: a short cut soon after an outage is taken for the senders' backoff](f424-a-short-cut-soon-after-an-outage.md)
+- [F520: a node that keeps crashing delays doubtful pages by three horizons **(open)**](f520-a-crash-loop-delays-pages-by-three-horizons.md)
+- [F521: in a crash loop, an old hole in a series delays its later pages **(open)**](f521-an-old-hole-delays-a-later-page.md)
+- [F522: after one quick restart, the slowest page is three seconds late **(open)**](f522-the-slowest-page-after-a-quick-restart.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -457,9 +460,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K31: many senders that stayed behind held their tenant's alerts for good](k31-many-late-senders-hold-for-good.md)
 - [K32: a steady trickle of failed requests held a tenant's alerts for as long as it lasted](k32-a-run-of-failures-holds-for-good.md)
 - [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
-- [K371: a fast agent's batch can stop a relay, whose hosts then page **(open)**](k371-a-fast-agent-heads-a-relays-queue.md)
-- [K372: slow nodes reject a backlog that is spread over many of them **(open)**](k372-a-backlog-over-many-slow-nodes.md)
-- [K373: a source that comes back with a fast clock is called silent **(open)**](k373-a-fast-source-is-called-silent.md)
+- [K371: a fast agent's batch can stop a relay, whose hosts then page](k371-a-fast-agent-heads-a-relays-queue.md)
+- [K372: slow nodes reject a backlog that is spread over many of them](k372-a-backlog-over-many-slow-nodes.md)
+- [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 
@@ -592,7 +595,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
 - [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
 - [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
-- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other](p32-a-pairs-rate-dips.md)
 - [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
 - [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
 - [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
@@ -627,7 +630,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
 - [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)
-- [Q310: a short range can miss a burst as one half of a pair takes over **(open)**](q310-a-short-range-misses-a-burst-at-a-takeover.md)
+- [Q310: a short range can miss a burst as one half of a pair takes over](q310-a-short-range-misses-a-burst-at-a-takeover.md)
 - [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
-- [Q313: halves that scrape at nearly one moment can be joined though one is whole **(open)**](q313-halves-that-scrape-at-nearly-one-moment.md)
+- [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)
