@@ -47,7 +47,7 @@ A probe now waits for a starting node as a write does. Health checks do not.
 | Twelve restarts, 15 s apart | The watermark's greatest lag, which is 16 s in health |
 |---|---|
 | Before | 130 s, and still rising. It stood from the fifth restart on |
-| After | ROLL |
+| After | 16 s. No write failed |
 
 ## One quick restart
 
@@ -89,4 +89,6 @@ Nothing grows with history: what the last three horizons have left is all that i
 
 ## What was run
 
-RUNS
+- The simulation's slow tests, and fresh seeds: 150 of `TestCutSources` before the changes, from 5100000, and after them 100 of that, 100 of `TestFinalizing` and 1,000 of `TestSimulation`, from 5200000. None failed. The rule for other names of the load balancer came after those seeds.
+- Thirteen of the fault runs. Twelve passed. **`fan-out` failed,** on two cores that it shared with other clusters and tests: writes stalled before any fault, two nodes logged over a hundred pauses each, and no write was stored for 17 minutes. We did not find out whether starvation alone explains why it never recovered. One run with four cores to itself passed.
+- `verify` now excuses `TidemarkSourceSilent` only after a fault that could cut senders off. A partition that is behind, a rolling restart, and one node behind HAProxy are no excuse. It still does not demand the notice within 150 s.
