@@ -99,6 +99,9 @@ type WindowEvaluator struct {
 	window Window
 	grid   Grid
 	loop   func(*WindowEvaluator, []float64) error
+	// These are for a window that extrapolates. per is the seconds by which a rate is divided, and otherwise 1.
+	isCounter bool
+	per       float64
 
 	t       []int64
 	v       []float64
@@ -119,7 +122,11 @@ type bounds struct{ lo, hi int32 }
 
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
 func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
-	return &WindowEvaluator{window: w, grid: g, loop: w.loop()}
+	s := &WindowEvaluator{window: w, grid: g, loop: w.loop(), isCounter: w.Func != "delta", per: 1}
+	if w.Func == "rate" {
+		s.per = (time.Duration(w.Range) * time.Millisecond).Seconds()
+	}
+	return s
 }
 
 // Evaluate fills row from a series' points, which it may change. It returns the
@@ -163,10 +170,21 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 	defer func() { s.grid = g }()
 	steps := pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count}
 	steps.Function = pair.FunctionNamed(w.Func)
-	err = p.EachRun(ctx, steps, func(from, to int, points chunk.Points) error {
-		s.grid = Grid{Start: g.At(from), Step: g.Step, Count: to - from}
-		more, err := s.Evaluate(points.T, points.V, row[from:to])
-		effort += more + points.Len()
+	err = p.EachRun(ctx, steps, func(run pair.Run) (err error) {
+		s.grid = Grid{Start: g.At(run.From), Step: g.Step, Count: run.To - run.From}
+		more := 0
+		switch {
+		case run.Gaps > 0 && w.extrapolates():
+			s.t, s.v, s.rising = run.T, run.V, 0
+			row[run.From] = s.extrapolateOne(0, run.Len(), run.Gaps, s.grid.Start-w.Offset, s.findResets())
+		case run.Gaps > 0:
+			s.window.Range = s.grid.Start - w.Offset - run.T[0] + 1
+			more, err = s.Evaluate(run.T, run.V, row[run.From:run.To])
+			s.window.Range = w.Range
+		default:
+			more, err = s.Evaluate(run.T, run.V, row[run.From:run.To])
+		}
+		effort += more + run.Len()
 		if err == nil && effort > maxEffort {
 			return ctx.Err() // This gives up the core if that is due.
 		}
