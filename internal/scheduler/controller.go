@@ -72,6 +72,9 @@ func (c Class) Window(delay time.Duration) float64 {
 	return min(max(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), t.guarantee), widestWindow)
 }
 
+// isShut reports whether the class has only its guarantee.
+func (c Class) isShut(delay time.Duration) bool { return c.Window(delay) == c.terms().guarantee }
+
 // places is a class's window just now, for work of which one at a time keeps a processor busy.
 func (s *Scheduler) places(c Class) int64 {
 	return int64(math.Ceil(c.Window(s.machine.Delay()) * float64(max(2, s.Cores()))))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -181,6 +182,10 @@ func (t *Turn) acquire() (err error) {
 		correction = t.finish()
 	}
 	queue, claim := t.job.nextClaim()
+	// Go would let the job run for ten turns while the writes that go before it wait.
+	if held && Dashboard.isShut(t.job.scheduler.machine.Delay()) {
+		runtime.Gosched()
+	}
 	if held && queue == t.permit.queue {
 		t.permit, err = t.permit.exchange(t.ctx, correction, claim)
 		return err
