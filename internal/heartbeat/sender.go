@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,8 @@ type Sender struct {
 	address               uint32
 	ownHost, externalHost string
 	startedAt             int64 // monotonic
+	// awake is when Run last ran, in monotonic time, and stoodStill its longest gap since the last heartbeat.
+	awake, stoodStill atomic.Int64
 
 	mu                 sync.Mutex
 	time               steadyClock
@@ -97,7 +100,7 @@ type Sender struct {
 	probes             probeLog
 	handover           handover
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
-	repeated           int64 // when the intake last waited to read its requests, and so was not paused
+	repeated           int64 // when the intake last repeated a heartbeat
 	goodbye            int64 // the time from which heartbeats say so, or zero
 	leaving, suspended bool
 	missed             string // how senders were turned away unidentified in this epoch
@@ -202,25 +205,27 @@ func (s *Sender) Ready() bool {
 func (s *Sender) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var last map[rpc.NodeID]*message
-	sendLast := func() {
-		for to, m := range last {
-			if m = s.withAge(m); m == nil {
-				return
-			}
+	send := func(messages map[rpc.NodeID]*message) {
+		for to, m := range messages {
 			calls.Go(func() {
-				s.send(ctx, to, m)
-				s.askWhyOutvoted(ctx, to)
+				if m := s.withAge(m); m != nil {
+					s.send(ctx, to, m)
+					s.askWhyOutvoted(ctx, to)
+				}
 			})
 		}
 	}
+	var last map[rpc.NodeID]*message
 	for {
-		if hb, ok := s.next(); ok && s.catchUp(ctx, sendLast) {
-			last = s.complete(hb)
-			sendLast()
-		} else {
-			last = nil
-		}
+		before := last
+		last = s.nextMessages(ctx, func() {
+			calls.Go(func() {
+				if s.noteOverdue() {
+					send(before)
+				}
+			})
+		})
+		send(last)
 		select {
 		case <-time.After(untilPhase(s.Now().UnixMilli(), 0)):
 		case <-s.wake:
@@ -396,8 +401,8 @@ func (s *Sender) checkContinuity() {
 	mono := s.mono()
 	oldStep := s.time.step
 	gap := mono - s.time.followed
-	if s.repeated != 0 {
-		gap = min(gap, s.now()-s.repeated)
+	if stoodStill := s.stoodStill.Swap(0); s.awake.Load() != 0 && !s.cfg.WritesV8() {
+		gap = min(gap, max(stoodStill, mono-s.awake.Load()))
 	}
 	if longPause < gap && gap <= shortPause {
 		s.lastHeard += second // Or it would refuse the very requests that have waited for it.

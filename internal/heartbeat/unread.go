@@ -3,6 +3,8 @@ package heartbeat
 import (
 	"context"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // This file is about an intake that is slow to read its requests. A heartbeat's time must not pass a request that lies
@@ -17,42 +19,74 @@ const (
 	longestAge = 3 * time.Second
 )
 
-// catchUp comes between a heartbeat's time and its holds, and reports whether the heartbeat may be sent. It calls
-// repeat once a second while it waits.
-func (s *Sender) catchUp(ctx context.Context, repeat func()) bool {
+// nextMessages makes the next heartbeat's messages, or returns nil if none may be sent. It calls repeat once a second
+// while that takes its time.
+func (s *Sender) nextMessages(ctx context.Context, repeat func()) map[rpc.NodeID]*message {
+	s.noteAwake()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan map[rpc.NodeID]*message, 1)
+	go func() {
+		if hb, ok := s.next(); ok && s.catchUp(ctx) {
+			result <- s.complete(hb)
+		}
+		close(result)
+	}()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case messages := <-result:
+			if s.noteAwake() > longestAge {
+				return nil
+			}
+			return messages
+		case <-ticker.C:
+		}
+		// After a pause of the whole process the intake may have been lost, and what it has to say is a new epoch.
+		if s.noteAwake() > longestAge {
+			cancel()
+			<-result
+			return nil
+		}
+		repeat()
+	}
+}
+
+// noteAwake records that the process is running, and returns for how long it may have stood still. It takes no lock,
+// so that an intake which is only busy is not taken for paused: the new epoch would make work for every partition.
+func (s *Sender) noteAwake() time.Duration {
+	mono := s.mono()
+	gap := mono - s.awake.Swap(mono)
+	s.stoodStill.Store(max(gap, s.stoodStill.Load()))
+	return time.Duration(gap) * time.Millisecond
+}
+
+// catchUp comes between a heartbeat's time and its holds, and reports whether the heartbeat may be sent.
+func (s *Sender) catchUp(ctx context.Context) bool {
 	patience := unreadPatience
 	if s.cfg.WritesV8() {
 		patience = longestAge // Its nodes know nothing of ages.
 	}
 	within, cancel := context.WithTimeout(ctx, patience+time.Millisecond) // It does not race with a tick.
-	result := make(chan bool, 1)
-	go func() { result <- s.cfg.CatchUp(within) }()
 	defer cancel()
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for awake := s.cfg.Clock.Mono(); ; awake = s.cfg.Clock.Mono() {
-		select {
-		case done := <-result:
-			if !done && ctx.Err() == nil && s.Ready() {
-				s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
-			}
-			return done && s.cfg.Clock.Mono()-awake <= longestAge
-		case <-ticker.C:
-		}
-		// After a pause of the whole process the intake may have been lost, and what it has to say is a new epoch.
-		if s.cfg.Clock.Mono()-awake > longestAge {
-			cancel()
-			<-result
-			return false
-		}
-		if s.noteUnread() {
-			repeat()
-		}
+	began := s.mono()
+	done := s.cfg.CatchUp(within)
+	if ctx.Err() != nil {
+		return false
 	}
+	if s.mono()-began > longPause {
+		// So have its health checks, and a load balancer may have turned senders away.
+		s.Missed("requests have lain unread for seconds")
+	}
+	if !done && s.Ready() {
+		s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
+	}
+	return done
 }
 
-// noteUnread counts a second without a new heartbeat, and reports whether the last may be repeated.
-func (s *Sender) noteUnread() bool {
+// noteOverdue counts a second without a new heartbeat, and reports whether the last may be repeated.
+func (s *Sender) noteOverdue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unanswered++
@@ -62,9 +96,6 @@ func (s *Sender) noteUnread() bool {
 	s.repeated = s.now()
 	if s.checkTouch(s.mono()) {
 		s.missed = unheard
-	} else if s.repeated-s.last > longPause-second {
-		// Its health checks lie unread too, so a load balancer may be turning senders away.
-		s.missed = "requests have lain unread for seconds"
 	}
 	return !s.suspended
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file is the admission controller. It has one input, the Machine's delay, and keeps no state, so a node forgets
+// This file is the admission controller. It goes by the Machine's delay, and keeps no state, so a node forgets
 // an overload as soon as its run queues are short again, and nodes that share processors agree on whose turn it is.
 //
 // Each class of work has a window: how much of it may be under way. Invariants:
@@ -42,7 +42,7 @@ const (
 // widestWindow is the window of an idle node, in units.
 const widestWindow = 256
 
-// terms shape a class's window, in units.
+// terms shape a class's window, in units. A unit is about what keeps all of a node's processors busy.
 type terms struct {
 	// patience is the delay at which the window is down to the guarantee.
 	patience  time.Duration
@@ -66,19 +66,25 @@ func (c Class) terms() terms {
 	}[c]
 }
 
-// Window is how much work of the class may be under way at a delay. Its unit is about what keeps all processors busy.
-func (c Class) Window(delay time.Duration) float64 {
+// Window is how much work of the class may be under way at a delay, on a node that may use so many processors and has
+// lately had so many. The guarantee goes by the second number, or the guarantees of nodes that share a machine would
+// add up to more than it has.
+func (c Class) Window(delay time.Duration, cores, had float64) float64 {
 	t := c.terms()
-	return min(max(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), t.guarantee), widestWindow)
+	units := min(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), widestWindow)
+	return max(units*cores, t.guarantee*min(had, cores))
 }
 
-// isShut reports whether the class has only its guarantee.
-func (c Class) isShut(delay time.Duration) bool { return c.Window(delay) == c.terms().guarantee }
-
-// places is a class's window just now, for work of which one at a time keeps a processor busy.
-func (s *Scheduler) places(c Class) int64 {
-	return int64(math.Ceil(c.Window(s.machine.Delay()) * float64(max(2, s.Cores()))))
+// window is a class's just now, in processors. Each number of them counts as at least least.
+func (s *Scheduler) window(c Class, least float64) float64 {
+	return c.Window(s.machine.Delay(), max(least, float64(s.Cores())), max(least, s.machine.Had()))
 }
+
+// places is a class's window for work of which one at a time keeps a processor busy.
+func (s *Scheduler) places(c Class) int64 { return int64(math.Ceil(s.window(c, 2))) }
+
+// Overloaded reports whether dashboards, and all that comes after them, have only their guarantees.
+func (s *Scheduler) Overloaded() bool { return s.machine.Delay() >= Dashboard.terms().patience }
 
 // ClassOfWindow returns the class of a window that the watermark has passed by so much. A window is current until the
 // group's next one is due as well.

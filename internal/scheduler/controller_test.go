@@ -19,10 +19,10 @@ import (
 func TestAClassIsShortOnlyOnceAllLaterOnesAreDownToTheirGuarantees(t *testing.T) {
 	for delay := time.Microsecond; delay < time.Minute; delay += delay/50 + 1 {
 		for c := scheduler.LiveWrite; c <= scheduler.CatchUp; c++ {
-			require.Positive(t, c.Window(delay))
-			require.LessOrEqual(t, c.Window(2*delay), c.Window(delay))
-			for later := c + 1; later <= scheduler.CatchUp && c.Window(delay) < 1; later++ {
-				require.Equal(t, later.Window(time.Hour), later.Window(delay), "classes %d and %d at %v", c, later, delay)
+			require.Positive(t, c.Window(delay, 1, 1))
+			require.LessOrEqual(t, c.Window(2*delay, 1, 1), c.Window(delay, 1, 1))
+			for later := c + 1; later <= scheduler.CatchUp && c.Window(delay, 1, 1) < 1; later++ {
+				require.Equal(t, later.Window(time.Hour, 1, 1), later.Window(delay, 1, 1), "classes %d and %d at %v", c, later, delay)
 			}
 		}
 	}

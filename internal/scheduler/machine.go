@@ -34,6 +34,8 @@ type Machine interface {
 	Pressure() float64
 	// Delay is how long runnable work has lately had to wait. Unlike the pressure, it tells a full machine from an overloaded one.
 	Delay() time.Duration
+	// Had is how many processors the node has lately kept busy. On a machine that it shares, it may never get all its Cores.
+	Had() float64
 	// Yield offers the caller's processor to other threads.
 	Yield()
 	// Stopwatch returns a function, for the same goroutine to call once, that says how long it has run since.
@@ -46,6 +48,7 @@ type Idle int
 func (n Idle) Cores() int         { return int(n) }
 func (Idle) Pressure() float64    { return 0 }
 func (Idle) Delay() time.Duration { return 0 }
+func (n Idle) Had() float64       { return float64(n) }
 func (Idle) Yield()               {}
 
 func (Idle) Stopwatch() func() time.Duration {
@@ -58,6 +61,7 @@ type Process struct {
 	cores    atomic.Int64
 	pressure atomic.Uint64 // the bits of a float64
 	delay    atomic.Int64
+	had      atomic.Uint64 // likewise
 	// asked says whether Pressure has been called since Run last looked, and wake tells a Run that is waiting for that.
 	asked atomic.Bool
 	wake  wakeup.Signal
@@ -86,6 +90,8 @@ func (p *Process) Pressure() float64 {
 
 func (p *Process) Delay() time.Duration { return time.Duration(p.delay.Load()) }
 
+func (p *Process) Had() float64 { return math.Float64frombits(p.had.Load()) }
+
 // LastPressure is Pressure for an observer. It does not make an idle node measure.
 func (p *Process) LastPressure() float64 { return math.Float64frombits(p.pressure.Load()) }
 
@@ -99,16 +105,16 @@ func (*Process) Yield() { yieldThread() }
 // Stopwatch counts only the time on a processor. By the wall clock, a busy machine would make every job look large.
 func (*Process) Stopwatch() func() time.Duration {
 	runtime.LockOSThread()
-	began := threadTime()
+	began := processorTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	return func() time.Duration {
 		defer runtime.UnlockOSThread()
-		return threadTime() - began
+		return processorTime(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	}
 }
 
-func threadTime() time.Duration {
+func processorTime(clock int32) time.Duration {
 	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Every supported system has this clock.
+	_ = unix.ClockGettime(clock, &t) // Every supported system has these clocks.
 	return time.Duration(t.Nano())
 }
 
@@ -123,9 +129,11 @@ func (p *Process) Run(ctx context.Context) error {
 		p.inUse.Store(true)
 		for p.asked.Swap(false) && ctx.Err() == nil {
 			p.countCores()
-			for began := time.Now(); time.Since(began) < time.Second && ctx.Err() == nil; {
+			began, used := time.Now(), processorTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+			for time.Since(began) < time.Second && ctx.Err() == nil {
 				p.probe()
 			}
+			p.had.Store(math.Float64bits(float64(processorTime(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(time.Since(began))))
 		}
 		p.inUse.Store(false)
 		p.pressure.Store(0)

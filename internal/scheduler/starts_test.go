@@ -165,6 +165,7 @@ type crowdedMachine struct{ ran atomic.Int64 }
 func (*crowdedMachine) Cores() int           { return 1 }
 func (*crowdedMachine) Pressure() float64    { return 1 }
 func (*crowdedMachine) Delay() time.Duration { return overloadedDelay }
+func (*crowdedMachine) Had() float64         { return 1 }
 func (*crowdedMachine) Yield()               {}
 
 func (m *crowdedMachine) Stopwatch() func() time.Duration {

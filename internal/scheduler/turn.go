@@ -183,7 +183,7 @@ func (t *Turn) acquire() (err error) {
 	}
 	queue, claim := t.job.nextClaim()
 	// Go would let the job run for ten turns while the writes that go before it wait.
-	if held && Dashboard.isShut(t.job.scheduler.machine.Delay()) {
+	if held && t.job.scheduler.Overloaded() {
 		runtime.Gosched()
 	}
 	if held && queue == t.permit.queue {

@@ -34,6 +34,7 @@ type machine struct {
 
 func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
+func (m *machine) Had() float64      { return float64(m.Cores()) }
 func (m *machine) Yield()            { m.yields.Add(1) }
 
 // Delay is negligible on a machine that is half busy, and that of an overload at a pressure of 100%.
@@ -383,7 +384,7 @@ func TestManyTenantsLargeRulesLeaveABusyMachineToOthers(t *testing.T) {
 }
 
 func TestAReplicaThatCatchesUpHasAQuarterOfABusyMachineAndAllOfAnIdleOne(t *testing.T) {
-	for cores, guarantee := range map[int]float64{1: 0.5, 7: 2} {
+	for cores, guarantee := range map[int]float64{1: 0.5, 8: 2} {
 		withCores(t, cores, func(n node) {
 			n.pressure.Store(100)
 			done := &meter{}

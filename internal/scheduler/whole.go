@@ -24,14 +24,16 @@ func (s *Scheduler) RunWhole(ctx context.Context, tenant string, work func()) er
 // RunCatchUp runs a piece of work of the class CatchUp when there is a place for it, or at once if the context ends.
 func (s *Scheduler) RunCatchUp(ctx context.Context, work func()) {
 	permit, err := s.starts[CatchUp].Acquire(ctx, Claim{})
-	began := s.clock.Mono()
-	work()
 	if err != nil {
+		work()
 		return
 	}
 	defer permit.Release()
+	began, stopwatch := s.clock.Mono(), s.machine.Stopwatch()
+	work()
 	// Such work never waits for anything else, so a window of less than one processor has to be kept by resting.
-	if window := CatchUp.Window(s.machine.Delay()) * float64(s.Cores()+1); window < 1 {
-		clock.Sleep(ctx, time.Duration(float64(min(s.clock.Mono()-began, burstPerCore))*(1/window-1)))
+	due := began + time.Duration(float64(stopwatch())/s.window(CatchUp, 2))
+	if rest := due - s.clock.Mono(); rest > 0 {
+		clock.Sleep(ctx, rest)
 	}
 }

@@ -91,7 +91,7 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 	} else if q.isSurging(f) && q.now-q.idleAt > settleTime {
 		class = SurgingWrite
 	}
-	return int64(class.Window(s.machine.Delay()) * float64(bytesPerCore*s.Cores()))
+	return int64(s.window(class, 1) * bytesPerCore)
 }
 
 // writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual
