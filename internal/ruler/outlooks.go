@@ -22,6 +22,10 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
 	var healthy, unreachable []*tenantQueue
 	now := s.cfg.Clock.Mono()
+	if now < s.followedAt+overloadedTick && s.cfg.Processors.Overloaded() {
+		return
+	}
+	s.followedAt = now
 	for id, l := range s.tenants {
 		if l.jobs == 0 && l.running == [tiers]int{} {
 			delete(s.tenants, id)

@@ -99,6 +99,8 @@ func (w *world) View(context.Context, string) (*query.View, error) {
 	return &query.View{}, nil
 }
 
+func (w *world) Overloaded() bool { return false }
+
 func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	w.parses.Add(1)
 	work()

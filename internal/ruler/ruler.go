@@ -110,9 +110,10 @@ type Engine interface {
 	EvaluateRange(ctx context.Context, tenant string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
 }
 
-// Processors are the node's. See scheduler.Scheduler.RunWhole.
+// Processors are the node's. See scheduler.Scheduler.
 type Processors interface {
 	RunWhole(ctx context.Context, tenant string, work func()) error
+	Overloaded() bool
 }
 
 // Writer stores the output of rules. It leaves out, and returns, each new series that would take

@@ -25,6 +25,9 @@ const (
 	// their outlooks stay fresh and the watermark may spare them an early pass.
 	maxUnadmitted = 32
 
+	// An overloaded node looks at the watermarks only this often. That takes no turns, and costs most when all tenants are held.
+	overloadedTick = 5 * time.Second
+
 	firstRetry  = 100 * time.Millisecond
 	lastRetry   = 2 * time.Second
 	markTimeout = 2 * time.Second
@@ -46,6 +49,8 @@ type Scheduler struct {
 	// clocks are the replicas' at the last tick, and clockResets counts the times that one went back.
 	clocks      map[model.Partition]int64
 	clockResets int
+	// followedAt is when the watermarks were last looked at.
+	followedAt time.Duration
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	unadmitted     [tiers]atomic.Int64
