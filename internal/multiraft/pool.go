@@ -32,9 +32,7 @@ type job struct{ work, then func() }
 type pool struct {
 	workers int
 	inbox   *inbox
-	// pace, unless nil, runs a worker's jobs of about reportEvery when they may.
-	pace  func(work func())
-	added []job // by the loop, since it last dispatched
+	added   []job // by the loop, since it last dispatched
 
 	mu      sync.Mutex
 	ready   sync.Cond
@@ -79,27 +77,17 @@ func (p *pool) stop() {
 
 func (p *pool) work() {
 	for p.await() {
-		for more := true; more; p.inbox.notify() {
-			if p.pace == nil {
-				more = p.runSome()
-			} else {
-				p.pace(func() { more = p.runSome() })
+		reported := time.Now()
+		for j, ok := p.next(); ok; j, ok = p.next() {
+			j.work()
+			p.inbox.postQuietly(j.then)
+			if time.Since(reported) >= reportEvery {
+				p.inbox.notify()
+				reported = time.Now()
 			}
 		}
+		p.inbox.notify()
 	}
-}
-
-// runSome runs jobs for about reportEvery, and reports whether there may be more.
-func (p *pool) runSome() (more bool) {
-	for began := time.Now(); time.Since(began) < reportEvery; {
-		j, ok := p.next()
-		if !ok {
-			return false
-		}
-		j.work()
-		p.inbox.postQuietly(j.then)
-	}
-	return true
 }
 
 // await waits for jobs, and reports false once the pool has stopped.

@@ -15,9 +15,7 @@ import (
 // returns sooner if the disk fails, or can't be trusted (ErrStaleDisk, ErrDamaged).
 func (h *Host) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
-	if h.cfg.PaceCatchUp != nil {
-		h.pools[core.QueueCatchUp].pace = func(work func()) { h.cfg.PaceCatchUp(ctx, work) }
-	}
+	h.running = ctx
 	for _, p := range h.pools {
 		p.start(&workers)
 	}

@@ -35,7 +35,8 @@ const (
 	EarlyPass
 	// OldWindow is a window of a group that is catching up.
 	OldWindow
-	// CatchUp is the work of a replica that has been away, while the others serve its partition.
+	// CatchUp is the work of a replica that has been away, while the others serve its partition. It stands outside the
+	// order, beside EarlyPass: its node's return is often what ends the need for those.
 	CatchUp
 )
 
@@ -62,7 +63,7 @@ func (c Class) terms() terms {
 		Bulk:          {16 * ms, 1.0 / 4, 1},
 		EarlyPass:     {8 * ms, 1.0 / 8, 1},
 		OldWindow:     {4 * ms, 1.0 / 8, 1},
-		CatchUp:       {2 * ms, 1.0 / 4, 1},
+		CatchUp:       {8 * ms, 1.0 / 4, 1.0 / 2},
 	}[c]
 }
 

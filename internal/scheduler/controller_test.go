@@ -21,7 +21,7 @@ func TestAClassIsShortOnlyOnceAllLaterOnesAreDownToTheirGuarantees(t *testing.T)
 		for c := scheduler.LiveWrite; c <= scheduler.CatchUp; c++ {
 			require.Positive(t, c.Window(delay, 1, 1))
 			require.LessOrEqual(t, c.Window(2*delay, 1, 1), c.Window(delay, 1, 1))
-			for later := c + 1; later <= scheduler.CatchUp && c.Window(delay, 1, 1) < 1; later++ {
+			for later := c + 1; later < scheduler.CatchUp && c.Window(delay, 1, 1) < 1; later++ {
 				require.Equal(t, later.Window(time.Hour, 1, 1), later.Window(delay, 1, 1), "classes %d and %d at %v", c, later, delay)
 			}
 		}

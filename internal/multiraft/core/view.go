@@ -66,6 +66,12 @@ func (vs *Views) add(g Group) *view {
 	return v
 }
 
+func (v *view) followsOtherThan(self rpc.NodeID) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.status.Leader != 0 && v.status.Leader != self
+}
+
 // Status describes this node's replica of a group, if it has one.
 func (vs *Views) Status(g Group) (Status, bool) {
 	v := vs.get(g)
