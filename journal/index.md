@@ -44,6 +44,7 @@
 - [A crash in the race detector that was not bad luck](fake-time-and-races.md)
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
+- [Finishing the wait by sources](finishing-the-wait-by-sources.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Who founds a cluster?](founding.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
