@@ -2,7 +2,7 @@
 
 Area: Checking the fixes
 
-**Fixed.** What is left if neither half has seen the reset is proposed as a [limit](../../docs/guarantees.md#limits-of-a-pair).
+**Fixed.** What is left if neither half has seen the reset is a [limit](../../docs/guarantees.md#limits-of-a-pair).
 
 ## How it showed
 
@@ -22,4 +22,4 @@ One half scrapes for the last time at 300 s and has 1,000,000. The other scrapes
 
 So no edge is moved over such a fall, and only a window that is joined from both halves has it. The reset, and the rise from it until the second half's first scrape, are shown for up to two intervals less. A range of two intervals can miss them. This needs halves that do not overlap by even one scrape, and a reset in the seconds between them. `TestAResetThatNeitherHalfHasSeenIsShownForTwoIntervalsLessAtMost` asserts the limit.
 
-Second reading: pending.
+Second reading: agreed. The three histories have the same points, and a false rise by a counter's whole value is the worse fault. The same reader went through the [oracles' exemptions](../edges-of-a-pair.md#how-it-was-attacked) as they are described: each leaves out only this limit, or what one server does too.
