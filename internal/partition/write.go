@@ -86,6 +86,9 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 		} else if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			results = append(results, BatchResult{Batch: i, Stale: true})
 		} else {
+			if from.Passed = 0; from.Via != 0 {
+				from.Passed = r.watermark.Passed(p.Tenant, p.MinT)
+			}
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
 			if len(unknown)+len(overlapping) > 0 && !p.Empty() {
 				kept := append([]int(nil), overlapping...)

@@ -14,11 +14,14 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // pairedNode is one node, whose tenant is written to by a pair. Times are in seconds after the epoch.
 type pairedNode struct {
+	// watermark, unless it is 0, is the one at which send's points arrive.
+	watermark int64
 	*querytest.Cluster
 	t                *testing.T
 	preferred, other string
@@ -44,7 +47,7 @@ func (p pairedNode) send(metric, host, half string, valueAt func(float64) float6
 	for _, at := range times {
 		s.Points = append(s.Points, model.Point{T: afterEpoch(at), V: valueAt(at)})
 	}
-	p.Write("t", s)
+	p.WriteFrom(shard.Origin{Passed: p.watermark}, "t", s)
 }
 
 func scrapeTimes(interval, from, to float64) (times []float64) {

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -211,9 +210,6 @@ func TestAResetThatNeitherHalfHasSeenIsShownForTwoIntervalsLessAtMost(t *testing
 // The preferred half's points from 150 s on are late, and all come just after a rule has run at 303 s. A counter rises at
 // each second around then. One server would show each rise for all of the range but one interval.
 func TestARuleLosesNothingOfABurstAsALateHalfCatchesUp(t *testing.T) {
-	if knownbug.Open(t, "Q515", "the briefest burst") {
-		return
-	}
 	const bursts = 30
 	briefest := math.MaxInt
 	for _, offset := range []float64{1, 4, 14} {
@@ -227,6 +223,7 @@ func TestARuleLosesNothingOfABurstAsALateHalfCatchesUp(t *testing.T) {
 		send(p.other, scrapeTimes(15, offset, 900))
 		send(p.preferred, scrapeTimes(15, 0, 149))
 		early := p.ruleValues(`increase(n[1m]) > 0`, 200, 303, 1)
+		p.watermark = afterEpoch(303)
 		send(p.preferred, scrapeTimes(15, 150, 900))
 		seconds := map[string]int{}
 		for _, s := range append(early, p.ruleValues(`increase(n[1m]) > 0`, 304, 500, 1)...) {

@@ -88,6 +88,7 @@ func (c *snapshot) evict() {
 	for some := range slices.Chunk(slots, seriesPerLock) {
 		sh.mu.Lock()
 		for _, slot := range some {
+			delete(sh.lateHalves, sh.table.Get(slot).Key.Serial())
 			sh.table.Remove(slot)
 		}
 		sh.mu.Unlock()

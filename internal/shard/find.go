@@ -35,6 +35,8 @@ type Selection struct {
 	SureTime int64
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// ForRule has pairs read with the knowledge of which points came late.
+	ForRule bool
 	// KeepTallies has Read give tallies as they are, among the histograms. It is for copying series, each half apart.
 	KeepTallies bool
 	// Downsampled lets Read give downsampled points where they meet this need.

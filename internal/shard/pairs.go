@@ -251,6 +251,7 @@ func (set *Set) readHalves(ctx context.Context, readers []*reader, from, to int,
 			}
 		}
 		buffer.AddTo(buffer.pair.Add())
+		buffer.pair.SetLate(set.Late(n))
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ type Origin struct {
 	Sender model.SenderTag
 	// Lasting says that the log has reached cluster version 3, which changes what a series remembers of a write.
 	Lasting bool
+	// Passed is the tenant's watermark as a live sender's batch arrived. It may be 0 if no point is behind that.
+	Passed int64
 }
 
 // noteOn updates what a series' record says of its sender, given a write with points from minT to maxT.

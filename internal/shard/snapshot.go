@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,7 @@ type snapshot struct {
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
 	served     *history
 	tombstones tombstones
+	lateHalves lateHalves
 
 	next    files
 	created []*table.Table
@@ -73,6 +75,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	c.serial = sh.serial
+	c.lateHalves = maps.Clone(sh.lateHalves)
 	c.tenants = make([]tenant, len(sh.tenantsByNumber))
 	for i, t := range sh.tenantsByNumber {
 		c.tenants[i] = *t

@@ -104,6 +104,7 @@ func (c *snapshot) appendState(b []byte) []byte {
 			last = m
 		}
 	}
+	b = c.appendLateHalves(b)
 	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
@@ -189,6 +190,7 @@ func (sh *Shard) restore(state []byte) error {
 			return f.Damaged(errors.New("it has rows of an unknown tenant"))
 		}
 	}
+	sh.lateHalves.read(r.state)
 	if err := r.state.Finish(); err != nil {
 		return err
 	}

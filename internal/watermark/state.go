@@ -190,6 +190,21 @@ func (s *State) MarkFor(t Terms) int64 {
 	return max(s.ceiling(t).watermark(t), 0)
 }
 
+// Passed returns a tenant's watermark if that has reached a time, and otherwise 0. It goes by the terms that the log last
+// had, so replicas agree. It is 0 until the log is at cluster version 9, and for a tenant that has long not been heard.
+func (s *State) Passed(tenant string, at int64) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t := s.teams[tenant]
+	if s.version < versionSources || t == nil || at > s.Clock()-t.Lateness {
+		return 0
+	}
+	if mark := s.ceiling(t.Terms).watermark(t.Terms); at <= mark {
+		return mark
+	}
+	return 0
+}
+
 func (s *State) ceiling(t Terms) ceiling {
 	c := clockCeiling(s.Clock())
 	for _, trouble := range s.troubles[t.Tenant] {

@@ -31,7 +31,7 @@ type decoder struct {
 
 // hasHalves reports whether the parts of a series are of several halves.
 func hasHalves(parts []part) bool {
-	return slices.ContainsFunc(parts[1:], func(p part) bool { return !bytes.Equal(p.half, parts[0].half) })
+	return slices.ContainsFunc(parts[1:], func(p part) bool { return !bytes.Equal(p.rank(), parts[0].rank()) })
 }
 
 // decode joins the parts of a series, which it may reorder. The histograms point into them.
@@ -39,14 +39,15 @@ func (d *decoder) decode(parts []part) (Series, error) {
 	if !hasHalves(parts) {
 		return Series{Samples: &d.samples}, d.decodeHalf(parts)
 	}
-	slices.SortFunc(parts, func(a, b part) int { return bytes.Compare(a.half, b.half) })
+	slices.SortFunc(parts, func(a, b part) int { return bytes.Compare(a.rank(), b.rank()) })
 	d.pair.Reset(parts[0].labels)
 	for held := 0; len(parts) > 0; {
 		n := 1
-		for n < len(parts) && bytes.Equal(parts[n].half, parts[0].half) {
+		for n < len(parts) && bytes.Equal(parts[n].rank(), parts[0].rank()) {
 			n++
 		}
-		err := d.decodeHalf(parts[:n])
+		late, err := lateIn(parts[:n])
+		err = cmp.Or(err, d.decodeHalf(parts[:n]))
 		if held += d.samples.BytesAsHalf(); err == nil && d.grow != nil && held > d.paid {
 			err, d.paid = d.grow(int64(held-d.paid)), held
 		}
@@ -56,6 +57,7 @@ func (d *decoder) decode(parts []part) (Series, error) {
 		half := d.pair.Add()
 		d.samples.AddTo(half)
 		half.Normalize()
+		d.pair.SetLate(late)
 		parts = parts[n:]
 	}
 	return Series{Pair: &d.pair, Samples: &d.samples}, nil

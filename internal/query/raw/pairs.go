@@ -12,16 +12,37 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
-// AppendHalf is Append for one half of the pair with some labels. Its rank goes into a model.HalfLabel.
-func AppendHalf(batch []byte, l model.Labels, rank uint64, s *shard.Samples) []byte {
-	l = model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), binary.BigEndian.AppendUint64(nil, rank))
-	return Append(batch, l, s)
+// AppendHalf is Append for one half of the pair with some labels. Its rank goes into a model.HalfLabel,
+// and so do its late points, if it has any.
+func AppendHalf(batch []byte, l model.Labels, rank uint64, late pair.Late, s *shard.Samples) []byte {
+	half := binary.BigEndian.AppendUint64(nil, rank)
+	if late != (pair.Late{}) {
+		half = codec.AppendVarints(half, late.From, late.Until, late.Earlier)
+	}
+	return Append(batch, model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), half), s)
+}
+
+// rank tells one half from another, and sorts the preferred first.
+func (p part) rank() []byte { return p.half[:min(len(p.half), 8)] }
+
+// lateIn returns the late points of the parts that one half has in different partitions.
+func lateIn(parts []part) (all pair.Late, _ error) {
+	for _, p := range parts {
+		if r := codec.NewReader(p.half[len(p.rank()):]); r.Len() > 0 {
+			all = all.Union(pair.Late{From: r.Varint(), Until: r.Varint(), Earlier: r.Varint()})
+			if err := r.Finish(); err != nil {
+				return all, err
+			}
+		}
+	}
+	return all, nil
 }
 
 // Windows gives the windows of a pair in the form that Prometheus's functions take. It decodes a half when a window

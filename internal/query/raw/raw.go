@@ -62,8 +62,8 @@ type stored struct {
 
 type part struct {
 	labels model.Labels
-	// half is the label by which AppendHalf has told one half from another. It sorts as their ranks do.
-	half model.Labels
+	// half is the value of the label that AppendHalf has added.
+	half []byte
 	body []byte
 }
 
@@ -72,7 +72,7 @@ func readPart(r *codec.Reader) part {
 	p := part{labels: all, body: r.Take(int(r.Uint32()))}
 	if bytes.Contains(all, []byte(model.HalfLabel)) {
 		p.labels = all.WithoutHalf()
-		p.half = all[len(p.labels):]
+		p.half = all[len(p.labels):].Get(model.HalfLabel)
 	}
 	return p
 }

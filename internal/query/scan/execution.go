@@ -101,6 +101,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		ForRule:     x.Background,
 		Downsampled: need,
 		Retention:   x.Retention,
 		SureTime:    x.SureTime,

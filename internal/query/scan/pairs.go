@@ -20,7 +20,7 @@ func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model
 	if t.Kind == Windows {
 		for rank, half := range s.Pair.Halves {
 			s.Fill(func(points *chunk.Points) { points.Add(half, 0, half.Len()) })
-			dst = raw.AppendHalf(dst, l, uint64(rank), s.Samples)
+			dst = raw.AppendHalf(dst, l, uint64(rank), s.Pair.Late(rank), s.Samples)
 		}
 		return dst, nil
 	}
@@ -70,7 +70,7 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 				return dst, err
 			}
 			c.read += len(c.samples.T) + len(c.samples.Histograms)
-			dst = raw.AppendHalf(dst, c.labels(), halves.ID(half).Rank(), &c.samples)
+			dst = raw.AppendHalf(dst, c.labels(), halves.ID(half).Rank(), halves.Late(half), &c.samples)
 		}
 		return dst, nil
 	}

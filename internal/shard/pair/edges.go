@@ -39,11 +39,11 @@ func (p *Pair) moveEdges(interval int64, isPreferredsOwn bool) {
 //
 // A half that has just come counts as running only from its second point, if another is, because until then nothing
 // shows whether its counter is the others'. In return, a window that begins with its first point reaches back to any
-// other half's.
+// other half's. So does one that begins with a late point, since a rule's earlier window may have ended without it.
 func (p *Pair) widen(interval int64) {
 	w := &p.windows
 	first, last := w.edges()
-	takesOver := first.hasJustCome(interval) && p.wasRunning()
+	takesOver := first.cameLate() || (first.hasJustCome(interval) && p.wasRunning())
 	from, until := first, last
 	for _, o := range w.present {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}

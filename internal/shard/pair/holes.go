@@ -32,7 +32,7 @@ func (p *Pair) prepare(ctx context.Context) error {
 	return nil
 }
 
-// steadySpan is the time in which all halves were running, if none has missed a scrape. Otherwise it is empty.
+// steadySpan is the time in which all halves were running and on time, if none has missed a scrape. Otherwise it is empty.
 func (p *Pair) steadySpan() (from, until int64) {
 	isEven := p.windows.longest <= p.windows.shortest*5/4 && !p.isUneven()
 	from, until = math.MinInt64, math.MaxInt64
@@ -42,6 +42,9 @@ func (p *Pair) steadySpan() (from, until int64) {
 			return math.MaxInt64, math.MinInt64
 		}
 		from, until = max(from, times[0]), min(until, times[len(times)-1])
+		if late := p.halves[i].late; late != (Late{}) {
+			from = max(from, late.Until+1)
+		}
 	}
 	return from, until
 }

@@ -12,9 +12,10 @@
 //   - A rate, or another function of the steps between points, has that only where no half takes over. But as long as
 //     no interval passes without a scrape, its window begins no later than that of a range less an interval before has
 //     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
+//     That holds too if the earlier window lacked some points, as long as [Pair.SetLate] has told of them.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
-//     value in any graph as in a rule.
+//     value in any graph, and in a rule unless it begins at a late point.
 package pair
 
 import (
@@ -65,6 +66,7 @@ type half struct {
 	stored chunk.Points
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
 	uneven []int32
+	late   Late
 
 	// measured is what windows may have of stored. It is either stored itself or filtered.
 	measured *chunk.Points
@@ -91,7 +93,7 @@ func (p *Pair) Reset(l model.Labels) {
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
 	h := &p.halves[len(p.halves)-1]
-	h.rank = len(p.halves) - 1
+	h.rank, h.late = len(p.halves)-1, Late{}
 	h.stored.Reset()
 	return &h.stored
 }

@@ -118,7 +118,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		return w.chosen, nil
 	}
 	isPreferreds, err := p.choose(ctx)
-	if err != nil || isPreferreds || !f.ofLastStep {
+	if err != nil || !f.ofLastStep || (isPreferreds && !w.lastStepCameLate()) {
 		return w.chosen, err
 	}
 	// The last step is that of a window of two intervals, if that has one.
@@ -130,6 +130,12 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 		}
 	}
 	return w.chosen, err
+}
+
+// lastStepCameLate reports whether the step to the last of the chosen points begins at a late one.
+func (w *windows) lastStepCameLate() bool {
+	count := w.count()
+	return count > 1 && w.point(count-2).cameLate()
 }
 
 // choose chooses the current window's points. It reports whether the most preferred half that has any has missed none.

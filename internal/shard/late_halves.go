@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/shard/pair"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+)
+
+// lateHalves has, by serial number, those halves of pairs in memory that have had a point behind the watermark.
+// See journal/a-late-half.md.
+type lateHalves map[uint64]pair.Late
+
+// note records a write with points from minT to maxT.
+func (l lateHalves) note(rec *seriestable.Record, from Origin, minT, maxT int64) {
+	if from.Passed != 0 && minT <= from.Passed && rec.ID.IsHalf() {
+		serial := rec.Key.Serial()
+		l[serial] = l[serial].Union(pair.Late{From: minT, Until: min(maxT, from.Passed)})
+	}
+}
+
+// Late says which points of stored series i a rule may have missed. It is zero unless the selection is ForRule.
+func (set *Set) Late(i int) pair.Late {
+	if !set.f.sel.ForRule {
+		return pair.Late{}
+	}
+	l := set.latest(i)
+	sh := set.f.shards[l.part].Shard
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.lateHalves[l.key.Serial()]
+}
+
+// appendLateHalves adds nothing if there are none, as before cluster version 9.
+func (c *snapshot) appendLateHalves(b []byte) []byte {
+	for i := 0; i < len(c.series) && len(c.lateHalves) > 0; i++ {
+		serial := c.series[i].Key.Serial()
+		if l, ok := c.lateHalves[serial]; ok && !c.series[i].evicting {
+			b = codec.AppendVarints(codec.AppendUvarints(b, serial), l.From, l.Until-l.From, l.Earlier)
+		}
+	}
+	return b
+}
+
+func (l lateHalves) read(r *codec.Reader) {
+	for r.Err() == nil && r.Len() > 0 {
+		serial, from := r.Uvarint(), r.Varint()
+		l[serial] = pair.Late{From: from, Until: from + r.Varint(), Earlier: r.Varint()}
+	}
+}
