@@ -10,15 +10,15 @@ import (
 // See journal/a-late-half.md.
 type lateHalves map[uint64]pair.Late
 
-// note records a write with points from minT to maxT.
-func (l lateHalves) note(rec *seriestable.Record, from Origin, minT, maxT int64) {
+// note records a write whose oldest point is at minT.
+func (l lateHalves) note(rec *seriestable.Record, from Origin, minT int64) {
 	if from.Passed != 0 && minT <= from.Passed && rec.ID.IsHalf() {
 		serial := rec.Key.Serial()
-		l[serial] = l[serial].Union(pair.Late{From: minT, Until: min(maxT, from.Passed)})
+		l[serial] = l[serial].Union(pair.Late{From: minT, Until: from.Passed})
 	}
 }
 
-// Late says which points of stored series i a rule may have missed. It is zero unless the selection is ForRule.
+// Late says for which of a rule's windows stored series i came too late. It is zero unless the selection is ForRule.
 func (set *Set) Late(i int) pair.Late {
 	if !set.f.sel.ForRule {
 		return pair.Late{}

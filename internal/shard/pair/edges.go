@@ -43,7 +43,7 @@ func (p *Pair) moveEdges(interval int64, isPreferredsOwn bool) {
 func (p *Pair) widen(interval int64) {
 	w := &p.windows
 	first, last := w.edges()
-	takesOver := first.cameLate() || (first.hasJustCome(interval) && p.wasRunning())
+	takesOver := first.wasLateFor(w.minT-1+interval) || (first.hasJustCome(interval) && p.wasRunning())
 	from, until := first, last
 	for _, o := range w.present {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}

@@ -1,15 +1,15 @@
 package pair
 
-// Late says which of a half's points came only after the watermark had passed them, so that a rule may have gone by
-// another half. It may cover more than those. The zero Late covers none.
+// Late says which windows the watermark had passed before a half's points came, so that a rule may have ended them at
+// another half's. It may cover more than those. The zero Late covers none.
 type Late struct {
-	// From and Until, both included, are those of the latest time that the half was late.
+	// From is the first point of the latest time that the half was late, and Until the watermark as the last one came.
 	From, Until int64
-	// Earlier, unless it is 0, is the end of the time before that. All points until then count as late.
+	// Earlier, unless it is 0, is the Until of the time before that. All windows until then are covered.
 	Earlier int64
 }
 
-// Union covers the points of both.
+// Union covers the windows of both.
 func (l Late) Union(o Late) Late {
 	if o.From < l.From {
 		l, o = o, l
@@ -26,9 +26,10 @@ func (l Late) Union(o Late) Late {
 	return Late{From: l.From, Until: max(l.Until, o.Until), Earlier: earlier}
 }
 
-func (r ref) cameLate() bool {
-	t, l := r.time(), r.late
-	return l != Late{} && (t <= l.Earlier || (l.From <= t && t <= l.Until))
+// wasLateFor reports whether the window that ends at some time may have lacked the point, when a rule evaluated it.
+func (r ref) wasLateFor(end int64) bool {
+	l := r.late
+	return l != Late{} && (end <= l.Earlier || (l.From <= r.time() && end <= l.Until))
 }
 
 // SetLate tells of the half that was added last. It is for rules: a graph has all its steps from the same points.

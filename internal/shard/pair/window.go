@@ -135,7 +135,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 // lastStepCameLate reports whether the step to the last of the chosen points begins at a late one.
 func (w *windows) lastStepCameLate() bool {
 	count := w.count()
-	return count > 1 && w.point(count-2).cameLate()
+	return count > 1 && w.point(count-2).wasLateFor(w.point(count-2).time())
 }
 
 // choose chooses the current window's points. It reports whether the most preferred half that has any has missed none.
