@@ -65,7 +65,7 @@ A window with a moved edge fits no timeline, and copying it at each step would c
 
 ## How it was attacked
 
-A second reader found three bugs with resets, which no oracle had had. A reset [gave a target's counters different edges](bugs/q514-a-reset-gives-counters-different-edges.md), [was shown twice](bugs/q516-a-second-reset-at-a-takeover.md) for a wrong clock, and [lost the point before it](bugs/q517-a-cut-drops-the-point-before-a-reset.md). They are fixed. And the invariant is about stored points, so a rule loses it as a late half catches up. That is [Q515](bugs/q515-a-late-half-catches-up.md), which 8159ec6b has too.
+A second reader found three bugs with resets, which no oracle had had. A reset [gave a target's counters different edges](bugs/q514-a-reset-gives-counters-different-edges.md), [was shown twice](bugs/q516-a-second-reset-at-a-takeover.md) for a wrong clock, and [lost the point before it](bugs/q517-a-cut-drops-the-point-before-a-reset.md). They are fixed. And the invariant was about stored points, so a rule lost it as a late half caught up. That is [Q515](bugs/q515-a-late-half-catches-up.md), which has [a design of its own](a-late-half.md).
 
 **The oracle** passes with stale markers, and with jitter of 0.5%. With jitter it leaves out windows that have an edge within 2% of an interval of a scrape, where one server also has a point too few. We first allowed a span the jitter once, which failed by 6 ms in 19 s. The interval is taken from the shortest gap, so it is now allowed once for each interval. The oracle of resets checks lost rises only for two halves, since a third half's seeing the reset does not count. It leaves out `irate`, which then shows the step from the last point before the reset, as one server does.
 

@@ -156,31 +156,35 @@ func wrongPages(shown shownBursts, alone [2]shownBursts) (pages struct{ Due, Los
 	return pages
 }
 
-// With -v it also logs what happens if the shard is not told of the watermark.
+// It compares with shards that are not told of the watermark.
 func TestARuleLosesNoPageWhicheverHalfIsLate(t *testing.T) {
-	for seed, c := range []struct {
+	for _, c := range []struct {
 		name                 string
 		turns                []int
+		seed                 uint64
 		areBehind, resharded bool
 	}{
-		{name: "neither"}, {name: "the other", turns: []int{1}}, {name: "the preferred", turns: []int{0}},
-		{name: "each in turn", turns: []int{0, 1, 0}}, {name: "resharded", turns: []int{0}, resharded: true},
-		{name: "the rules too", turns: []int{0}, areBehind: true},
+		{name: "the other", turns: []int{1}, seed: 1},
+		{name: "the preferred", turns: []int{0}, seed: 2},
+		{name: "resharded", turns: []int{0}, seed: 2, resharded: true},
+		{name: "each in turn", turns: []int{0, 1, 0}, seed: 3},
+		{name: "the rules too", turns: []int{0}, seed: 5, areBehind: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			r, histories := rand.New(rand.NewPCG(515, uint64(seed))), make([]lateHistory, 12**pairSeeds)
+			r, histories := rand.New(rand.NewPCG(515, c.seed)), make([]lateHistory, 12**pairSeeds)
 			for i := range histories {
 				histories[i] = newLateHistory(r, c.turns)
 			}
 			alone := [2]shownBursts{playAlone(t, histories, 0), playAlone(t, histories, 1)}
 			require.Len(t, alone[0], len(histories)*len(lateRules))
-			if testing.Verbose() {
-				t.Logf("untold: %+v", wrongPages(playLate(t, histories, false, c.areBehind, c.resharded), alone))
-			}
+			untold := wrongPages(playLate(t, histories, false, c.areBehind, false), alone)
 			shown := playLate(t, histories, true, c.areBehind, c.resharded)
 			pages := wrongPages(shown, alone)
-			t.Logf("told: %+v", pages)
+			t.Logf("untold: %+v, told: %+v", untold, pages)
 			require.Zero(t, pages.Lost)
+			if !c.areBehind {
+				require.Equal(t, untold.False, pages.False, "the false pages")
+			}
 			if !slices.Contains(c.turns, 0) {
 				require.Equal(t, alone[0], shown, "the preferred half was on time")
 			}

@@ -14,14 +14,14 @@ type lateHalves map[uint64]pair.Late
 func (l lateHalves) note(rec *seriestable.Record, from Origin, minT int64) {
 	if from.Passed != 0 && minT <= from.Passed && rec.ID.IsHalf() {
 		serial := rec.Key.Serial()
-		l[serial] = l[serial].Union(pair.Late{From: minT, Until: from.Passed})
+		l[serial] = l[serial].With(pair.Delay{From: minT, Until: from.Passed})
 	}
 }
 
-// Late says for which of a rule's windows stored series i came too late. It is zero unless the selection is ForRule.
+// Late says for which of a rule's windows stored series i came too late. It is empty unless the selection is ForRule.
 func (set *Set) Late(i int) pair.Late {
 	if !set.f.sel.ForRule {
-		return pair.Late{}
+		return nil
 	}
 	l := set.latest(i)
 	sh := set.f.shards[l.part].Shard
@@ -35,7 +35,7 @@ func (c *snapshot) appendLateHalves(b []byte) []byte {
 	for i := 0; i < len(c.series) && len(c.lateHalves) > 0; i++ {
 		serial := c.series[i].Key.Serial()
 		if l, ok := c.lateHalves[serial]; ok && !c.series[i].evicting {
-			b = codec.AppendVarints(codec.AppendUvarints(b, serial), l.From, l.Until-l.From, l.Earlier)
+			b = l.Append(codec.AppendUvarints(b, serial))
 		}
 	}
 	return b
@@ -43,7 +43,7 @@ func (c *snapshot) appendLateHalves(b []byte) []byte {
 
 func (l lateHalves) read(r *codec.Reader) {
 	for r.Err() == nil && r.Len() > 0 {
-		serial, from := r.Uvarint(), r.Varint()
-		l[serial] = pair.Late{From: from, Until: from + r.Varint(), Earlier: r.Varint()}
+		serial := r.Uvarint()
+		l[serial] = pair.ReadLate(r)
 	}
 }

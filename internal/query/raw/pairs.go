@@ -20,11 +20,11 @@ import (
 )
 
 // AppendHalf is Append for one half of the pair with some labels. Its rank goes into a model.HalfLabel,
-// and so do its late points, if it has any.
+// and so do its delays, if it has any.
 func AppendHalf(batch []byte, l model.Labels, rank uint64, late pair.Late, s *shard.Samples) []byte {
 	half := binary.BigEndian.AppendUint64(nil, rank)
-	if late != (pair.Late{}) {
-		half = codec.AppendVarints(half, late.From, late.Until, late.Earlier)
+	if len(late) > 0 {
+		half = late.Append(half)
 	}
 	return Append(batch, model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), half), s)
 }
@@ -32,11 +32,11 @@ func AppendHalf(batch []byte, l model.Labels, rank uint64, late pair.Late, s *sh
 // rank tells one half from another, and sorts the preferred first.
 func (p part) rank() []byte { return p.half[:min(len(p.half), 8)] }
 
-// lateIn returns the late points of the parts that one half has in different partitions.
+// lateIn returns the delays of the parts that one half has in different partitions.
 func lateIn(parts []part) (all pair.Late, _ error) {
 	for _, p := range parts {
 		if r := codec.NewReader(p.half[len(p.rank()):]); r.Len() > 0 {
-			all = all.Union(pair.Late{From: r.Varint(), Until: r.Varint(), Earlier: r.Varint()})
+			all = all.With(pair.ReadLate(r)...)
 			if err := r.Finish(); err != nil {
 				return all, err
 			}

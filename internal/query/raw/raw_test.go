@@ -46,8 +46,8 @@ func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
 
 func FuzzJoin(f *testing.F) {
 	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []model.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
-	half := raw.AppendHalf(nil, name, 1, pair.Late{From: 1, Until: 2}, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}})
-	f.Add(raw.AppendHalf(half, name, 2, pair.Late{}, &shard.Samples{Histograms: []model.Histogram{counted(3, 1, 0)}}))
+	half := raw.AppendHalf(nil, name, 1, pair.Late{{From: 1, Until: 2}}, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}})
+	f.Add(raw.AppendHalf(half, name, 2, nil, &shard.Samples{Histograms: []model.Histogram{counted(3, 1, 0)}}))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {

@@ -42,8 +42,8 @@ func (p *Pair) steadySpan() (from, until int64) {
 			return math.MaxInt64, math.MinInt64
 		}
 		from, until = max(from, times[0]), min(until, times[len(times)-1])
-		if late := p.halves[i].late; late != (Late{}) {
-			from = max(from, late.Until+1)
+		if late := p.halves[i].late; len(late) > 0 {
+			from = max(from, late[len(late)-1].Until+1)
 		}
 	}
 	return from, until

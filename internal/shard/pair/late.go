@@ -1,35 +1,57 @@
 package pair
 
-// Late says which windows the watermark had passed before a half's points came, so that a rule may have ended them at
-// another half's. It may cover more than those. The zero Late covers none.
-type Late struct {
-	// From is the first point of the latest time that the half was late, and Until the watermark as the last one came.
-	From, Until int64
-	// Earlier, unless it is 0, is the Until of the time before that. All windows until then are covered.
-	Earlier int64
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// A Delay is a time in which a rule's windows may have lacked a half's points, and so have ended at another half's.
+// From is the first of those points, and Until the watermark as the last one came. Both are included.
+type Delay struct{ From, Until int64 }
+
+// Late lists a half's delays in order. It is never changed in place.
+type Late []Delay
+
+// mostDelays bounds a Late. Beyond that the oldest are joined, which can show a burst for longer, but never for less.
+const mostDelays = 4
+
+// With returns a Late that covers some more delays.
+func (l Late) With(more ...Delay) Late {
+	all := slices.Concat(l, more)
+	slices.SortFunc(all, func(a, b Delay) int { return cmp.Compare(a.From, b.From) })
+	joined := all[:0]
+	for _, d := range all {
+		if last := len(joined) - 1; last >= 0 && d.From <= joined[last].Until {
+			joined[last].Until = max(joined[last].Until, d.Until)
+		} else {
+			joined = append(joined, d)
+		}
+	}
+	if excess := len(joined) - mostDelays; excess > 0 {
+		joined[excess].From = joined[0].From
+		return joined[excess:]
+	}
+	return joined
 }
 
-// Union covers the windows of both.
-func (l Late) Union(o Late) Late {
-	if o.From < l.From {
-		l, o = o, l
-	}
-	earlier := max(l.Earlier, o.Earlier)
-	switch {
-	case l == Late{}:
-		return o
-	case o == Late{}:
-		return l
-	case l.Until < Before(o.From, History):
-		return Late{From: o.From, Until: o.Until, Earlier: max(earlier, l.Until)}
-	}
-	return Late{From: l.From, Until: max(l.Until, o.Until), Earlier: earlier}
+// Append encodes l.
+func (l Late) Append(b []byte) []byte {
+	return codec.AppendList(b, l, func(b []byte, d Delay) []byte { return codec.AppendVarints(b, d.From, d.Until-d.From) })
+}
+
+// ReadLate reads what Append wrote.
+func ReadLate(r *codec.Reader) Late {
+	return codec.ReadList(r, func(r *codec.Reader) Delay {
+		from := r.Varint()
+		return Delay{From: from, Until: from + r.Varint()}
+	})
 }
 
 // wasLateFor reports whether the window that ends at some time may have lacked the point, when a rule evaluated it.
 func (r ref) wasLateFor(end int64) bool {
-	l := r.late
-	return l != Late{} && (end <= l.Earlier || (l.From <= r.time() && end <= l.Until))
+	return slices.ContainsFunc(r.late, func(d Delay) bool { return d.From <= r.time() && end <= d.Until })
 }
 
 // SetLate tells of the half that was added last. It is for rules: a graph has all its steps from the same points.

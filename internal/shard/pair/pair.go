@@ -93,7 +93,7 @@ func (p *Pair) Reset(l model.Labels) {
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
 	h := &p.halves[len(p.halves)-1]
-	h.rank, h.late = len(p.halves)-1, Late{}
+	h.rank, h.late = len(p.halves)-1, nil
 	h.stored.Reset()
 	return &h.stored
 }
