@@ -167,3 +167,50 @@ func TestAGapNeitherEndsAnAlertNorRestartsItsFor(t *testing.T) {
 		assert.Equal(t, rulePages(s.play(t, false)), rulePages(heard), rule)
 	}
 }
+
+// The SDK drops ten seconds of points. Soon afterwards its orders of six hours are really too few.
+func TestAShortGapHoldsALongRangeOnlyBriefly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`orders{otel_scope_name="s"} 0-100=1 100-600=0 610-2000=0`)
+		w.load(`{name: g, interval: 10s, rules: [{alert: Idle, expr: 'max_over_time(orders[10m]) < 1 and sum_over_time(orders[6h]) < 200'}]}`, 0)
+		w.runTo(600)
+		w.fail("sender", true)
+		w.runTo(630)
+		w.fail("sender", false)
+		assert.Contains(t, w.runTo(1260), `Idle{otel_scope_name="s"} fires`)
+	})
+}
+
+// A breach of a day's range lasts, after a recovery, or while Tidemark refuses the SDK every ten minutes.
+func TestNoPageIsHeldForMuchOverTwoHours(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			for second := int64(0); second < 10_000; second += 30 {
+				if lost || second%600 < 480 {
+					w.store(w.sent, model.FromStrings("__name__", "orders", "otel_scope_name", "s"), w.epoch+second*1000, 0)
+				}
+			}
+			w.runTo(400)
+			w.load(`{name: g, interval: 5m, rules: [{alert: Idle, expr: 'sum(sum_over_time(orders[1d])) < 1 and on() vector(time()) > `+
+				fmt.Sprint(w.epoch/1000+600)+`'}]}`, 0)
+			heard, pagedAt := "", 0
+			for end := 600; end < 10_000 && pagedAt == 0; end += 600 {
+				heard += w.runTo(end - 140)
+				w.fail("sender", !lost)
+				heard += w.runTo(end + 20)
+				w.fail("sender", false)
+				if lost && end == 600 {
+					w.recovered[1].Store(time.Now().UnixMilli())
+				}
+				if strings.Contains(heard, "a: Idle{} fires") {
+					pagedAt = end
+				}
+			}
+			assert.Regexp(t, `tidemark_alert="Idle"} fires`, heard)
+			assert.InDelta(t, 8400, pagedAt, 600, "lost: %v", lost)
+		})
+	}
+}

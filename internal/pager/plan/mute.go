@@ -37,16 +37,17 @@ func (p *Planner) accepts(ctx context.Context, s *pagerstate.Silence, a *Alert) 
 		}
 		p.silences[s] = matchers
 	}
-	if matchers.Accepts(ctx, a.Labels) {
-		return true
-	}
-	// A report is silenced with the alerts that it stands for.
-	name := model.Labels(a.Labels).Get(model.StandsForLabel)
+	listed := standsFor(a.Labels)
+	return matchers.Accepts(ctx, a.Labels) || (listed != nil && matchers.Accepts(ctx, listed))
+}
+
+// standsFor returns a report's labels with the name of the alerts that it lists, or nil.
+func standsFor(report model.Labels) model.Labels {
+	name := report.Get(model.StandsForLabel)
 	if len(name) == 0 {
-		return false
+		return nil
 	}
-	listed := labels.NewBuilder(model.Labels(a.Labels).Prometheus()).Set(labels.AlertName, string(name))
-	return matchers.Accepts(ctx, model.FromPrometheus(listed.Labels()))
+	return model.FromPrometheus(labels.NewBuilder(report.Prometheus()).Set(labels.AlertName, string(name)).Labels())
 }
 
 // forgetSilences keeps only the compiled matchers of the silences that are still in force.

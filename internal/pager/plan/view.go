@@ -210,6 +210,14 @@ func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64,
 
 func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
 	r := &routing{routes: p.config.Root.Match(ctx, ls)}
+	// A report also goes wherever the alert that it stands for would have gone.
+	if listed := standsFor(ls); listed != nil {
+		for _, route := range p.config.Root.Match(ctx, listed) {
+			if !slices.Contains(r.routes, route) {
+				r.routes = append(r.routes, route)
+			}
+		}
+	}
 	for i, rule := range p.config.Inhibits {
 		if rule.Source.Accepts(ctx, ls) {
 			r.sourceOf.add(i)

@@ -18,10 +18,19 @@ import (
 // OpenTelemetry SDK dropped them while Tidemark was out of reach.
 //
 // An alert that may fire because it reads a hole still fires, but has a rulestate.Hole, which holds its page. That is
-// cleared in the first window that is in breach without reading one. An alert does not end for an SDK's hole.
+// cleared in the first window that is in breach without reading one, or beyond the bounds below. An alert does not end
+// for an SDK's hole.
 
-// heldAnnotation tells whoever looks at a firing alert why it has not paged.
-const heldAnnotation = "tidemark_held"
+const (
+	// heldAnnotation tells whoever looks at a firing alert why it has not paged.
+	heldAnnotation = "tidemark_held"
+	// After a gap, a page is held for at most gapLengthsHeld times its length, since a longer range has 95% of its
+	// points. Ranges of up to alwaysHeld milliseconds pass the gap in any case.
+	gapLengthsHeld, alwaysHeld = 20, 10 * 60_000
+	// mostHeld, in milliseconds, runs from the later of a spell's start and the end of the first hole that holds it.
+	// Further holes may never cease.
+	mostHeld = 2 * 3_600_000
+)
 
 // Holes is what a lane knows of its tenant's holes.
 type Holes struct {
@@ -110,6 +119,11 @@ func (j *holeJudge) judge(
 			if a.Hole, err = j.holeThatStarts(ctx, window, a.Labels); err != nil {
 				return nil, err
 			}
+			if old.Firing() {
+				if a.Hole.Until = min(a.Hole.Until, old.FiredAt+mostHeld); a.Hole.Until < window {
+					a.Hole = rulestate.Hole{}
+				}
+			}
 		}
 		breaches[key] = a
 	}
@@ -119,7 +133,7 @@ func (j *holeJudge) judge(
 			continue
 		}
 		// It has no effect for long on a range that is much longer, and must not keep the alert firing all that time.
-		until, err := j.readsGapUntil(ctx, window, key, absent, func(length, gap int64) int64 { return min(length, gap) })
+		until, err := j.readsGapUntil(ctx, window, key, absent, func(gap int64) int64 { return gap })
 		if err != nil {
 			return nil, err
 		}
@@ -141,27 +155,28 @@ func (j *holeJudge) judge(
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
 	if lost := j.LostUntil(); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
-			if until := lost + (d.offset + d.length).Milliseconds(); window <= until {
+			if until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld); window <= until {
 				h = rulestate.Hole{Until: max(h.Until, until), Cause: rulestate.Lost}
 			}
 		}
 	}
 	if h.Until == 0 && len(j.Outages) > 0 {
-		h.Until, err = j.readsGapUntil(ctx, window, alert, present, func(length, _ int64) int64 { return length })
+		atMost := func(gap int64) int64 { return max(gapLengthsHeld*gap, alwaysHeld) }
+		h.Until, err = j.readsGapUntil(ctx, window, alert, present, atMost)
 	}
 	return h, err
 }
 
 // readsGapUntil returns the last window in which an SDK's gap may have the effect that it may have on an alert now, or
-// 0. lasts says for how long after a gap that goes on, given the lengths of the range and of the gap.
+// 0. That goes on after a gap for as long as the range, but no longer than atMost gives for the gap's length.
 func (j *holeJudge) readsGapUntil(
-	ctx context.Context, window int64, alert model.Labels, e effect, lasts func(length, gap int64) int64,
+	ctx context.Context, window int64, alert model.Labels, e effect, atMost func(gap int64) int64,
 ) (until int64, _ error) {
 	for _, d := range j.Dependences.of(j.rule, e) {
 		// through returns the last window that a gap affects, if it affects this one.
 		through := func(gap watermark.Span) int64 {
 			offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
-			last := gap.To + offset + lasts(d.length.Milliseconds(), gap.To-gap.From)
+			last := gap.To + offset + min(d.length.Milliseconds(), atMost(gap.To-gap.From), mostHeld)
 			if gap.From+tolerated > min(gap.To+1, window-offset) || window > last {
 				return 0
 			}
