@@ -214,3 +214,27 @@ func TestNoPageIsHeldForMuchOverTwoHours(t *testing.T) {
 		})
 	}
 }
+
+// The SDK's side of a ratio has a gap from 600 s to 700 s. From 1000 s it really is low.
+func TestARatioIsHeldOnlyIfTheGapIsOnOneSide(t *testing.T) {
+	const ratio = `{name: g, interval: 10s, rules: [{alert: Low, expr: 'sum(sum_over_time(ok[2m])) / %s < 0.9'},
+		{alert: High, expr: 'sum(sum_over_time(failed[2m])) / sum(sum_over_time(ok[2m])) > 0.1'}]}`
+	for _, expr := range []string{"sum(sum_over_time(asked[2m]))", "sum(sum_over_time(all:asked:last[2m]))"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send("asked 0-2000=1\n" + `ok{otel_scope_name="s"} 0-600=1 700-1000=1 1000-2000=0` + "\n" +
+				`failed{otel_scope_name="s"} 690-2000=1`)
+			w.load(`{name: r, interval: 1s, rules: [{record: 'all:asked:last', expr: sum(asked)}]}`, 1)
+			w.runTo(200)
+			w.load(fmt.Sprintf(ratio, expr), 0)
+			w.runTo(600)
+			w.fail("sender", true)
+			w.runTo(720)
+			w.fail("sender", false)
+			pages := w.runTo(760)
+			assert.Regexp(t, `a: High{} fires from (69|70)\ds`, pages, "a new series of errors is no evidence")
+			assert.NotContains(t, pages+w.runTo(1000), "Low{} fires")
+			assert.Contains(t, w.runTo(1100), "Low{} fires from 10")
+		})
+	}
+}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -85,13 +87,19 @@ type holeJudge struct {
 	at int64
 	// early has the transitions that have been judged already.
 	early map[string]rulestate.Transition
-	// gaps has what the SDKs have dropped, by selector and outage.
-	gaps map[gapQuery][]query.LaggingSeries
+	asked map[gapQuery]gapAnswer
 }
 
+// A gapQuery asks for an expression's result, and for the gaps that an outage has left in the series that it reads.
 type gapQuery struct {
-	selector string
-	outage   watermark.Span
+	expr   string
+	at     int64
+	outage watermark.Span
+}
+
+type gapAnswer struct {
+	result promql.Matrix
+	gaps   []query.LaggingSeries
 }
 
 // judge adds to a window's breaches the alerts that a hole would end, and sets the Hole of all. It asks the store only
@@ -155,7 +163,8 @@ func (j *holeJudge) judge(
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
 	if lost := j.LostUntil(); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
-			if until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld); window <= until {
+			until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld)
+			if window <= until && d.against == nil {
 				h = rulestate.Hole{Until: max(h.Until, until), Cause: rulestate.Lost}
 			}
 		}
@@ -186,41 +195,79 @@ func (j *holeJudge) readsGapUntil(
 			if through(outage.WidestGap()) == 0 {
 				continue
 			}
-			series, err := j.dropped(ctx, gapQuery{d.selector, outage})
+			gaps, err := j.gapsOf(ctx, d, outage, alert)
 			if err != nil {
 				return 0, err
 			}
-			for _, s := range series {
-				for _, gap := range s.Dropped {
-					if last := through(gap); last > until && d.kept.agree(s.Labels, alert) {
-						until = last
-					}
-				}
+			last := slices.MaxFunc(append(gaps, watermark.Span{}), func(a, b watermark.Span) int {
+				return cmp.Compare(through(a), through(b))
+			})
+			if through(last) <= until {
+				continue
+			}
+			if counts, err := j.isUnbalanced(ctx, d, outage, last, alert); err != nil {
+				return 0, err
+			} else if counts {
+				until = through(last)
 			}
 		}
 	}
 	return until, nil
 }
 
-// dropped returns the series that have a gap. If the query is beyond a limit there are none, so the alert pages.
-func (j *holeJudge) dropped(ctx context.Context, q gapQuery) ([]query.LaggingSeries, error) {
-	if series, known := j.gaps[q]; known {
-		return series, nil
+// gapsOf returns what an outage has made the SDKs drop of the series that a selector reads for an alert.
+func (j *holeJudge) gapsOf(
+	ctx context.Context, d dependence, outage watermark.Span, alert model.Labels,
+) (gaps []watermark.Span, _ error) {
+	answer, err := j.ask(ctx, gapQuery{"count(" + d.selector + ")", j.at, outage})
+	for _, s := range answer.gaps {
+		if d.kept.agree(s.Labels, alert) {
+			gaps = append(gaps, s.Dropped...)
+		}
 	}
-	expr, err := query.Prepare("count(" + q.selector + ")")
+	return gaps, err
+}
+
+// isUnbalanced reports whether the other side of a ratio, if there is one, has points in a gap, and no gap of its own.
+func (j *holeJudge) isUnbalanced(
+	ctx context.Context, d dependence, outage, gap watermark.Span, alert model.Labels,
+) (bool, error) {
+	for _, other := range d.against {
+		if gaps, err := j.gapsOf(ctx, other, outage, alert); err != nil || len(gaps) > 0 {
+			return false, err
+		}
+	}
+	// The second half may have the first points of a new series, such as one of errors.
+	half := (gap.To-gap.From)/2 + 1
+	for _, other := range d.against {
+		within := fmt.Sprintf("count_over_time(%s[%dms])", other.selector, half)
+		answer, err := j.ask(ctx, gapQuery{within, gap.From + half, outage})
+		isRead := func(s promql.Series) bool { return other.kept.agree(model.FromPrometheus(s.Metric), alert) }
+		if err != nil || slices.ContainsFunc(answer.result, isRead) {
+			return err == nil, err
+		}
+	}
+	return d.against == nil, nil
+}
+
+// ask finds nothing if the query is beyond a limit, so the alert pages.
+func (j *holeJudge) ask(ctx context.Context, q gapQuery) (answer gapAnswer, _ error) {
+	if answer, known := j.asked[q]; known {
+		return answer, nil
+	}
+	expr, err := query.Prepare(q.expr)
 	if err != nil {
-		return nil, nil
+		return answer, nil
 	}
-	outlook := watermark.AskForDropped(q.outage)
-	_, series, err := j.store.QueryRange(ctx, RangeQuery{Expr: expr, First: j.at, Last: j.at, Step: 1, Outlook: outlook})
-	if err != nil && !isFault(err) {
-		return nil, err
+	request := RangeQuery{Expr: expr, First: q.at, Last: q.at, Step: 1, Outlook: watermark.AskForDropped(q.outage)}
+	if answer.result, answer.gaps, err = j.store.QueryRange(ctx, request); err != nil && !isFault(err) {
+		return answer, err
 	}
-	if j.gaps == nil {
-		j.gaps = map[gapQuery][]query.LaggingSeries{}
+	if j.asked == nil {
+		j.asked = map[gapQuery]gapAnswer{}
 	}
-	j.gaps[q] = series
-	return series, nil
+	j.asked[q] = answer
+	return answer, nil
 }
 
 // withHeldNote returns an alert's annotations, which say so if its page is held.

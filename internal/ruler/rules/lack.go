@@ -51,6 +51,9 @@ type dependence struct {
 	// The points are read from offset to offset + length before the window. A hole has no effect until it has lasted
 	// for tolerated.
 	offset, length, tolerated time.Duration
+	recorded                  bool
+	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
+	against []dependence
 }
 
 // maxSelectors bounds the selectors that are looked at for one alert, since rules may read each other in a circle.
@@ -96,9 +99,11 @@ func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
 	case *parser.AggregateExpr:
 		f.walk(n.Expr, e.ofAggregated(n.Op), d)
 	case *parser.BinaryExpr:
-		left, right := e.ofOperands(n)
+		left, right, unbalanced := e.ofOperands(n)
 		f.walk(n.LHS, left, d)
 		f.walk(n.RHS, right, d)
+		f.walkAgainst(n.LHS, n.RHS, unbalanced, d)
+		f.walkAgainst(n.RHS, n.LHS, unbalanced.mirrored(), d)
 	case *parser.Call:
 		if len(n.Args) > 0 {
 			f.walk(n.Args[0], e.ofArgument(n.Func.Name), d)
@@ -115,6 +120,20 @@ func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
 	}
 }
 
+// walkAgainst walks one side of a ratio, for the holes that the other does not share.
+func (f *lackFinder) walkAgainst(side, other parser.Expr, e effect, d dependence) {
+	if e == 0 || f.seen > maxSelectors {
+		return
+	}
+	found := f.found
+	f.found = nil
+	f.walk(other, absent, d)
+	d.against, f.found = slices.DeleteFunc(f.found, func(o dependence) bool { return o.recorded }), found
+	if len(d.against) > 0 {
+		f.walk(side, e, d)
+	}
+}
+
 func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependence, tolerated time.Duration) {
 	if f.seen++; e == 0 || f.seen > maxSelectors {
 		return
@@ -126,7 +145,9 @@ func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependen
 		d.kept = d.kept.without(kept.names...)
 	}
 	reads, _ := inspect(n)
-	for _, g := range f.writersOf(reads[0]) {
+	writers := f.writersOf(reads[0])
+	d.recorded = len(writers) > 0
+	for _, g := range writers {
 		written := d
 		written.length += g.Interval
 		for _, r := range g.Rules {
@@ -153,7 +174,7 @@ func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependen
 func (f *lackFinder) writersOf(s selector) (groups []*Group) {
 	ids := slices.Clone(f.graph.records[s.name])
 	if s.name == alertsMetric {
-		for name := range maps.Keys(f.graph.alerts) {
+		for name := range f.graph.alerts {
 			if s.admits(labels.AlertName, name) {
 				ids = append(ids, f.graph.alerts[name]...)
 			}
@@ -205,16 +226,17 @@ func (e effect) ofArgument(function string) effect {
 	return e & presence
 }
 
-func (e effect) ofOperands(n *parser.BinaryExpr) (left, right effect) {
+// ofOperands also returns the moves of the left side that have the effect only if the right side does not share them.
+func (e effect) ofOperands(n *parser.BinaryExpr) (left, right, unbalanced effect) {
 	switch n.Op {
 	case parser.LAND:
-		return e, e & presence
+		return e, e & presence, 0
 	case parser.LUNLESS:
-		return e, e.negated()
+		return e, e.negated(), 0
 	case parser.LOR:
-		return e | e.gives(low, absent), e
+		return e | e.gives(low, absent), e, 0
 	case parser.ADD, parser.MUL:
-		return e, e
+		return e, e, 0
 	}
 	left, right = e&presence, e&presence
 	// moves are those of the left side that have the effect, as would their mirror image on the right.
@@ -231,10 +253,10 @@ func (e effect) ofOperands(n *parser.BinaryExpr) (left, right effect) {
 	// What is missing on both sides of a ratio leaves it as it was.
 	if times := timesRead(n.LHS); n.VectorMatching != nil && maps.Equal(times, timesRead(n.RHS)) {
 		if n.Op == parser.DIV || !times[[2]time.Duration{}] {
-			moves = 0
+			return left, right, moves
 		}
 	}
-	return left | moves, right | moves.mirrored()
+	return left | moves, right | moves.mirrored(), 0
 }
 
 // towardsTrue returns the moves of a comparison's left side that missing points could make it true by.
