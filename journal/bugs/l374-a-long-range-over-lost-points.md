@@ -10,7 +10,7 @@ Area: Joining, replacing and recovering
 
 ## The fix
 
-An alert that can fire for lack of points [is held for as long as it reads the lost time](../pages-that-read-a-hole.md), and a report with its labels stands for it meanwhile. The other rules of its group are not held.
+An alert that can fire for lack of points [is held while it reads the lost time](../pages-that-read-a-hole.md), for two hours at most, and a report with its labels stands for it meanwhile. The other rules of its group are not held.
 
 ## The tests
 
