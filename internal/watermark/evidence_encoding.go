@@ -60,7 +60,7 @@ func (d *decoder) serialReports(numbers []uint64, now int64) (reports []SerialRe
 }
 
 func (d *decoder) way(way uint32) Way {
-	if way > uint32(WayClosed) {
+	if way > uint32(WayMended) {
 		d.fail("the unknown verdict %d of probes", way)
 	}
 	return Way(way)
@@ -161,16 +161,16 @@ func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
 		givenUp: codec.Convert(m.GivenUp, WaitFromProto),
 	}
 	t.sources = codec.Convert(m.Sources, sourceFromProto)
+	slices.SortStableFunc(t.sources, func(a, b *source) int { return a.compare(b.name, b.token) })
 	for _, c := range t.sources {
 		c.team, bySerial[c.serial] = t, c
 	}
 	if len(t.sources) == 0 || t.whole().name != "" {
 		d.fail("a tenant lacks the source that stands for all")
 	}
-	t.doubts = codec.Convert(
-		m.Doubts,
-		func(m *watermarkpb.Doubt) *doubt { return doubtFromProto(m, bySerial[m.Source]) },
-	)
+	for _, saved := range m.Doubts {
+		t.addDoubt(doubtFromProto(saved, bySerial[saved.Source]))
+	}
 	return t
 }
 
@@ -205,7 +205,7 @@ func (d *doubt) toProto() *watermarkpb.Doubt {
 	if d.source != nil {
 		m.Source = d.source.serial
 	} else {
-		m.Nodes, m.UntilLast = idsToProto(d.lost.nodes), d.lost.untilLast
+		m.Nodes, m.UntilLast, m.Unsteered = idsToProto(d.lost.nodes), d.lost.untilLast, d.lost.unsteered
 	}
 	return m
 }
@@ -217,7 +217,7 @@ func doubtFromProto(m *watermarkpb.Doubt, c *source) *doubt {
 		closed: m.Closed, lastFailure: momentFromProto(m.LastFailure), horizon: m.Horizon,
 	}
 	if c == nil {
-		d.lost = &cutoff{nodes: idsFromProto(m.Nodes), untilLast: m.UntilLast}
+		d.lost = &cutoff{nodes: idsFromProto(m.Nodes), untilLast: m.UntilLast, unsteered: m.Unsteered}
 	}
 	return d
 }

@@ -185,6 +185,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
 - [F423: an outage that began as the upgrade was finalized was not awaited](f423-an-outage-as-the-upgrade-is-finalized.md)
 - [F424: a short cut soon after an outage is taken for the senders' backoff](f424-a-short-cut-soon-after-an-outage.md)
+- [F520: a node that keeps crashing delays doubtful pages by three horizons **(open)**](f520-a-crash-loop-delays-pages-by-three-horizons.md)
+- [F521: in a crash loop, an old hole in a series delays its later pages **(open)**](f521-an-old-hole-delays-a-later-page.md)
+- [F522: after one quick restart, the slowest page is three seconds late **(open)**](f522-the-slowest-page-after-a-quick-restart.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -460,6 +463,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K371: a fast agent's batch can stop a relay, whose hosts then page](k371-a-fast-agent-heads-a-relays-queue.md)
 - [K372: slow nodes reject a backlog that is spread over many of them](k372-a-backlog-over-many-slow-nodes.md)
 - [K373: a source that comes back with a fast clock is called silent](k373-a-fast-source-is-called-silent.md)
+- [K503: a late backlog vouched for a slow clock, and other senders lost points](k503-a-late-backlog-vouches-for-a-slow-clock.md)
+- [K504: a neighbour that was five minutes fast stopped a relay for an hour](k504-a-fast-neighbour-stops-a-relay.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
 
@@ -561,6 +566,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
 - [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
 - [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
+- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter](y640-two-versions-of-one-library.md)
 
 ## Checking the fixes
 
@@ -631,3 +637,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
 - [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)
+- [Q514: a reset at a takeover gave a target's counters different edges](q514-a-reset-gives-counters-different-edges.md)
+- [Q515: a rule can miss a burst as a late half catches up **(open)**](q515-a-late-half-catches-up.md)
+- [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
+- [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
