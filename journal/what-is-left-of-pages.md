@@ -5,7 +5,7 @@ Those on sources, probes, throttling and queues belong to the watermark, and are
 
 | Limit | It is | Now |
 |---|---|---|
-| An SDK's gap pages, or ends an alert. A long range pages after `recover` | False pages | [Fixed](pages-that-read-a-hole.md), but for two limits |
+| An SDK's gap pages, or ends an alert. A long range pages after `recover` | False pages | [Fixed](pages-that-read-a-hole.md), but for three limits |
 | The report after `recover` lacks the team's labels and ignores its silences | A page that can be lost | Fixed. It has the labels that its alerts share, and a tenant's pager also matches it by their name. An outside Alertmanager's silence by `alertname` lets it through, which is a true notice |
 | A second silent source only changes a notice's text | A lost page | Fixed, as below |
 | A spell that late points reveal, before one that has paged, gets no page | A lost page | Fixed, as below |
@@ -17,7 +17,7 @@ Those on sources, probes, throttling and queues belong to the watermark, and are
 | A pager is full, of alerts or of expired silences | A marked refusal | Left |
 | A notification comes twice. One of Tidemark's own alerts resolves and fires again. During an upgrade a late resolution interrupts a page | Duplicates | Left |
 | Groups that read each other see newer values when they catch up | No order between them is promised, as in Prometheus | Left |
-| Holes that recorders left at cluster version 8 | Faults of the last release, whose log does not say where all of them are. They end as the ranges pass | Left. No test marks them |
+| Holes that recorders left at cluster version 8 | Faults of the last release, whose log does not say where all of them are. They end as the ranges pass | Left, and no test marks them. A second reader agrees: finalizing stops new ones, the old ones are judged no worse than in that release, and its log has no place for an owed window or a held page |
 
 ## A second silent source
 

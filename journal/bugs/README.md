@@ -331,6 +331,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W120: a slow rule that was added too late to an older group, and has gone, holds a reader](w120-a-rule-that-has-gone-has-no-date.md)
 - [W121: a reader waits for a slow successor that takes nothing over](w121-a-slow-successor-that-takes-nothing-over.md)
 - [W122: making a recorder faster shortens its earlier gap](w122-a-faster-interval-shortens-an-earlier-gap.md)
+- [W550: a gap of seconds held a true page for its whole range](w550-a-hole-holds-a-page-without-bound.md)
+- [W551: a ratio paged for an SDK's gap on one of its sides](w551-a-ratio-with-a-gap-on-one-side.md)
 
 ## Storage, backups and imports
 

@@ -9,4 +9,6 @@ An alert that reads a hole now [fires with its page held](../pages-that-read-a-h
 | `TestOnlyAnSDKsGapWithinAnOutageIsListedInsteadOfPaged` | Expects one report from each of its two partitions, where it had one notice for both | A report is now a page in its partition's log. Which alerts page is unchanged. |
 | `TestALongRangeOverLostPointsDoesNotPage` | Lost its mark | It passes. |
 
-Second reading: pending.
+Second reading: agreed. The first keeps its verdicts, and the labels that it no longer checks are checked by `TestAHoleAddsNoPageAndLosesNone`. The third pages the same alerts, and a route folds its two reports.
+The second is looser in one way: it draws other values too, so it accepts the hold of any expression that a gap could start, even if the stored values are far beyond the threshold. That is what is now promised, and it still demands that every spell fires.
+Nothing asserted that such a hold ends soon, and it did not ([W550](../bugs/w550-a-hole-holds-a-page-without-bound.md)). Two tests now do.
