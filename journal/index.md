@@ -15,6 +15,7 @@
 - [From a request to a log entry](batching.md)
 - [A benchmark that checks every answer](benchmarking.md)
 - [Templates that can't take a node down](bounded-templates.md)
+- [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
 - [Cheaper ingest](cheaper-ingest.md)
@@ -96,6 +97,7 @@
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
