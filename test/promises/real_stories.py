@@ -1,7 +1,8 @@
 """Ordinary outages, with real senders behind HAProxy. An even seed has that in HTTP mode, and an odd one in TCP mode.
 
 A Prometheus, a vmagent and a Collector each carry a tenant with pods in three zones. Three more are the sites of a
-fourth tenant, one in each zone. Zone c is the one that fails.
+fourth tenant, one in each zone. Zone c is the one that fails. The sites name themselves in X-Tidemark-Source, and the
+others do for about half of the seeds.
 """
 
 import itertools
@@ -9,13 +10,14 @@ import os
 import signal
 import time
 from collections.abc import Collection
+from urllib.parse import urlencode
 
 import real_judge
 from cluster import BIN, HUB, OLD_BIN, Node, now, until
-from load import RULES, Tenant
-from real_judge import FOR, Page
+from load import RULES, Load, Tenant
+from real_judge import FOR, Page, Spell
 from senders import BALANCER, BALANCER_IP, INTERVAL, NEVER, ZONES, Pods, Sender, balance
-from steps import ask, recorded
+from steps import ask, recorded, together
 from stories import Run, story
 
 KINDS = ("prometheus", "vmagent", "otelcol")
@@ -23,13 +25,15 @@ PROGRAMS = (*KINDS, "haproxy")
 TENANTS = (*KINDS, "sites")
 # Seconds from an alert's window to its page, which takes up to 17 in health.
 PROMPT, IN_TIME, THREE_HORIZONS = 27, 150, 17 + 3 * 90
+AFTERWARDS = 17 + 2 * 90  # Once a fault is over, a sender has a horizon to try again, and one more to deliver.
 
 
 class World:
-    def __init__(self, run: Run, nodes: int = 3, partitions: int = 32, program: str = BIN, **settings: int) -> None:
+    def __init__(self, run: Run, nodes: int = 3, zones: str = ZONES, partitions: int = 32, program: str = BIN,
+                 **settings: int) -> None:
         self.run, self.pods, self.mode = run, Pods(), ("http", "tcp")[run.seed % 2]
         self.c = run.cluster("--external-url", BALANCER, tls=False, partitions=partitions, program=program)
-        self.nodes = self.c.form(nodes, ZONES if nodes == len(ZONES) else "")
+        self.nodes = self.c.form(nodes, zones)
         self.balancer = balance(run, self.nodes, self.mode)
         self.tenants = {name: Tenant(self.c, name, **settings) for name in TENANTS}
         self.senders = {kind: Sender(run, self.pods, self.tenants[kind], kind, ZONES) for kind in KINDS}
@@ -45,7 +49,25 @@ class World:
         assert until(lambda: self.has_evaluated(max(self.made + 20, now() - 25)), 200), "the rules did not start"
         time.sleep(run.rng.uniform(0, 15))
         self.began = now()
+        self.arrivals: dict[tuple[str, str, float], float] = {}
+        Load(self.c, run.seed).every("arrivals", 1.5, self.watch_arrivals)
         print(f"  {time.strftime('%T')} {self.mode} mode, and site c is {self.senders['c'].kind}", flush=True)
+
+    def watch_arrivals(self, _: object) -> None:
+        """Notes when each point of the pods that breach could first be read."""
+        path = "/api/v1/query?" + urlencode({"query": 'load{pod=~".0-.*"}[1m]'})
+        for name, tenant in self.tenants.items():
+            answer = tenant.call(self.c.nodes[0], "GET", path, timeout=3)
+            for series in answer.json()["data"]["result"] if answer.ok else []:
+                for t, _ in series["values"]:
+                    self.arrivals.setdefault((name, series["metric"]["pod"], t), answer.t1)
+
+    def had_come(self, name: str, spell: Spell) -> bool:
+        """Whether an alert is about one pod, whose points up to its window all came within the lateness."""
+        taken = [t / 1000 for s in self.senders.values() if s.tenant.name == name for series, t, _ in s.taken
+                 if series.startswith(f"load;pod={spell.pod};") and self.began < t / 1000 <= spell.first]
+        times = [self.arrivals.get((name, spell.pod, t), NEVER) for t in taken]
+        return spell.rule == "Load" and max(times, default=0) < spell.first + 15
 
     def evaluated(self, name: str) -> float:
         group = ask(self.tenants[name], self.c.nodes[0], "rules")["data"]["groups"][0]
@@ -95,10 +117,10 @@ class World:
 
     def judge(self, limit: float = IN_TIME, own: float = PROMPT, doubted: Collection[str] = (),
               cut: Collection[str] = (), lagging: Collection[str] = ()) -> None:
-        """Is called as the fault ends. Pages are due within `limit`, and those of one pod within `own`.
+        """Call as the fault ends. Pages are due within `limit`, or `own` if one pod's points are all they need.
 
-        A tenant that is `doubted` may get a notice instead, and its pages once the fault is over. So may one that is
-        `cut`, for single pods too. One that is `lagging` waits without a notice.
+        A tenant that is `doubted` may get a notice instead of the former, and those pages once the fault is over. One
+        that is `cut` must get the notice. One that is `lagging` may wait without it.
         """
         run, mended = self.run, now()
         time.sleep(30)
@@ -122,19 +144,22 @@ class World:
         for name, truth in truths.items():
             pages = self.pages(name)
             real_judge.check_truth(run, name, pages, truth, end)
-            slowest: dict[str, int | float] = {}
+            slowest: dict[str, int] = {}
+            late = []
             for s in truth:
                 paged = real_judge.paged_at(s, pages)
                 run.claim("G11", paged < NEVER, f"{name}: {s} pages")
-                alone = s.rule == "Load" and not (name in cut and (name != "sites" or s.pod[0] == "c"))
+                alone = self.had_come(name, s)
                 due = s.first + (own if alone else limit)
                 named = not alone and name in {*doubted, *cut} and real_judge.named_at(s, pages) <= s.first + IN_TIME
                 if named or name in lagging:
-                    due = max(due, mended + IN_TIME)
+                    due = max(due, mended + AFTERWARDS)
                 if s.first > self.began and paged < NEVER:
-                    when = f"{s.first - self.began:.0f} s into the story, pages in time: {paged - s.first:.0f} s"
-                    run.claim("R16 R19", paged <= due, f"{name}: {s.rule} {s.pod}, {when}")
-                    slowest[s.rule] = max(slowest.get(s.rule, 0), round(paged - s.first))
+                    when = f"{s.rule} {s.pod} of second {s.first - self.began:.0f} took {paged - s.first:.0f} s"
+                    late += [when] * (paged > due)
+                    kind = "LateLoad" if s.rule == "Load" and not alone else s.rule
+                    slowest[kind] = max(slowest.get(kind, 0), round(paged - s.first))
+            run.claim("R16 R19", not late, f"{name} has no late page: {len(late)} {late[:6]}")
             others = {p["labels"]["alertname"]: round(p["t0"] - self.began) for p in reversed(pages)
                       if p["labels"]["alertname"] not in real_judge.RULES}
             run.claim("R17", name in {*doubted, *cut, *lagging} or not others, f"{name} gets no notice {others}")
@@ -155,22 +180,28 @@ def real_deploy(run: Run) -> None:
 
 
 @story
-def real_node_killed(run: Run, dark: bool = False) -> None:
-    """One node is dead for three minutes, during a deploy."""
-    w = World(run)
-    with run.fault(w.c, "lose", w.nodes[2:]):
-        w.lose(w.nodes[2:], dark)
+def real_node_killed(run: Run, dark: bool = False, deploy: bool = False) -> None:
+    """One node is dead for three minutes. It is not a whole zone."""
+    w = World(run, nodes=4, zones="abcc")
+    with run.fault(w.c, "lose", w.nodes[3:]):
+        w.lose(w.nodes[3:], dark)
         w.breach()
-        w.pods.deploys.append(now() + INTERVAL)
+        w.pods.deploys += [now() + INTERVAL] * deploy
         time.sleep(180)
-        w.revive(w.nodes[2:])
-    w.judge()
+        w.revive(w.nodes[3:])
+    w.judge(own=IN_TIME if deploy else PROMPT)
 
 
 @story
 def real_node_dark(run: Run) -> None:
     """The same, but its machine answers nothing."""
     real_node_killed(run, dark=True)
+
+
+@story
+def real_node_deploy(run: Run) -> None:
+    """The same during a deploy. The new pods have no history, so their own alerts may wait too."""
+    real_node_killed(run, dark=True, deploy=True)
 
 
 @story
@@ -206,8 +237,8 @@ def real_zone_split(run: Run) -> None:
     w.judge(doubted=TENANTS, cut=["sites"])
 
 
-def cut_uplinks(w: World, seconds: float) -> list[str]:
-    kind = w.run.rng.choice(KINDS)
+def cut_uplinks(w: World, seconds: float, kind: str = "") -> list[str]:
+    kind = kind or w.run.rng.choice(KINDS)
     for name in (kind, "c"):
         w.senders[name].cut([BALANCER_IP])
     w.breach()
@@ -222,6 +253,28 @@ def real_uplink(run: Run) -> None:
     """The uplinks of one tenant, and of another's site, are cut for --seconds."""
     w = World(run)
     w.judge(cut=cut_uplinks(w, run.seconds))
+
+
+@story
+def real_flapping(run: Run) -> None:
+    """The same uplinks are cut four times, for about a minute each."""
+    w, kind = World(run), run.rng.choice(KINDS)
+    for _ in range(4):
+        cut_uplinks(w, run.rng.uniform(45, 75), kind)
+        time.sleep(run.rng.uniform(20, 70))
+    w.judge(lagging=[kind, "sites"])
+
+
+@story
+def real_storm(run: Run) -> None:
+    """Nodes fail in turn for --seconds, and the same uplinks are cut at some moment of that."""
+    w, kind = World(run), run.rng.choice(KINDS)
+    run.faults = run.faults or ["kill", "restart", "wipe", "pause", "isolate", "kill-majority", "kill-all", "cut-link"]
+    before = run.rng.uniform(0, run.seconds / 2)
+    mended = together(lambda: (time.sleep(before), cut_uplinks(w, run.seconds - before, kind)))
+    run.storm(w.c, run.seconds)
+    mended()
+    w.judge(THREE_HORIZONS, THREE_HORIZONS, lagging=TENANTS)
 
 
 @story
@@ -257,7 +310,7 @@ def real_lagging(run: Run) -> None:
 @story
 def real_two_of_five(run: Run) -> None:
     """Two nodes of five lose power for four minutes, and a third of the hosts for good."""
-    w = World(run, nodes=5, partitions=32)
+    w = World(run, nodes=5, zones="")
     ids, partitions = w.c.ids(), w.c.must("GET", "/admin/partitions").json()
     held = {name: w.c.must("GET", "/admin/tenants/" + name).json()["partition_ids"] for name in TENANTS}
 
@@ -274,6 +327,8 @@ def real_two_of_five(run: Run) -> None:
         w.breach()
         time.sleep(240)
         w.revive(list(victims))
+    told = until(lambda: w.pages("sites", "TidemarkSourceSilent") or time.sleep(2), IN_TIME)
+    run.claim("R17", told, "the dead site is named once its tenant has its majorities")
     w.command("release", "--tenant", "sites", w.senders["c"].source)
     w.judge(doubted=TENANTS, lagging=stopped(victims))
 

@@ -102,6 +102,8 @@ class Sender(Machine):
         super().__init__()
         self.pods, self.tenant, self.kind, self.zones = pods, tenant, kind, zones
         self.source = f"{tenant.name}-{zones}"
+        named = zones != ZONES or run.seed // 2 % 2
+        self.headers = {"X-Tidemark-Source": self.source} if named else {}
         self.taken: list[Point] = []
         self.drops_from = NEVER  # From this time on, it may lose points by itself.
         self.phases: dict[str, int] = {}
@@ -139,7 +141,7 @@ class Sender(Machine):
         return {"scrape_configs": [{**job, "static_configs": targets}]}
 
     def prometheus(self) -> list[str]:
-        write = {"url": BALANCER + "/api/v1/write", "headers": {"X-Tidemark-Source": self.source},
+        write = {"url": BALANCER + "/api/v1/write", "headers": self.headers,
                  "authorization": {"credentials_file": "token"}, "queue_config": {"min_shards": 2, "max_shards": 2}}
         rest = {"global": {"metric_name_validation_scheme": "legacy"}, "remote_write": [write]}
         config = self.scrapes()
@@ -149,10 +151,10 @@ class Sender(Machine):
     def vmagent(self) -> list[str]:
         return ["-promscrape.config=" + self.configure(self.scrapes()), "-promscrape.noStaleMarkers",
                 f"-remoteWrite.url={BALANCER}/api/v1/write", "-remoteWrite.bearerTokenFile=token",
-                f"-remoteWrite.headers=X-Tidemark-Source: {self.source}"]
+                *(f"-remoteWrite.headers={k}: {v}" for k, v in self.headers.items())]
 
     def otelcol(self) -> list[str]:
-        headers = {"Authorization": "Bearer " + self.tenant.token, "X-Tidemark-Source": self.source}
+        headers = {"Authorization": "Bearer " + self.tenant.token, **self.headers}
         exporter = {"endpoint": BALANCER, "headers": headers, "retry_on_failure": {"max_elapsed_time": 0},
                     "sending_queue": {"queue_size": 10000}}
         pipeline = {"receivers": ["otlp"], "processors": ["batch"], "exporters": ["otlp_http"]}
