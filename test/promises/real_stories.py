@@ -128,9 +128,9 @@ class World:
         run.claim("R16", until(lambda: self.has_evaluated(end + 15), 330), "every group catches up")
         truths = {}
         for name, tenant in self.tenants.items():
-            last = self.evaluated(name)
-            first = last - (last - self.first_window) // INTERVAL * INTERVAL
-            truths[name] = [s for s in real_judge.spells(tenant, self.c.nodes[0], first, last) if s.first <= end]
+            window = self.evaluated(name)
+            first = window - (window - self.first_window) // INTERVAL * INTERVAL
+            truths[name] = [s for s in real_judge.spells(tenant, self.c.nodes[0], first, end + 10) if s.first <= end]
             senders = [s for s in self.senders.values() if s.tenant is tenant]
             real_judge.check_points(run, tenant, self.c.nodes[0], senders, end)
 
