@@ -35,7 +35,7 @@ def main():
     p.add_argument("--faults", help="only these kinds, with commas")
     p.add_argument("--new-machines", action="store_true", help="a node that loses its disk also loses what it keeps outside its folder")
     for name in real_stories.PROGRAMS:
-        p.add_argument("--" + name, default=name, metavar="PATH", help="for the stories named real-*")
+        p.add_argument("--" + name, default=name, type=lambda path: os.path.abspath(shutil.which(path) or path), metavar="PATH", help="for the stories named real-*")
     p.add_argument("--dir", help="where runs are kept")
     p.add_argument("--keep", action="store_true", help="also a run that passed")
     p.add_argument("--judge", metavar="RECORD", help="judge an earlier record")

@@ -25,6 +25,7 @@ PROGRAMS = (*KINDS, "haproxy")
 TENANTS = (*KINDS, "sites")
 # Seconds from an alert's window to its page, which takes up to 17 in health.
 PROMPT, IN_TIME, THREE_HORIZONS = 27, 150, 17 + 3 * 90
+NOTICES, TOO_LONG = ("TidemarkSourceSilent", "TidemarkAlertsDelayed"), PROMPT + 300
 AFTERWARDS = 17 + 2 * 90  # Once a fault is over, a sender has a horizon to try again, and one more to deliver.
 
 
@@ -64,9 +65,9 @@ class World:
 
     def had_come(self, name: str, spell: Spell) -> bool:
         """Whether an alert is about one pod, whose points up to its window all came within the lateness."""
-        taken = [t / 1000 for s in self.senders.values() if s.tenant.name == name for series, t, _ in s.taken
-                 if series.startswith(f"load;pod={spell.pod};") and self.began < t / 1000 <= spell.first]
-        times = [self.arrivals.get((name, spell.pod, t), NEVER) for t in taken]
+        taken = [t / 1000 for s in self.senders.values() if s.tenant.name == name
+                 for series, t, _ in s.taken if series.startswith(f"load;pod={spell.pod};")]
+        times = [self.arrivals.get((name, spell.pod, t), NEVER) for t in taken if self.began - 15 < t <= spell.first]
         return spell.rule == "Load" and max(times, default=0) < spell.first + 15
 
     def evaluated(self, name: str) -> float:
@@ -162,7 +163,10 @@ class World:
             run.claim("R16 R19", not late, f"{name} has no late page: {len(late)} {late[:6]}")
             others = {p["labels"]["alertname"]: round(p["t0"] - self.began) for p in reversed(pages)
                       if p["labels"]["alertname"] not in real_judge.RULES}
+            first_notice = self.began + min(others.get(n, NEVER) for n in NOTICES)
             run.claim("R17", name in {*doubted, *cut, *lagging} or not others, f"{name} gets no notice {others}")
+            untold = [s for s in truth if s.first + TOO_LONG < min(real_judge.paged_at(s, pages), first_notice)]
+            run.claim("G13", not untold, f"{name} is told of every long wait {untold[:2]}")
             if name in cut:
                 run.claim("R17", others.get("TidemarkSourceSilent", NEVER) <= IN_TIME, f"{name} has its notice in time")
             print(f"  {name}: {len(truth)} spells, slowest pages {slowest}, notices {others}", flush=True)
@@ -257,9 +261,9 @@ def real_uplink(run: Run) -> None:
 
 @story
 def real_flapping(run: Run) -> None:
-    """The same uplinks are cut four times, for about a minute each."""
+    """The same uplinks are cut again and again for twice --seconds, about a minute at a time."""
     w, kind = World(run), run.rng.choice(KINDS)
-    for _ in range(4):
+    while now() < w.began + 2 * run.seconds:
         cut_uplinks(w, run.rng.uniform(45, 75), kind)
         time.sleep(run.rng.uniform(20, 70))
     w.judge(lagging=[kind, "sites"])
