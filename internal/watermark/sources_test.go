@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
@@ -21,6 +22,8 @@ var histories = flag.Uint64("histories", 20, "how many random histories to play 
 type host struct {
 	Source
 	stopped bool
+	// roams says that no header shows a load balancer, and that it comes to a different intake each time.
+	roams bool
 	// written and via are what the shard remembers.
 	written int64
 	via     uint32
@@ -42,6 +45,8 @@ type rig struct {
 	patience int64
 	deleted  string // a token
 	next     Tick
+	// applyWith, if it is set, takes the place of apply.
+	applyWith func(entry []byte)
 }
 
 func newRig(t testing.TB) *rig {
@@ -81,6 +86,10 @@ func (r *rig) restart(i int) {
 }
 
 func (r *rig) apply(entry []byte) {
+	if r.applyWith != nil {
+		r.applyWith(entry)
+		return
+	}
 	require.Nil(r.t, r.state.Apply(entry, r))
 	if r.twin != nil {
 		r.twin.Apply(entry, r)
@@ -103,6 +112,9 @@ func (r *rig) pass(d int64) {
 				continue
 			}
 			reports = append(reports, &Report{h.Source, Heard{At: r.now, Age: h.backlog(r.now), Target: uint32(i + 2)}})
+			if h.roams {
+				reports[len(reports)-1].Home = AddressOf(r.beats[1+r.now/second%4].Name)
+			}
 			if h.Token == "" {
 				h.written, h.via = r.now, model.SourceID(h.Name)
 			}
@@ -340,10 +352,9 @@ func TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons(t *testing.T) {
 	}
 }
 
-// A partition has this share of 30,000 tenants.
 func TestNothingCostsMoreAfterAHundredRestarts(t *testing.T) {
 	r := newRig(t)
-	for i := range 30_000 * 8 / 512 {
+	for i := range tenantsOfAPartition {
 		r.add(usual(fmt.Sprint("team-", i)), "lb", 1)
 	}
 	type cost struct{ spans, doubts, snapshotKiB int }
@@ -400,7 +411,7 @@ func TestRandomHistoriesOfSources(t *testing.T) {
 			case rng.IntN(3*calm) == 0:
 				r.lose(node)
 			case rng.IntN(calm) == 0:
-				r.way = []Way{WayOpen, WayOpen, WayOpen, WayRough, WayShut, WayClosed}[rng.IntN(6)]
+				r.way = []Way{WayOpen, WayOpen, WayOpen, WayRough, WayShut, WayClosed, WayMended}[rng.IntN(7)]
 			}
 			for _, o := range outages {
 				terms := o.hosts[0].Terms
@@ -437,4 +448,65 @@ func (r *rig) restoreTwin() {
 	var err error
 	r.twin, err = Restore(snapshot)
 	require.NoError(r.t, err)
+}
+
+func TestFailedProbesAreAwaitedForAHorizonFromTheLast(t *testing.T) {
+	for name, ways := range map[string][]Way{
+		"that the partition has heard of": {WayShut, WayMended, WayMended, WayMended},
+		"of which it hears only later":    {WayMended, WayMended, WayMended, WayMended},
+	} {
+		r, a := newRig(t), usual("a")
+		r.pass(minute)
+		for _, r.way = range ways {
+			r.pass(second)
+		}
+		r.way = WayOpen
+		r.pass(a.Horizon - 4*second)
+		require.Positive(t, r.delay(a), name)
+		r.pass(second)
+		require.Zero(t, r.delay(a), name)
+	}
+}
+
+func TestANameThatLeadsToSeveralNodesIsTakenForTheLoadBalancersIfThereIsOne(t *testing.T) {
+	for way, awaited := range map[Way]bool{WayOpen: false, WayUnprobed: true} {
+		r, a := newRig(t), usual("a")
+		hosts := r.add(a, "tidemark.svc", 10)
+		for _, h := range hosts {
+			h.roams = true
+		}
+		r.way = way
+		r.pass(2 * minute)
+		hosts[0].stopped = true
+		r.lose(0)
+		r.restoreTwin()
+		r.pass(2 * minute)
+		require.Equal(t, awaited, r.delay(a) > 0)
+		r.restoreTwin()
+		r.next.Gone = []rpc.NodeID{r.beats[0].Intake}
+		r.pass(100 * second)
+		r.restoreTwin()
+		require.Zero(t, r.delay(a))
+	}
+}
+
+// The load balancer fails requests for five seconds, and the node is back after six.
+func TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget(t *testing.T) {
+	if knownbug.Open(t, "F522", "held for") {
+		return
+	}
+	r, a := newRig(t), usual("a")
+	r.pass(minute)
+	firstHeld := r.state.MarkFor(a) + 1
+	r.lose(0)
+	r.way = WayShut
+	r.pass(5 * second)
+	r.way = WayMended
+	r.pass(second)
+	r.restart(0)
+	for r.way = WayOpen; r.state.MarkFor(a) < firstHeld; {
+		r.pass(second)
+	}
+	const heartbeatAndDelivery = 2 * second
+	require.LessOrEqual(t, r.now+heartbeatAndDelivery-firstHeld, int64(110*second), "held for too long")
 }

@@ -185,6 +185,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F422: a second cut of another kind dropped the retries of the first](f422-a-second-cut-of-another-kind.md)
 - [F423: an outage that began as the upgrade was finalized was not awaited](f423-an-outage-as-the-upgrade-is-finalized.md)
 - [F424: a short cut soon after an outage is taken for the senders' backoff](f424-a-short-cut-soon-after-an-outage.md)
+- [F520: a node that keeps crashing delays doubtful pages by three horizons **(open)**](f520-a-crash-loop-delays-pages-by-three-horizons.md)
+- [F521: in a crash loop, an old hole in a series delays its later pages **(open)**](f521-an-old-hole-delays-a-later-page.md)
+- [F522: after one quick restart, the slowest page is three seconds late **(open)**](f522-the-slowest-page-after-a-quick-restart.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
