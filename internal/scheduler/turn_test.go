@@ -340,6 +340,9 @@ func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, time.Since(began))
 
+			time.Sleep(3 * time.Second)
+			require.GreaterOrEqual(t, started.Load(), min(500, 3*want), "groups that are stuck make room in an overload too")
+
 			// The node is still full, but no longer overloaded.
 			n.pressure.Store(min(pressure, 60))
 			time.Sleep(3 * time.Second)

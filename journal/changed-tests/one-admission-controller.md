@@ -10,4 +10,6 @@
 | `TestRulesThatCatchUpLeaveABusyMachineToOthers` | Its rules ask to be admitted, as the ruler's do. **They get 1 core of 8, where they got 0.3 to 0.9.** | All rules together are no longer paced by what was usual, which kept them from catching up. One core is the guarantee of old windows. `TestManyTenantsLargeRulesLeaveABusyMachineToOthers` is new. |
 | "An intake that cannot read its requests for long is lost", in `internal/heartbeat/testdata/scenarios/unseen-senders` | It is starved for 25 s and not 10. | It is now meant to go on serving for 15 s. Three new scenarios have the watermark stay behind meanwhile, also if it dies. |
 
-Second reading: pending.
+Second reading: agreed, with one assertion added.
+The test of a backlog had ceased to show that groups start at all during an overload, which is still promised. It now requires the guarantee's pace there. Its other changes are stricter.
+Rules that catch up are held to their documented guarantee within 1%, and a small query still waits for none of them. The scenario of the intake keeps its outcome at the new bound, and the new ones keep the watermark behind the unread request before it.
