@@ -9,7 +9,7 @@ One slow node set off over 1,200 elections in 65 groups, and each new leader par
 **Invariants.**
 
 - An early pass is repeated only if it could find something new.
-- A group that is behind waits no longer for its turn than a healthy one would.
+- A group that is behind waits no longer for its turn than a healthy one would. One that is held waits an interval longer at most ([C671](bugs/c671-early-passes-that-starved.md)).
 - A leader moves for processor time only to a node that has some to spare.
 
 *The large load* is `tidemark-lab bench --tenants 30000 --rules 400000 --qps 10 --fill 2m --range 2m` on six nodes. *The half load* has 15,000 tenants and 200,000 rules.

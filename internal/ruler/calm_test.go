@@ -107,3 +107,22 @@ func TestALeaderThatReturnsParsesOnlyWhatHasChanged(t *testing.T) {
 		assert.Contains(t, w.runTo(130), `High{host="a"} resolved`)
 	})
 }
+
+// The guarantee is enough for a quarter of the passes, and the hold does not end. A window is due by 230 s.
+func TestEveryGroupHasItsEarlyPassOnAFullNode(t *testing.T) {
+	const groups = 4 * maxRunningPerTenant
+	for short, pagedBy := range map[string]int{"spare time": 230 + 30 + maxUnadmitted, "processors": 230 + 30 + 2*groups} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-185=1 185-1000=9`)
+			for i := range groups {
+				w.load(fmt.Sprintf(`{name: g%d, interval: 30s, rules: [{alert: High%[1]d, expr: load > 5}]}`, i), 0)
+			}
+			require.Empty(t, w.runTo(100))
+			w.fail(short, true)
+			w.fail("sender", true)
+			require.Empty(t, w.runTo(180))
+			assert.Equal(t, groups, strings.Count(w.runTo(pagedBy), `{host="a"} fires`), short)
+		})
+	}
+}

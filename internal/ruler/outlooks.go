@@ -79,7 +79,7 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	}
 	l.known, l.lookedAt = t, clock
 	switch limit := clock - t.Settings.Lateness().Milliseconds(); {
-	case behind != nil && moved && limit > l.nextTurn:
+	case len(l.ready[early])+len(l.ready[old]) > 0 && moved && limit > l.nextTurn:
 		return true
 	case limit <= j.due:
 		return l.mayMissOutage(j.owner, t)

@@ -107,9 +107,10 @@ func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	return nil
 }
 
-// AdmitRules gives the later classes only their guarantee while there is no spare time.
+// AdmitRules gives the later classes only their guarantee while there is no spare time, and all of them while
+// processors are out of order.
 func (w *world) AdmitRules(ctx context.Context, _ string, class scheduler.Class) (func(), error) {
-	if class > scheduler.Dashboard && w.fails("spare time") {
+	if (class > scheduler.Dashboard && w.fails("spare time")) || w.fails("processors") {
 		clock.Sleep(ctx, w.guarantee.Reserve().Delay())
 	}
 	return func() {}, ctx.Err()

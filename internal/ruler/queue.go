@@ -33,7 +33,7 @@ type job struct {
 	due int64
 	// tier is that of its last or next step.
 	tier tier
-	// turnAt is the limit of the outlook at which it has its next turn among the current windows, if it is still old then.
+	// turnAt is the limit of the outlook at which it has its next turn among the current windows, if it is still waiting then.
 	// hasTurn says that it has been made ready for that. See catching_up.go.
 	turnAt, lastTurn int64
 	hasTurn          bool
@@ -46,7 +46,7 @@ type job struct {
 	work work
 }
 
-func (j *job) Before(other *job) bool { return j.due < other.due }
+func (j *job) Before(other *job) bool { return j.readySince() < other.readySince() }
 func (j *job) MoveTo(index int)       { j.index = index }
 
 type jobHeap = indexheap.Heap[*job]
@@ -91,7 +91,7 @@ type tenantQueue struct {
 	catchingUp          *job
 	askedAt, advancedAt time.Duration
 	asking, unreachable bool
-	// nextTurn is no later than the turnAt of any job that is ready in the old tier.
+	// nextTurn is no later than the turnAt of any job that is ready in a later tier.
 	nextTurn int64
 }
 
@@ -152,7 +152,7 @@ func untilBatch(wall time.Time, phase time.Duration) time.Duration {
 
 // enqueue has a job wait until the watermark has passed a time, and then for a place.
 func (l *tenantQueue) enqueue(j *job, due int64) {
-	j.due = due
+	j.due, j.hasTurn = due, false
 	if due < l.outlook.Tenant {
 		l.makeReady(j, tierOf(due, j.work.group, &l.outlook))
 		return
@@ -162,10 +162,10 @@ func (l *tenantQueue) enqueue(j *job, due int64) {
 }
 
 func (l *tenantQueue) makeReady(j *job, t tier) {
-	if t == old {
+	j.tier, j.heap, j.hasTurn = t, &l.ready[t], false
+	if t != current {
 		l.planTurn(j)
 	}
-	j.tier, j.heap, j.hasTurn = t, &l.ready[t], false
 	heap.Push(j.heap, j)
 }
 
