@@ -478,6 +478,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C7: a refusal was kept back from a sender that had already waited in the kernel](c7-kept-back-after-a-long-wait.md)
 - [C53: dashboards are slow for some seconds while a node on the same cores catches up **(open)**](c53-dashboards-as-a-node-catches-up.md)
 - [C57: `verify` took a rightful wait in a long run of restarts for a broken promise](c57-late-pages-in-a-long-upgrade.md)
+- [C670: a replica that had been away could be paced for good](c670-paced-for-good.md)
+- [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
@@ -637,3 +639,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q311: some subqueries of deltas were still wrong in silence](q311-subqueries-of-deltas-that-were-still-wrong.md)
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
 - [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)
+- [Q514: a reset at a takeover gave a target's counters different edges](q514-a-reset-gives-counters-different-edges.md)
+- [Q515: a rule can miss a burst as a late half catches up **(open)**](q515-a-late-half-catches-up.md)
+- [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
+- [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
