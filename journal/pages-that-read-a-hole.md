@@ -86,7 +86,8 @@ The hold had no bound ([W550](bugs/w550-a-hole-holds-a-page-without-bound.md)). 
 Ignoring every gap under a share of the range would not delay the page at all, but `time() - max_over_time(last_success[1d]) > 60` would then page in the gap itself.
 
 **This is a third limit.** An alert that is still in breach at the bound pages, though the hole may be the reason. It looks like a true breach, so the choice is between that page and a true one that is a week late, or never comes.
-Its team has had the report by then. `TestAShortGapHoldsALongRangeOnlyBriefly` and `TestNoPageIsHeldForMuchOverTwoHours` assert it. Second reading: pending.
+Its team has had the report by then. `TestAShortGapHoldsALongRangeOnlyBriefly` and `TestNoPageIsHeldForMuchOverTwoHours` assert it.
+Second reading: agreed, from the argument. The two histories have the same points, and each choice breaks one half of the promise, as at the end of a source's patience. The routes that miss a report are part of the first limit: one notice for many alerts cannot have each one's name, and it always reaches the default receiver.
 
 | Tried, once each | Result |
 |---|---|
