@@ -331,6 +331,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W120: a slow rule that was added too late to an older group, and has gone, holds a reader](w120-a-rule-that-has-gone-has-no-date.md)
 - [W121: a reader waits for a slow successor that takes nothing over](w121-a-slow-successor-that-takes-nothing-over.md)
 - [W122: making a recorder faster shortens its earlier gap](w122-a-faster-interval-shortens-an-earlier-gap.md)
+- [W550: a gap of seconds held a true page for its whole range](w550-a-hole-holds-a-page-without-bound.md)
+- [W551: a ratio paged for an SDK's gap on one of its sides](w551-a-ratio-with-a-gap-on-one-side.md)
 
 ## Storage, backups and imports
 
@@ -478,6 +480,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C7: a refusal was kept back from a sender that had already waited in the kernel](c7-kept-back-after-a-long-wait.md)
 - [C53: dashboards are slow for some seconds while a node on the same cores catches up **(open)**](c53-dashboards-as-a-node-catches-up.md)
 - [C57: `verify` took a rightful wait in a long run of restarts for a broken promise](c57-late-pages-in-a-long-upgrade.md)
+- [C670: a replica that had been away could be paced for good](c670-paced-for-good.md)
+- [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -18,10 +20,19 @@ import (
 // OpenTelemetry SDK dropped them while Tidemark was out of reach.
 //
 // An alert that may fire because it reads a hole still fires, but has a rulestate.Hole, which holds its page. That is
-// cleared in the first window that is in breach without reading one. An alert does not end for an SDK's hole.
+// cleared in the first window that is in breach without reading one, or beyond the bounds below. An alert does not end
+// for an SDK's hole.
 
-// heldAnnotation tells whoever looks at a firing alert why it has not paged.
-const heldAnnotation = "tidemark_held"
+const (
+	// heldAnnotation tells whoever looks at a firing alert why it has not paged.
+	heldAnnotation = "tidemark_held"
+	// After a gap, a page is held for at most gapLengthsHeld times its length, since a longer range has 95% of its
+	// points. Ranges of up to alwaysHeld milliseconds pass the gap in any case.
+	gapLengthsHeld, alwaysHeld = 20, 10 * 60_000
+	// mostHeld, in milliseconds, runs from the later of a spell's start and the end of the first hole that holds it.
+	// Further holes may never cease.
+	mostHeld = 2 * 3_600_000
+)
 
 // Holes is what a lane knows of its tenant's holes.
 type Holes struct {
@@ -76,13 +87,19 @@ type holeJudge struct {
 	at int64
 	// early has the transitions that have been judged already.
 	early map[string]rulestate.Transition
-	// gaps has what the SDKs have dropped, by selector and outage.
-	gaps map[gapQuery][]query.LaggingSeries
+	asked map[gapQuery]gapAnswer
 }
 
+// A gapQuery asks for an expression's result, and for the gaps that an outage has left in the series that it reads.
 type gapQuery struct {
-	selector string
-	outage   watermark.Span
+	expr   string
+	at     int64
+	outage watermark.Span
+}
+
+type gapAnswer struct {
+	result promql.Matrix
+	gaps   []query.LaggingSeries
 }
 
 // judge adds to a window's breaches the alerts that a hole would end, and sets the Hole of all. It asks the store only
@@ -110,6 +127,11 @@ func (j *holeJudge) judge(
 			if a.Hole, err = j.holeThatStarts(ctx, window, a.Labels); err != nil {
 				return nil, err
 			}
+			if old.Firing() {
+				if a.Hole.Until = min(a.Hole.Until, old.FiredAt+mostHeld); a.Hole.Until < window {
+					a.Hole = rulestate.Hole{}
+				}
+			}
 		}
 		breaches[key] = a
 	}
@@ -119,7 +141,7 @@ func (j *holeJudge) judge(
 			continue
 		}
 		// It has no effect for long on a range that is much longer, and must not keep the alert firing all that time.
-		until, err := j.readsGapUntil(ctx, window, key, absent, func(length, gap int64) int64 { return min(length, gap) })
+		until, err := j.readsGapUntil(ctx, window, key, absent, func(gap int64) int64 { return gap })
 		if err != nil {
 			return nil, err
 		}
@@ -141,27 +163,29 @@ func (j *holeJudge) judge(
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
 	if lost := j.LostUntil(); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
-			if until := lost + (d.offset + d.length).Milliseconds(); window <= until {
+			until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld)
+			if window <= until && d.against == nil {
 				h = rulestate.Hole{Until: max(h.Until, until), Cause: rulestate.Lost}
 			}
 		}
 	}
 	if h.Until == 0 && len(j.Outages) > 0 {
-		h.Until, err = j.readsGapUntil(ctx, window, alert, present, func(length, _ int64) int64 { return length })
+		atMost := func(gap int64) int64 { return max(gapLengthsHeld*gap, alwaysHeld) }
+		h.Until, err = j.readsGapUntil(ctx, window, alert, present, atMost)
 	}
 	return h, err
 }
 
 // readsGapUntil returns the last window in which an SDK's gap may have the effect that it may have on an alert now, or
-// 0. lasts says for how long after a gap that goes on, given the lengths of the range and of the gap.
+// 0. That goes on after a gap for as long as the range, but no longer than atMost gives for the gap's length.
 func (j *holeJudge) readsGapUntil(
-	ctx context.Context, window int64, alert model.Labels, e effect, lasts func(length, gap int64) int64,
+	ctx context.Context, window int64, alert model.Labels, e effect, atMost func(gap int64) int64,
 ) (until int64, _ error) {
 	for _, d := range j.Dependences.of(j.rule, e) {
 		// through returns the last window that a gap affects, if it affects this one.
 		through := func(gap watermark.Span) int64 {
 			offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
-			last := gap.To + offset + lasts(d.length.Milliseconds(), gap.To-gap.From)
+			last := gap.To + offset + min(d.length.Milliseconds(), atMost(gap.To-gap.From), mostHeld)
 			if gap.From+tolerated > min(gap.To+1, window-offset) || window > last {
 				return 0
 			}
@@ -171,41 +195,79 @@ func (j *holeJudge) readsGapUntil(
 			if through(outage.WidestGap()) == 0 {
 				continue
 			}
-			series, err := j.dropped(ctx, gapQuery{d.selector, outage})
+			gaps, err := j.gapsOf(ctx, d, outage, alert)
 			if err != nil {
 				return 0, err
 			}
-			for _, s := range series {
-				for _, gap := range s.Dropped {
-					if last := through(gap); last > until && d.kept.agree(s.Labels, alert) {
-						until = last
-					}
-				}
+			last := slices.MaxFunc(append(gaps, watermark.Span{}), func(a, b watermark.Span) int {
+				return cmp.Compare(through(a), through(b))
+			})
+			if through(last) <= until {
+				continue
+			}
+			if counts, err := j.isUnbalanced(ctx, d, outage, last, alert); err != nil {
+				return 0, err
+			} else if counts {
+				until = through(last)
 			}
 		}
 	}
 	return until, nil
 }
 
-// dropped returns the series that have a gap. If the query is beyond a limit there are none, so the alert pages.
-func (j *holeJudge) dropped(ctx context.Context, q gapQuery) ([]query.LaggingSeries, error) {
-	if series, known := j.gaps[q]; known {
-		return series, nil
+// gapsOf returns what an outage has made the SDKs drop of the series that a selector reads for an alert.
+func (j *holeJudge) gapsOf(
+	ctx context.Context, d dependence, outage watermark.Span, alert model.Labels,
+) (gaps []watermark.Span, _ error) {
+	answer, err := j.ask(ctx, gapQuery{"count(" + d.selector + ")", j.at, outage})
+	for _, s := range answer.gaps {
+		if d.kept.agree(s.Labels, alert) {
+			gaps = append(gaps, s.Dropped...)
+		}
 	}
-	expr, err := query.Prepare("count(" + q.selector + ")")
+	return gaps, err
+}
+
+// isUnbalanced reports whether the other side of a ratio, if there is one, has points in a gap, and no gap of its own.
+func (j *holeJudge) isUnbalanced(
+	ctx context.Context, d dependence, outage, gap watermark.Span, alert model.Labels,
+) (bool, error) {
+	for _, other := range d.against {
+		if gaps, err := j.gapsOf(ctx, other, outage, alert); err != nil || len(gaps) > 0 {
+			return false, err
+		}
+	}
+	// The second half may have the first points of a new series, such as one of errors.
+	half := (gap.To-gap.From)/2 + 1
+	for _, other := range d.against {
+		within := fmt.Sprintf("count_over_time(%s[%dms])", other.selector, half)
+		answer, err := j.ask(ctx, gapQuery{within, gap.From + half, outage})
+		isRead := func(s promql.Series) bool { return other.kept.agree(model.FromPrometheus(s.Metric), alert) }
+		if err != nil || slices.ContainsFunc(answer.result, isRead) {
+			return err == nil, err
+		}
+	}
+	return d.against == nil, nil
+}
+
+// ask finds nothing if the query is beyond a limit, so the alert pages.
+func (j *holeJudge) ask(ctx context.Context, q gapQuery) (answer gapAnswer, _ error) {
+	if answer, known := j.asked[q]; known {
+		return answer, nil
+	}
+	expr, err := query.Prepare(q.expr)
 	if err != nil {
-		return nil, nil
+		return answer, nil
 	}
-	outlook := watermark.AskForDropped(q.outage)
-	_, series, err := j.store.QueryRange(ctx, RangeQuery{Expr: expr, First: j.at, Last: j.at, Step: 1, Outlook: outlook})
-	if err != nil && !isFault(err) {
-		return nil, err
+	request := RangeQuery{Expr: expr, First: q.at, Last: q.at, Step: 1, Outlook: watermark.AskForDropped(q.outage)}
+	if answer.result, answer.gaps, err = j.store.QueryRange(ctx, request); err != nil && !isFault(err) {
+		return answer, err
 	}
-	if j.gaps == nil {
-		j.gaps = map[gapQuery][]query.LaggingSeries{}
+	if j.asked == nil {
+		j.asked = map[gapQuery]gapAnswer{}
 	}
-	j.gaps[q] = series
-	return series, nil
+	j.asked[q] = answer
+	return answer, nil
 }
 
 // withHeldNote returns an alert's annotations, which say so if its page is held.
