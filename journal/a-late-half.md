@@ -26,7 +26,7 @@ No rule commits a window that the watermark has not passed, so the note misses n
 | Only if the window that it must meet lacked that point (5489fe54) | 0 and 397 | 0 and 459 | 0 and 432 |
 | **And delays are kept apart, up to four** | 0 and 397 | 0 and 334 | 0 and 432 |
 
-Every false page here has a `for` one interval short of the range, as [Q49](bugs/q49-a-pair-shows-a-burst-for-longer.md) has at any takeover.
+Every false page here has a `for` one interval longer than fires for one server, as [Q49](bugs/q49-a-pair-shows-a-burst-for-longer.md) has at any takeover.
 
 **What it costs.** The shard knows what a rule may have missed, not what it did miss. A rule that is behind the watermark, or has an `offset` or a long `query_offset`, may have seen the late points after all. It then gets a takeover that it did not need, with about the false pages of a rule that was on time. That is the last column. Second reading: pending.
 

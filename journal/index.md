@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [What does a rule do when a late half catches up?](a-late-half.md)
 - [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)

@@ -20,7 +20,7 @@ func (s *solo) hear(version release.Version, until int64) {
 	for now := max(s.Watermark().Clock()+1000, 1_000_000); now <= until; now += 1000 {
 		tick := watermark.Tick{
 			Now: now, Version: version, Heartbeats: []watermark.Heartbeat{{Intake: 9, Epoch: 1, At: now}},
-			Reports: []watermark.Report{{Source: source, Heard: watermark.Heard{At: now}}},
+			Reports: []watermark.Report{{Source: source, Heard: watermark.Heard{At: now, Target: watermark.SeveralHosts}}},
 		}
 		s.ProposeWatermark(tick.Encode(), func(any, error) {})
 	}

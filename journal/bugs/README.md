@@ -642,6 +642,6 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q312: missed scrapes looked like a target's own stamps](q312-missed-scrapes-looked-like-a-targets-stamps.md)
 - [Q313: halves that scrape at nearly one moment can be joined though one is whole](q313-halves-that-scrape-at-nearly-one-moment.md)
 - [Q514: a reset at a takeover gave a target's counters different edges](q514-a-reset-gives-counters-different-edges.md)
-- [Q515: a rule can miss a burst as a late half catches up **(open)**](q515-a-late-half-catches-up.md)
+- [Q515: a rule can miss a burst as a late half catches up](q515-a-late-half-catches-up.md)
 - [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
 - [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
