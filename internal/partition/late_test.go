@@ -14,13 +14,15 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// hear has the tenant's sender heard in each second until some time. Its lateness is 10 s.
-func (s *solo) hear(version release.Version, until int64) {
-	source := watermark.Source{Terms: watermark.Terms{Tenant: "team", Lateness: 10_000, Horizon: 90_000}, Name: "site"}
+var teamsTerms = watermark.Terms{Tenant: "team", Lateness: 10_000, Horizon: 90_000}
+
+// hear has the tenant's sender heard in each second until some time.
+func (s *solo) hear(version release.Version, until int64, holds ...watermark.Hold) {
+	source := watermark.Source{Terms: teamsTerms, Name: "site"}
 	for now := max(s.Watermark().Clock()+1000, 1_000_000); now <= until; now += 1000 {
 		tick := watermark.Tick{
-			Now: now, Version: version, Heartbeats: []watermark.Heartbeat{{Intake: 9, Epoch: 1, At: now}},
-			Reports: []watermark.Report{{Source: source, Heard: watermark.Heard{At: now, Target: watermark.SeveralHosts}}},
+			Now: now, Version: version, Heartbeats: []watermark.Heartbeat{{Intake: 9, Epoch: 1, At: now, Holds: holds}},
+			Reports: []watermark.Report{{Source: source, Heard: watermark.Heard{At: now}}},
 		}
 		s.ProposeWatermark(tick.Encode(), func(any, error) {})
 	}
@@ -60,13 +62,12 @@ func TestAHalfThatCameBehindTheWatermarkIsKnownAfterARestart(t *testing.T) {
 	require.Equal(t, pair.Late{{From: 1_035_000, Until: 1_050_000}}, restored.late(t))
 }
 
-// Rules have waited for such points, as when both halves are cut off.
+// Rules have waited for such points, as when both halves are refused.
 func TestAHalfIsNotLateWhileTheWatermarkIsHeld(t *testing.T) {
 	s := empty(t)
 	s.hear(release.V9, 1_030_000)
-	for now := int64(1_031_000); now <= 1_090_000; now += 1000 {
-		s.tick(now)
-	}
+	refusal := watermark.Hold{Terms: teamsTerms, Kind: watermark.Refused, From: 1_030_000, Seen: 1_030_000, Until: 1_120_000}
+	s.hear(release.V9, 1_090_000, refusal)
 	s.writeHalf(t, 1_035_000)
 	require.Empty(t, s.late(t))
 }
