@@ -100,3 +100,19 @@ The first rolling restart held every tenant from its first stop, although no pro
 With `--probes` their requests now look as a load balancer's do. Senders that really balance by themselves are still held by a rolling restart: 125 s in that run.
 
 With as many tenants as hosts, no service has two hosts, so no incident is cued and no page is checked. The large load needs `--scale 0.4` or more.
+
+## A second reading
+
+A second reader looked for wrong behaviour here and in [the controller](admission.md), and found two things that could starve: [a returning replica](bugs/c670-paced-for-good.md) and [a held group](bugs/c671-early-passes-that-starved.md).
+Both came from reading. No simulation could have shown them, since those admit all work at once. The rest held:
+
+| Tried | Result |
+|---|---|
+| The simulation of alerts, changed so that an intake is slow again and again for up to 17 s, and admission takes up to 20 s | No false or lost page in 1,200 new seeds, half of them with both changes, nor in 150 with slow intakes at version 8. The change was not kept. |
+| Running each early pass that sleeping would have spared, to see whether it finds a transition | None of 1,818 did. Recorded points were not compared. |
+| Three nodes on one core, of which one is frozen for 6 s and later runs a twentieth of the time | All 94 pages came, none was false, and no answer was wrong. |
+| A node killed for 40 s, on two cores that other programs keep busy | All 88 pages came in each of two runs. The latest took 298 s in one, which was not traced, and 155 s in the other, where the watermark awaited sources. |
+| `verify` with new seeds: the upgrade from 8159ec6b, and starving, pausing and killing | Every promise was kept, in one run each. |
+| The scenario `slow` on busy cores, once, beside 8159ec6b | Nothing was refused, but **write p99 was 602 ms against 255**. Our guess is that leaders now stay on a slow node while its peers are busy. |
+
+The swap of `_default`, the kept rules and the handovers of a node that stops, drains or has a failing disk were only read. A cgroup's limit was not tried.
