@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // An intake that has fallen silent may be cut off, and keeping its senders. Or its process may have ended, and then a
@@ -39,6 +38,8 @@ type inquiry struct {
 	hasLifeline bool
 	// unheard are the witnesses that have not answered about a refusing one. It is nil while they are being asked again.
 	unheard []rpc.NodeID
+	// undisputed says that every witness has answered, or that one saw it end.
+	undisputed bool
 }
 
 // findGone sets the round's gone, refusing and running intakes, and calls the other absent ones for the sake of later rounds.
@@ -66,6 +67,9 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 			r.gone = append(r.gone, id)
 		case in.fate == refusing:
 			r.refusing = append(r.refusing, id)
+			if in.undisputed {
+				r.undisputed = append(r.undisputed, id)
+			}
 			p.askAgain(ctx, r, id, in)
 		}
 	}
@@ -83,7 +87,7 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, in *inquiry) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in.unheard = unheard
+	in.unheard, in.undisputed = unheard, len(unheard) == 0 || seen.Ended
 	in.hasLifeline = errors.Is(err, rpc.ErrMayBeRunning)
 	in.vouched = seen.MayBeRunning || (in.vouched && !seen.Ended && found != ended)
 	if found == refusing && in.vouched {
@@ -112,6 +116,7 @@ func (p *Proposer) askAgain(ctx context.Context, r *round, id rpc.NodeID, in *in
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		in.unheard = append(absent, unheard...)
+		in.undisputed = len(in.unheard) == 0 || seen.Ended
 		if seen.MayBeRunning {
 			in.fate, in.vouched, in.voucher = unknown, true, voucher
 		}
@@ -129,10 +134,18 @@ func fateOf(err error) fate {
 	return ended
 }
 
-// endsUnknownTo returns the intakes whose processes have ended, and that the partition takes to be only cut off.
-func (r *round) endsUnknownTo(state *watermark.State, lost []rpc.NodeID) []rpc.NodeID {
-	return slices.DeleteFunc(slices.Concat(r.gone, r.refusing), func(id rpc.NodeID) bool {
-		in, _ := state.Intake(id)
-		return !slices.Contains(lost, id) && (in.LostAt == 0 || in.Ended)
-	})
+// newsOfGone returns the intakes whose processes have ended, and that the partition takes to be only cut off.
+//
+// A node that has not seen an intake end takes a refusal for that only if it has found the intake lost itself. An earlier
+// leader that did so, and did not call it gone, knew better: its lifeline showed a firewall, or its calls were not refused.
+func (l *leaderState) newsOfGone(r *round, lost, refusing []rpc.NodeID, mayBeRunning func(rpc.NodeID) bool) (news []rpc.NodeID) {
+	l.foundLost = slices.DeleteFunc(l.foundLost, func(id rpc.NodeID) bool { return slices.Contains(lost, id) || !slices.Contains(r.absent, id) })
+	l.foundLost = append(l.foundLost, lost...)
+	for _, id := range r.absent {
+		hasEnded := slices.Contains(r.gone, id) || (slices.Contains(refusing, id) && slices.Contains(l.foundLost, id))
+		if hasEnded && (slices.Contains(lost, id) || mayBeRunning(id)) {
+			news = append(news, id)
+		}
+	}
+	return news
 }

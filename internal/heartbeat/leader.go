@@ -75,6 +75,7 @@ type round struct {
 	isTokenDeleted func(token string) bool
 	gone           []rpc.NodeID // those of absent whose processes have ended
 	refusing       []rpc.NodeID // those of absent that refuse connections, and were never seen to run
+	undisputed     []rpc.NodeID // those of refusing about which no witness is still to answer
 
 	// The rest is for the rules of version 8.
 	running []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
@@ -171,7 +172,11 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 		reports = append(reports, r.arrivals[id].reports[l.partition]...)
 	}
 	state.AddReports(tick, reports)
-	tick.Gone = r.endsUnknownTo(state, tick.Lost)
+	// An end is never taken back, so a refusal counts only once no witness can know better.
+	tick.Gone = l.newsOfGone(r, tick.Lost, r.undisputed, func(id rpc.NodeID) bool {
+		in, _ := state.Intake(id)
+		return in.LostAt != 0 && !in.Ended
+	})
 	tick.Way, tick.MostStopped = r.way, r.mostStopped
 	tick.GivenUp = state.Hopeless(r.patienceOf, r.isTokenDeleted)
 }

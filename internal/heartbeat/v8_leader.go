@@ -13,7 +13,7 @@ func (l *leaderState) completeV8(r *round, state *watermark.State, tick *waterma
 	if state.Version() < release.V8 {
 		tick.Version = release.V8
 	}
-	tick.Gone = l.newsOfGone(r, state, tick.Lost)
+	tick.Gone = l.newsOfGone(r, tick.Lost, r.refusing, state.MayBeRunning)
 	tick.PresumedGone = slices.DeleteFunc(slices.Clone(tick.Gone), func(id rpc.NodeID) bool { return !slices.Contains(r.refusing, id) })
 	tick.Running = l.newsOfRunning(r, state)
 	mayRecordLoss := len(tick.Lost) > 0 || slices.ContainsFunc(tick.Heartbeats, func(hb watermark.Heartbeat) bool {
@@ -36,22 +36,6 @@ func (l *leaderState) nameHorizons(r *round, state *watermark.State, tick *water
 			tick.LongestHorizon = longest
 		}
 	}
-}
-
-// newsOfGone returns the intakes whose processes have ended, and that the partition would otherwise wait for.
-//
-// A node that has not seen an intake end takes a refusal for that only if it has found the intake lost itself. An earlier
-// leader that did so, and did not call it gone, knew better: its lifeline showed a firewall, or its calls were not refused.
-func (l *leaderState) newsOfGone(r *round, state *watermark.State, lost []rpc.NodeID) (news []rpc.NodeID) {
-	l.foundLost = slices.DeleteFunc(l.foundLost, func(id rpc.NodeID) bool { return slices.Contains(lost, id) || !slices.Contains(r.absent, id) })
-	l.foundLost = append(l.foundLost, lost...)
-	for _, id := range r.absent {
-		hasEnded := slices.Contains(r.gone, id) || (slices.Contains(r.refusing, id) && slices.Contains(l.foundLost, id))
-		if hasEnded && (slices.Contains(lost, id) || state.MayBeRunning(id)) {
-			news = append(news, id)
-		}
-	}
-	return news
 }
 
 // newsOfRunning returns the intakes whose end the partition has only presumed, and of which some node knows better.

@@ -157,7 +157,8 @@ func (s *State) isCutOff(lost *cutoff) bool {
 	if lost.unsteered {
 		return len(away) == 1 && !away[0].Ended
 	}
-	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || s.isZoneLost(away[0].Zone)))
+	// The machine of a process that has ended has answered, so its zone is within reach.
+	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || (!away[0].Ended && s.isZoneLost(away[0].Zone))))
 }
 
 func (s *State) isZoneLost(zone string) bool {

@@ -42,6 +42,7 @@ func TestSeriesWatermark(t *testing.T) {
 		"irregular, though its few intervals are alike": {times: []int64{8 * second, 18 * second, 33 * second, 47 * second, 73 * second, 86 * second, 104 * second}, want: 104, awaited: true},
 		"uneven, and sending all along":                 {times: byTurns(4, 6, 200), want: 200},
 		"uneven, with a hole":                           {times: slices.DeleteFunc(byTurns(4, 6, 200), func(t int64) bool { return t == 114*second }), want: 113, awaited: true},
+		"even, with a hole as its timer is restarted":   {times: slices.Concat(every(4, 0, 108), []int64{114_400}, every(4, 119, 203)), want: 111, awaited: true},
 		"so uneven that a step could be two":            {times: byTurns(3, 7, 200), want: 150},
 		"no points lately":                              {want: 150},
 		"born lately":                                   {times: every(4, 160, 200), want: 150},

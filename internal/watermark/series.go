@@ -312,14 +312,18 @@ func unevenSpacing(times []int64) int64 {
 	for i := range steps {
 		shortest = min(shortest, times[i+1]-times[i])
 	}
-	var usual int
+	var usual, long int
 	var longest int64
 	for i := range steps {
 		if step := times[i+1] - times[i]; 10*step < 17*shortest {
 			usual, longest = usual+1, max(longest, step)
+			if 4*step > 5*shortest {
+				long++
+			}
 		}
 	}
-	if 10*usual < 9*steps {
+	// A long step among even ones is no habit. It may be a hole, with a restart of the timer.
+	if 10*usual < 9*steps || (2*longest >= 3*shortest && 10*long <= steps) {
 		return 0
 	}
 	return max(longest/2+1, shortest*3/4)

@@ -67,8 +67,8 @@ remote_write: [{url: "%[3]s/api/v1/write", headers: {X-Tidemark-Source: %[1]s}}]
 	b.sees(".awaited", "eu1")
 	require.NotRegexp(t, "us[12]", strings.Join(b.texts(".awaited"), " "))
 	out, err := exec.Command(c.Nodes[0].Command[0], "release", "us", "--url", node).CombinedOutput()
-	require.NoError(t, err, "%s", out)
-	require.Contains(t, string(out), "source eu is silent")
+	require.Error(t, err, "%s", out)
+	require.Contains(t, string(out), "nothing was released")
 	require.NotContains(t, pager.history(), "Gone firing")
 
 	eval[any](b, `window.confirm = () => true`)

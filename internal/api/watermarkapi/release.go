@@ -3,6 +3,7 @@ package watermarkapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Release is the body of POST /api/v1/watermark/release, which also takes the source as a parameter.
@@ -50,6 +53,10 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 		return
 	case err == nil && source == "":
 		err = cfg.Watermarks.Release(r.Context(), t)
+	case err == nil && !cfg.awaits(r.Context(), t, source):
+		rest.Fail(w, http.StatusConflict, "source %q is not awaited, so nothing was released; the Alerts page names "+
+			"those that are. If it has only just fallen silent, or nodes are away or just back, try again in a minute", source)
+		return
 	case err == nil:
 		rest.Describe(r, "source", source)
 		err = cfg.Watermarks.ReleaseSource(r.Context(), t, source)
@@ -63,6 +70,11 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 		status.anonymize()
 	}
 	rest.JSON(w, http.StatusOK, status)
+}
+
+func (cfg Config) awaits(ctx context.Context, t *tenant.Tenant, source string) bool {
+	waits := cfg.Watermarks.Outlooks(ctx, []*tenant.Tenant{t})[0].Waits
+	return slices.ContainsFunc(waits, func(w watermark.Wait) bool { return w.Source == source })
 }
 
 // readSource refuses whatever it does not understand, since a source that is overlooked would release all the others

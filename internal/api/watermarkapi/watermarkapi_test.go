@@ -31,6 +31,7 @@ import (
 type fake struct {
 	known, unsynced []*tenant.Tenant
 	released        []string
+	waits           []watermark.Wait
 	down            error
 	dead            []rpc.NodeID
 	version         release.Version
@@ -73,7 +74,7 @@ func (f *fake) Outlooks(_ context.Context, tenants []*tenant.Tenant) (all []wate
 		if slices.Contains(f.released, t.ID) {
 			mark = time.Now().Add(-t.Settings.Lateness())
 		}
-		all = append(all, watermark.Outlook{Tenant: mark.UnixMilli()})
+		all = append(all, watermark.Outlook{Tenant: mark.UnixMilli(), Waits: f.waits})
 	}
 	return all
 }
@@ -196,12 +197,20 @@ func TestATeamReleasesItselfOrExactlyTheSourceThatItNames(t *testing.T) {
 		{"", "eu", ""},
 		{"?source=eu&source=us", "", ""},
 	} {
-		f := &fake{known: []*tenant.Tenant{named("acme"), named("other")}, body: c.body}
+		f := &fake{known: []*tenant.Tenant{named("acme"), named("other")}, body: c.body, waits: []watermark.Wait{{Source: "eu"}}}
 		answer := f.call(http.MethodPost, "/api/v1/watermark/release"+c.query, "acme")
 		require.Equal(t, c.released, strings.Join(f.released, " "), c)
 		require.Equal(t, c.released == "", answer.Code == http.StatusBadRequest, c)
 		require.NotContains(t, answer.Body.String(), "10.1.1.1")
 	}
+}
+
+func TestReleasingASourceThatIsNotAwaitedSaysSo(t *testing.T) {
+	f := &fake{known: []*tenant.Tenant{named("acme")}, waits: []watermark.Wait{{Source: "eu"}}}
+	answer := f.call(http.MethodPost, "/api/v1/watermark/release?source=us", "acme")
+	require.Equal(t, http.StatusConflict, answer.Code)
+	require.Contains(t, answer.Body.String(), "nothing was released")
+	require.Empty(t, f.released)
 }
 
 func TestAnOperatorDeclaresNodesOrAZoneDead(t *testing.T) {

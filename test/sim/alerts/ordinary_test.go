@@ -90,6 +90,32 @@ func TestOneLostNodeDelaysNoPageForLong(t *testing.T) {
 	})
 }
 
+// A dark node cannot be told from a zone that is split off. But the machine of a killed one answers.
+func TestTheOnlyNodeOfAZoneStandsForItUnlessItsProcessHasEnded(t *testing.T) {
+	eachOf(t, map[string]bool{"killed": false, "dark": true}, func(t *testing.T, dark bool) {
+		sim.RunFewer(t, 6, nil, playing(func(w *world) {
+			fleet := w.foundZones(3)
+			fleet.namesSites = false
+			for _, a := range fleet.agents {
+				settleAt(a, nil)
+			}
+			w.Pass(2 * time.Minute)
+			fault, pod := w.Now, fleet.agents[7]
+			pod.ended = true
+			w.nodes[0].kill(dark)
+			w.Pass(inTime)
+			if dark {
+				requireNoticeSince(w, fault)
+				declareDead(w, w.nodes[0])
+				w.Pass(30 * sec)
+			} else {
+				requireNoNotice(w)
+			}
+			requirePaged(w, w.Now-fault, alertOn{"Silent", pod.host}, alertOn{"ThinService", pod.service})
+		}))
+	})
+}
+
 func TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead(t *testing.T) {
 	eachOf(t, map[string]bool{"killed": false, "dark": true}, func(t *testing.T, power bool) {
 		playZones(t, func(w *world, fleet *team) {

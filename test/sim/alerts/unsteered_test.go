@@ -53,6 +53,35 @@ func TestOneSenderThatKeepsToANodeWhichIsCutOffIsAwaited(t *testing.T) {
 	})
 }
 
+// A node that has started since a firewall began to reject takes that for the end of a process, unless it knows better.
+func TestOneSenderThatKeepsToANodeBehindAFirewallIsAwaitedByNodesThatRestart(t *testing.T) {
+	eachOf(t, map[string]func(*world){
+		"all restart in turn": func(w *world) {
+			for _, other := range w.nodes[1:] {
+				w.Pass(20 * sec)
+				other.bounce(sec)
+			}
+		},
+		"the only witness is late": startAllButAPausedWitness,
+	}, func(t *testing.T, restart func(*world)) {
+		playOutage(t, 5, 1, unwatched, true, likePrometheus, func(w *world) {
+			for _, a := range w.teams[0].agents {
+				a.roams = true
+			}
+			w.Pass(2 * time.Minute)
+			ends, stuck := w.Now+10*time.Minute, w.teams[0].agents[1]
+			stuck.roams, stuck.home = false, w.nodes[0]
+			w.rejection, w.rejectedSince = errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning), w.Now
+			for _, other := range w.nodes[1:] {
+				w.cutLink(w.nodes[0], other, ends)
+			}
+			restart(w)
+			w.Pass(ends + inTime - w.Now)
+			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+		})
+	})
+}
+
 // Only a node that has ended can be told from one that is cut off.
 func TestAnUnsteeredHostThatDiesWithANodePagesOnceThatIsKnownToHaveEnded(t *testing.T) {
 	eachOf(t, map[string]bool{"killed": false, "dark, and declared dead": true}, func(t *testing.T, dark bool) {
