@@ -102,7 +102,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		return o.Unseen, false
 	}
 	watermark, awaited = o.firstOpenGap(e, spacing)
-	if named := o.firstNaming(e); named <= watermark {
+	if named := min(o.firstNaming(e), o.silencedUnlearned(e, spacing)); named <= watermark {
 		watermark, awaited = max(named-1, o.Tenant), true
 	}
 	return min(watermark, o.siblingsOf(e)), awaited
@@ -116,6 +116,21 @@ func (o *Outlook) firstNaming(e Evidence) int64 {
 		if t.Identity.names(e) && !t.NoHoles && !t.Retried && !t.isPassedElsewhereBy(e) {
 			from = min(from, t.From)
 		}
+	}
+	return from
+}
+
+// silencedUnlearned returns when a series' source fell silent, if it still is and the series had shown no interval by
+// then, or never. What has got through since may be any sample of its points, however regular that looks.
+func (o *Outlook) silencedUnlearned(e Evidence, spacing int64) int64 {
+	from, silent := int64(never), false
+	for _, t := range o.Troubles {
+		if t.Via != 0 && model.SameSource(t.Via, e.Via) && t.mayConcern(e) && !t.NoHoles {
+			from, silent = min(from, t.From), silent || t.silencesSource()
+		}
+	}
+	if !silent || (spacing > 1 && e.Times[leastPoints-1] < from) {
+		return never
 	}
 	return from
 }

@@ -196,6 +196,28 @@ func TestASilentSourceIsAwaitedUntilItIsGivenUp(t *testing.T) {
 	}
 }
 
+// The link came back for a moment, in which a new pod got some of its points through.
+func TestASampleOfASilentSourcesPointsShowsNoInterval(t *testing.T) {
+	r, a := newRig(t), usual("a")
+	eu := r.add(a, "eu", 5)
+	r.add(a, "us", 5)
+	r.pass(2 * minute)
+	stop(eu, true)
+	r.pass(minute)
+	born := r.now
+	r.pass(40 * second)
+	stop(eu, false)
+	r.pass(5 * second)
+	stop(eu, true)
+	r.pass(5 * minute)
+	o := r.outlook(a)
+	sample := []int64{born, born + 10*second, born + 25*second, born + 35*second}
+	for _, times := range [][]int64{sample, sample[:3]} {
+		mark, _ := o.Series(Evidence{Times: times, IsStale: func(int) bool { return false }, At: eu[0].written, Via: eu[0].via})
+		require.Less(t, mark, born+5*second)
+	}
+}
+
 // The host was down as its source fell silent, and may have come back since.
 func TestEverySeriesOfASilentSourceIsAwaited(t *testing.T) {
 	r, a := newRig(t), usual("a")
