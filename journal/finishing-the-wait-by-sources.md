@@ -2,7 +2,7 @@
 
 Area: Late data
 
-[Waiting by sources](waiting-by-sources.md) left three kinds of false page, five missed targets, and a cost that nobody had measured. Finalizing has [its own page](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), and so have [floods](bugs/x6-handshake-flood-holds-all.md#at-version-9-it-is-a-bounded-delay) and [the crash loop](bugs/f520-a-crash-loop-delays-pages-by-three-horizons.md). Second reading: pending.
+[Waiting by sources](waiting-by-sources.md) left three kinds of false page, five missed targets, and a cost that nobody had measured. Finalizing has [its own page](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), and so have [floods](bugs/x6-handshake-flood-holds-all.md#at-version-9-it-is-a-bounded-delay) and [the crash loop](bugs/f520-a-crash-loop-delays-pages-by-three-horizons.md). [A second reader](#how-it-was-attacked) mended five faults.
 
 ## A sender that keeps to a cut-off node (P14)
 
@@ -92,3 +92,28 @@ Nothing grows with history: what the last three horizons have left is all that i
 - The simulation's slow tests, and fresh seeds: 150 of `TestCutSources` before the changes, from 5100000, and after them 100 of that, 100 of `TestFinalizing` and 1,000 of `TestSimulation`, from 5200000. None failed. The rule for other names of the load balancer came after those seeds.
 - Thirteen of the fault runs. Twelve passed. **`fan-out` failed,** on two cores that it shared with other clusters and tests: writes stalled before any fault, two nodes logged over a hundred pauses each, and no write was stored for 17 minutes. We did not find out whether starvation alone explains why it never recovered. One run with four cores to itself passed.
 - `verify` now excuses `TidemarkSourceSilent` only after a fault that could cut senders off. A partition that is behind, a rolling restart, and one node behind HAProxy are no excuse. It still does not demand the notice within 150 s.
+
+## How it was attacked
+
+A second reader ran six real nodes in three zones behind HAProxy, with 30 hosts, on 15e2b009. Each row is one run, on four shared cores. None had a false page.
+
+| Failure | Seconds until one host's own alert | Until the slowest alert, or the notice where that is allowed |
+|---|---|---|
+| Only hosts fail | 26 | 58 |
+| A node is killed, or goes dark | 26 | 97 |
+| A zone is killed, or goes dark | 29 | 110 |
+| Nodes restart in turn | 30 | 64 |
+| An uplink is cut for three minutes | After the cut | 103 |
+
+In the demo, with one node killed or stopped, a host that died then paged after 97 and 100 s. 500 fresh seeds of `TestSimulation` and 50 of `TestFinalizing` passed, from 5300000. One of 50 of `TestCutSources` failed, which is [F531](bugs/f531-a-sample-of-points-passed-for-a-whole-series.md). Reading found [F530](bugs/f530-a-restarted-leader-took-a-firewall-for-an-end.md), and no fault in the merging of silent sources.
+
+**Uneven steps hid a hole in an even series.** If a timer restarts just after a point that is late, one step is 1.5 to 1.7 times the others. The last release saw that gap, but the new rule let the hole itself be the longest usual step. Such a step now counts as usual only if over a tenth of the steps are long. The table above is unchanged by that.
+
+**The only node of a zone.** With three nodes in three zones, every lost node counted as a lost zone, and a pod that ended then withheld its tenant's aggregates until the node was back.
+
+- If the process is known to have ended, its machine has answered, so the zone is within reach. That is now one lost node, and every alert pages itself. The price is a proxy between the nodes that closes and refuses connections as the zone is split off, which looks the same.
+- If the node is dark, the others see the same as when its zone is split off with a living host in it. One history wants the page within 150 s, and the other none for 30 minutes. A false page is the worse, so the notice stands. A second node in each zone tells the two apart. `TestTheOnlyNodeOfAZoneStandsForItUnlessItsProcessHasEnded` asserts both.
+
+**A release of a source that was not awaited** did nothing, and succeeded. It is now refused, and says why. We thought of letting it stand for the silence to come. But after an outage the source's last reports may reach the log after the release, and would undo it.
+
+**Over 1,024 sites** is agreed as a limit. Any bounded memory has such a number, and beyond it a dead host of a source of its own cannot be told from a site that is cut off. To await both withholds each dead host's page for two hours, and to refuse the source loses its points once its queue is full. It takes `X-Tidemark-Source` to get there, and the sites beyond it are awaited as they would be without that header.

@@ -188,6 +188,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F520: a node that keeps crashing delays doubtful pages by three horizons **(open)**](f520-a-crash-loop-delays-pages-by-three-horizons.md)
 - [F521: in a crash loop, an old hole in a series delays its later pages **(open)**](f521-an-old-hole-delays-a-later-page.md)
 - [F522: after one quick restart, the slowest page is three seconds late **(open)**](f522-the-slowest-page-after-a-quick-restart.md)
+- [F530: at version 9, a leader that had restarted took a firewall for the end of a node](f530-a-restarted-leader-took-a-firewall-for-an-end.md)
+- [F531: a few points that got through a cut passed for a whole series](f531-a-sample-of-points-passed-for-a-whole-series.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)

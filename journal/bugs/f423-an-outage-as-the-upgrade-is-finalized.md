@@ -34,4 +34,4 @@ One site that is cut off in the first 20 s is still not missed. Version 8 never 
 
 `TestALoadBalancerThatStopsAsTheUpgradeIsFinalizedPagesNobody` has lost its mark. `TestAnOutageAroundFinalizingIsAwaitedAsAtVersion8` stops the load balancer 3 s before and 12 s after, with and without probes, beside a direct writer and a host that dies. It also passed once at 2 s and 40 s. `TestTheHandoverHoldsNoTenantThatWrites` guards the other side.
 
-Second reading: pending.
+Second reading: agreed as fixed, by reading and with its tests. A sign that began within the five minutes keeps the old watch going, and a node that restarts meanwhile is the seventh assumption of the promise.

@@ -23,7 +23,7 @@ The target asks for a page after the second try. That is a false page in the sec
 
 An earlier idea was to hold, after one horizon, only the tenants with a series that has been silent since. That cannot help these pages, which are about just such series.
 
-The brief ranks the false page above the late one. So we propose to settle this, and to set the target to three horizons and 50 s. Second reading: pending.
+The brief ranks the false page above the late one. So we propose to settle this, and to set the target to three horizons and 50 s. Second reading: not agreed, so it stays open as a delay. The two histories look the same only while no node records the tries, and a load balancer's or a sender's own word could tell them apart.
 
 ## The tests
 

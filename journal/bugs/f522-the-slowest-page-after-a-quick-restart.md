@@ -18,7 +18,7 @@ The watermark stops a lateness and up to a heartbeat before the kill, which is 1
 
 ## Why it is not mended
 
-Each term is a promise to senders, so we see nothing to leave out. We propose to settle this, and to set the target to 115 s. Second reading: pending.
+Each term is a promise to senders, so we see nothing to leave out. We propose to settle this, and to set the target to 115 s. Second reading: not agreed, so it stays open as a delay. The sum is that of this design, and no proof for every other.
 
 ## The tests
 

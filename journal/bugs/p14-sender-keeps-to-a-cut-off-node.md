@@ -102,4 +102,4 @@ The story of the late witness had kept only one tenant's rules, because with fou
 
 Second reading: agreed as settled, and not as fixed, which this page had said. The history that first showed it has one sender. It had no false page on 8159ec6b, and has one again, after 97 s. To the majority a node that is cut off is a dark one, and a host that dies with a dark node must page within 150 s. No design can do both. `TestOneLostNodeDelaysNoPageForLong` asserts the limit.
 
-That reading was of the design before senders without a load balancer were awaited. Second reading of that change: pending.
+That reading was of the design before senders without a load balancer were awaited. Second reading of that change: agreed, with [F530](f530-a-restarted-leader-took-a-firewall-for-an-end.md) fixed. Behind HAProxy and in the demo, a killed or dark node still let every true alert page within 100 s.

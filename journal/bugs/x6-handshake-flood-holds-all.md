@@ -27,7 +27,7 @@ Each report is a new epoch, which makes a span of time rough. Rough spans end on
 
 `TestAFloodAtEveryNodeDelaysADeadHostsPageByThreeHorizons` asserts the bound in the simulation, for one node and for three. With the argument below, that no node can tell a flood from a sender, we propose to settle this bug and to have its marked test assert the bound.
 
-Second reading: pending.
+Second reading: not agreed, so it stays open as a delay. The proof does not cover a line that the node could sign within a sender's patience.
 
 ## The tests
 
