@@ -167,3 +167,74 @@ func TestAGapNeitherEndsAnAlertNorRestartsItsFor(t *testing.T) {
 		assert.Equal(t, rulePages(s.play(t, false)), rulePages(heard), rule)
 	}
 }
+
+// The SDK drops ten seconds of points. Soon afterwards its orders of six hours are really too few.
+func TestAShortGapHoldsALongRangeOnlyBriefly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`orders{otel_scope_name="s"} 0-100=1 100-600=0 610-2000=0`)
+		w.load(`{name: g, interval: 10s, rules: [{alert: Idle, expr: 'max_over_time(orders[10m]) < 1 and sum_over_time(orders[6h]) < 200'}]}`, 0)
+		w.runTo(600)
+		w.fail("sender", true)
+		w.runTo(630)
+		w.fail("sender", false)
+		assert.Contains(t, w.runTo(1260), `Idle{otel_scope_name="s"} fires`)
+	})
+}
+
+// A breach of a day's range lasts, after a recovery, or while Tidemark refuses the SDK every ten minutes.
+func TestNoPageIsHeldForMuchOverTwoHours(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			for second := int64(0); second < 10_000; second += 30 {
+				if lost || second%600 < 480 {
+					w.store(w.sent, model.FromStrings("__name__", "orders", "otel_scope_name", "s"), w.epoch+second*1000, 0)
+				}
+			}
+			w.runTo(400)
+			w.load(`{name: g, interval: 5m, rules: [{alert: Idle, expr: 'sum(sum_over_time(orders[1d])) < 1 and on() vector(time()) > `+
+				fmt.Sprint(w.epoch/1000+600)+`'}]}`, 0)
+			heard, pagedAt := "", 0
+			for end := 600; end < 10_000 && pagedAt == 0; end += 600 {
+				heard += w.runTo(end - 140)
+				w.fail("sender", !lost)
+				heard += w.runTo(end + 20)
+				w.fail("sender", false)
+				if lost && end == 600 {
+					w.recovered[1].Store(time.Now().UnixMilli())
+				}
+				if strings.Contains(heard, "a: Idle{} fires") {
+					pagedAt = end
+				}
+			}
+			assert.Regexp(t, `tidemark_alert="Idle"} fires`, heard)
+			assert.InDelta(t, 8400, pagedAt, 600, "lost: %v", lost)
+		})
+	}
+}
+
+// The SDK's side of a ratio has a gap from 600 s to 700 s. From 1000 s it really is low.
+func TestARatioIsHeldOnlyIfTheGapIsOnOneSide(t *testing.T) {
+	const ratio = `{name: g, interval: 10s, rules: [{alert: Low, expr: 'sum(sum_over_time(ok[2m])) / %s < 0.9'},
+		{alert: High, expr: 'sum(sum_over_time(failed[2m])) / sum(sum_over_time(ok[2m])) > 0.1'}]}`
+	for _, expr := range []string{"sum(sum_over_time(asked[2m]))", "sum(sum_over_time(all:asked:last[2m]))"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send("asked 0-2000=1\n" + `ok{otel_scope_name="s"} 0-600=1 700-1000=1 1000-2000=0` + "\n" +
+				`failed{otel_scope_name="s"} 690-2000=1`)
+			w.load(`{name: r, interval: 1s, rules: [{record: 'all:asked:last', expr: sum(asked)}]}`, 1)
+			w.runTo(200)
+			w.load(fmt.Sprintf(ratio, expr), 0)
+			w.runTo(600)
+			w.fail("sender", true)
+			w.runTo(720)
+			w.fail("sender", false)
+			pages := w.runTo(760)
+			assert.Regexp(t, `a: High{} fires from (69|70)\ds`, pages, "a new series of errors is no evidence")
+			assert.NotContains(t, pages+w.runTo(1000), "Low{} fires")
+			assert.Contains(t, w.runTo(1100), "Low{} fires from 10")
+		})
+	}
+}
