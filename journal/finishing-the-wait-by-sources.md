@@ -117,3 +117,5 @@ In the demo, with one node killed or stopped, a host that died then paged after 
 **A release of a source that was not awaited** did nothing, and succeeded. It is now refused, and says why. We thought of letting it stand for the silence to come. But after an outage the source's last reports may reach the log after the release, and would undo it.
 
 **Over 1,024 sites** is agreed as a limit. Any bounded memory has such a number, and beyond it a dead host of a source of its own cannot be told from a site that is cut off. To await both withholds each dead host's page for two hours, and to refuse the source loses its points once its queue is full. It takes `X-Tidemark-Source` to get there, and the sites beyond it are awaited as they would be without that header.
+
+**A story with 33 tenants did not replay.** We suspected the order of a map in the ruler, and sorting it passed once by luck. The cause was the bound of 16 steps that await admission. The loop read their count while they lowered it, and nothing woke it when there was room again. A step now does, and four plays of the seed tell the same story.

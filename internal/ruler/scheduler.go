@@ -54,6 +54,7 @@ type Scheduler struct {
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	unadmitted     [tiers]atomic.Int64
+	hasRoom        chan struct{} // signalled when one of unadmitted falls below its bound
 	time           clusterTime
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // lane ID → *leaderStatus
@@ -66,7 +67,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
 func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), hasRoom: make(chan struct{}, 1), events: make(chan func(), maxRunning),
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, kept: map[model.Partition]keptGroups{},
 		time: clusterTime{clock: cfg.Clock},
 	}
@@ -94,6 +95,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			return nil
 		case event := <-s.events:
 			event()
+		case <-s.hasRoom:
 		case <-ticker.C:
 			s.followClocks()
 			s.followLeadership(ctx)

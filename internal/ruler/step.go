@@ -213,9 +213,15 @@ func (s *step) admit(ctx context.Context, class scheduler.Class) (leave func(), 
 }
 
 func (s *step) noteAdmitted() {
-	if !s.admitted {
-		s.admitted = true
-		s.unadmitted[s.tier].Add(-1)
+	if s.admitted {
+		return
+	}
+	s.admitted = true
+	if s.unadmitted[s.tier].Add(-1) == maxUnadmitted-1 && s.tier != current {
+		select {
+		case s.hasRoom <- struct{}{}:
+		default:
+		}
 	}
 }
 
