@@ -105,7 +105,7 @@ A second reader ran six real nodes in three zones behind HAProxy, with 30 hosts,
 | Nodes restart in turn | 30 | 64 |
 | An uplink is cut for three minutes | After the cut | 103 |
 
-In the demo, with one node killed or stopped, a host that died then paged after 97 and 100 s. 500 fresh seeds of `TestSimulation` and 50 of `TestFinalizing` passed, from 5300000. One of 50 of `TestCutSources` failed, which is [F531](bugs/f531-a-sample-of-points-passed-for-a-whole-series.md). Reading found [F530](bugs/f530-a-restarted-leader-took-a-firewall-for-an-end.md), and no fault in the merging of silent sources.
+In the demo, with one node killed or stopped, a host that died then paged after 97 and 100 s. 500 fresh seeds of `TestSimulation` and 50 of `TestFinalizing` passed, from 5300000. One of 50 of `TestCutSources` failed, which is [F531](bugs/f531-a-sample-of-points-passed-for-a-whole-series.md). Reading found [F530](bugs/f530-a-restarted-leader-took-a-firewall-for-an-end.md), and no fault in the merging of silent sources. A folder of d4e525f4 opened with its points and its open wait. After the fixes, 300 seeds of `TestSimulation` and 30 of `TestCutSources` passed, from 5310000.
 
 **Uneven steps hid a hole in an even series.** If a timer restarts just after a point that is late, one step is 1.5 to 1.7 times the others. The last release saw that gap, but the new rule let the hole itself be the longest usual step. Such a step now counts as usual only if over a tenth of the steps are long. The table above is unchanged by that.
 
