@@ -1,0 +1,28 @@
+# P650: a site that is cut off in the first seconds after finalizing pages falsely
+
+Area: Late data
+
+**This bug is open.**
+
+## Known issue
+
+A tenant's site is awaited only once it has written for 20 s since the upgrade was finalized. If it is cut off sooner, its hosts page as dead, and a breach during the cut is missed, as in the last release.
+
+## How it shows
+
+[The story](../promise-check-with-real-senders.md) `real-upgrade` with seed 961062 cut one of three sites off about 25 s after finalizing, on 26ea8761. Its Collector wrote every 5 s. The tenant got seven false pages and no notice, lost three true ones, and had one alert resolved early.
+A tenant that was cut off as a whole at the same moment was awaited. Its Prometheus wrote more often.
+
+## The cause
+
+Version 8 keeps no record of sources, so at finalizing each is new, and a source is missed only when its first and last requests are 20 s apart. That is [assumption 5](../../docs/watermark.md#what-the-promise-assumes), but this sender had written for minutes.
+[F400](f400-a-site-cut-soon-after-finalizing.md) mended the two minutes that follow those 20 s.
+
+## Why it is not mended
+
+A source that is first heard just after finalizing could count as followed at once. That needs the time of finalizing in the watermark's state, and saves only the time from the source's first request on. A cut that began before that cannot be seen, since nothing says which series were that site's.
+The gap comes once in a cluster's life, at a moment that its operator picks, and until then no site is awaited at all. We propose to settle it as part of assumption 5. Second reading: pending.
+
+## The tests
+
+`TestASiteThatIsCutInTheFirstSecondsAfterFinalizingIsAwaited` is marked as failing. It is F400's test, with 15 s in place of 30. The story is unchanged, and can fail for the seeds that cut within 25 s.
