@@ -96,6 +96,7 @@
 - [The promise check at version 7](promise-check-at-version-7.md)
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [The promise check at version 9](promise-check-at-version-9.md)
+- [The promise check with real senders](promise-check-with-real-senders.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
 - [A wide benchmark of reads](read-benchmark.md)

@@ -31,8 +31,8 @@ Times of pages count from their windows, and are 16 or 17 s in health. Times of 
 | A deploy, or a neighbour's 300,000 new series | 17 s | 22 s | None |
 | Six restarts in turn, and a pause of 5 s | 17 s | 21 s | None |
 | One node of four is killed, or goes dark | 17 s | 82 s | None |
-| The same during a deploy | 64 s for a new pod | 88 s | None |
-| A zone is killed, or goes dark, with its hosts | 17 s | The maximum 16 s, and the sum over a healthy zone 106 s. The rest at `node dead` | 100 s |
+| The same during a deploy | 71 s for a new pod | 88 s | None |
+| A zone is killed, or goes dark, with its hosts | 17 s | The maximum 16 s, and the sum over a healthy zone 106 s. The rest at `node dead` | 101 s |
 | A zone is split off for 3 or 30 minutes | 17 s | The same. The rest a horizon after the split | 97 s |
 | An uplink is cut | 17 s | Other tenants 17 s. The rest about a horizon after the cut | 101 s |
 | Two nodes of five lose power | 17 s, for the tenant that kept its majorities | That tenant as when a zone is lost. The others a horizon after the nodes' return | 105 s. The others had `TidemarkAlertsDelayed` at 306 s |
