@@ -94,6 +94,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
 | [How is a node shared?](scheduler.md) | One kind of fair queue, and one measure of pressure | The ranks, windows and rests of the next rows (until e3b58b4) |
 | [What of a backlog, or an overload that feeds itself?](backlogs-and-overload.md) | Wait before refusing; book each retry | A turnstile for requests (b3c6f6a); order of arrival at all times |
+| [What work does trouble add?](calm-in-trouble.md) | Early passes that wait for news; a turn for groups that are behind; a budget for leaders | Looking less often; a short backlog as current |
 | [What does a long overload waste?](long-overloads.md) | One hold for a throttled tenant; one order for writes | A fixed window; a special order after a start (until d09bf02) |
 | [What if there are too many writes?](overload.md) | Three ranks by what is usual, and a window for each | A window for each tenant (5b0d83f); a falling trust in usual traffic (5593792) |
 | [What if one query would take a node down?](sandbox.md) | A child process that the kernel limits | A patch for each expression (b60e70b) |

@@ -40,7 +40,7 @@ A rule that found a series awaited looked again every 3 s. Three things can chan
 | Only late writes count | Wrong. A point that is on time ends a wait that is only for silent series. |
 | **One number for the tenant's writes, in its outlook** | Kept. The node that reads a series also says whether it `Stays`, by asking the same function again with the clock far ahead. So the ruler knows none of the watermark's rules. |
 
-With the load balancer down, early evaluations fell from 3,383 a second to 1,500: one for each window. While the senders caught up they peaked at 2,200.
+With the load balancer down, early evaluations were 1,500 a second, one for each window. An earlier run of 8159ec6b with the same command had 3,383. While the senders caught up they peaked at 2,200.
 A large tenant is written all the time, and a pair never `Stays`, so those retry as before. A random test checks `Stays` against `Outlook.Series`, and the simulations run with the real number.
 
 ## Outlooks and `/metrics`
@@ -94,12 +94,31 @@ These are elections on simulated time, with six nodes:
 
 We did not give the balancer a cluster-wide budget. Each node already hears its peers' health, and needs no catalog for that. Replicas are still placed without regard to a node's size, and nothing steers writes away from a slow node.
 
+## A slow node and a lost zone
+
+These are single runs with all of the above and the controller, on nodes of one core each, which the benchmark shared. None had a wrong answer or a false page, and every refusal was retryable.
+
+| Trouble | Build | Busy | Dashboard p99, ms: steady, and in it | Write p99 | As before after, s: writes, dashboards, windows |
+|---|---|---|---|---|---|
+| One of four nodes runs a fifth of the time for 60 s | ba2a9822 | 69% | 510, 2,724 | 466, 4,902 | 28, not in 150, 101 |
+| The same load, while the machine was half as busy | d4e525f4 | 49% | 124, 302 | 178, 939 | 55, 59, 97 |
+| One of three nodes for 40 s, side by side | ba2a9822 | 55% | 421, 2,881 | 464, 5,001 | not seen to its end |
+| The other side | d4e525f4 | 56% | 435, 2,089 | 544, 3,107 | not seen to its end |
+| A zone of the half load is lost for 60 s | d3ee32d4 | 55% | 173, 982 | 213, 986 | 20, 6, 57 |
+
+The first two rows looked like a regression in health, so we ran the next two, in which the builds are alike in health. **With a slow node they show no gain, and perhaps a loss:** the senders' backlog was 50 s half a minute later, where the old build had none.
+We did not trace that. Among three nodes, the slow one and one busy peer are *most*, so it may have kept its leaders. Among four it handed all over once, in about 20 elections. The old build did not collapse here, as it had at 79%, so the gain for leaders is shown only on simulated time.
+
+Windows cannot be as before within 90 s of a refusal, since that is the retry horizon for which it holds its tenant. The lost zone misses the aim of 200 ms by far, and was not profiled.
+
 ## The benchmark
 
 The first rolling restart held every tenant from its first stop, although no probe failed. The benchmark's agents chose a node for each request and wrote straight to it, so each node was a *source*, and fell silent when it stopped.
 With `--probes` their requests now look as a load balancer's do. Senders that really balance by themselves are still held by a rolling restart: 125 s in that run.
 
-With as many tenants as hosts, no service has two hosts, so no incident is cued and no page is checked. The large load needs `--scale 0.4` or more.
+Even in health, such senders had a fifth of 2,000 tenants held, some for three minutes, because each node hears a small tenant at uneven times.
+
+With as many tenants as hosts, no service has two hosts, so no incident is cued and no page is checked. The half load had 16 pages to check with `--scale 0.2`. We could not run the large load on six cores, which it fills.
 
 ## A second reading
 
