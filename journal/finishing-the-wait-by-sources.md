@@ -111,7 +111,7 @@ In the demo, with one node killed or stopped, a host that died then paged after 
 
 **The only node of a zone.** With three nodes in three zones, every lost node counted as a lost zone, and a pod that ended then withheld its tenant's aggregates until the node was back.
 
-- If the process is known to have ended, its machine has answered, so the zone is within reach. That is now one lost node, and every alert pages itself. The price is a proxy between the nodes that closes and refuses connections as the zone is split off, which looks the same.
+- If the process is known to have ended, its machine has answered, so the zone is within reach. That is now one lost node, and every alert pages itself. The price is a proxy between the nodes that closes and refuses connections as the zone is split off, which looks the same. A third reader first wanted that undone, since a false page is the worse. But [some pod nearly always ends](promise-check-with-real-senders.md) as a node dies, so the old rule held every tenant of the commonest cluster. And a split drops or rejects packets, where this needs a proxy that also closes the old connections.
 - If the node is dark, the others see the same as when its zone is split off with a living host in it. One history wants the page within 150 s, and the other none for 30 minutes. A false page is the worse, so the notice stands. A second node in each zone tells the two apart. `TestTheOnlyNodeOfAZoneStandsForItUnlessItsProcessHasEnded` asserts both.
 
 **A release of a source that was not awaited** did nothing, and succeeded. It is now refused, and says why. We thought of letting it stand for the silence to come. But after an outage the source's last reports may reach the log after the release, and would undo it.

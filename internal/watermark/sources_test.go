@@ -251,6 +251,20 @@ func TestAWaitThatASecondSilenceProlongsIsExplainedByThat(t *testing.T) {
 	require.Equal(t, ReasonSourceSilent, strictest.Reason)
 }
 
+// Every source is new once an upgrade has been finalized, so this is also the limit of P650.
+func TestASiteIsAwaitedOnlyOnceItHasWrittenForTwentySeconds(t *testing.T) {
+	for written, awaited := range map[int64]bool{15 * second: false, 30 * second: true} {
+		r, a := newRig(t), usual("a")
+		r.add(a, "us", 20)
+		r.pass(5 * minute)
+		site := r.add(a, "eu", 5)
+		r.pass(written)
+		stop(site, true)
+		r.pass(3 * minute)
+		require.Equal(t, awaited, slices.ContainsFunc(r.state.ExplainFor(a), Cause.IsSilence), "after %d ms", written)
+	}
+}
+
 // The hosts were dead in the first silence, so no late point shows that it was no habit.
 func TestOneSilenceDoesNotTeachAYoungSourceItsGap(t *testing.T) {
 	c := &source{team: &team{Terms: usual("a")}}

@@ -2,11 +2,7 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-A tenant's site is awaited only once it has written for 20 s since the upgrade was finalized. If it is cut off sooner, its hosts page as dead, and a breach during the cut is missed, as in the last release.
+**Settled,** as a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).
 
 ## How it shows
 
@@ -21,8 +17,10 @@ Version 8 keeps no record of sources, so at finalizing each is new, and a source
 ## Why it is not mended
 
 A source that is first heard just after finalizing could count as followed at once. That needs the time of finalizing in the watermark's state, and saves only the time from the source's first request on. A cut that began before that cannot be seen, since nothing says which series were that site's.
-The gap comes once in a cluster's life, at a moment that its operator picks, and until then no site is awaited at all. We propose to settle it as part of assumption 5. Second reading: pending.
+The gap comes once in a cluster's life, at a moment that its operator picks, and until then no site is awaited at all. We propose to settle it as part of assumption 5.
+
+Second reading: agreed. Waiting for sites needs formats that the last release cannot read, so it must begin at some moment, and a cut just before that pages. The 20 s only move the moment, and a cut within them fares as one before finalizing.
 
 ## The tests
 
-`TestASiteThatIsCutInTheFirstSecondsAfterFinalizingIsAwaited` is marked as failing. It is F400's test, with 15 s in place of 30. The story is unchanged, and can fail for the seeds that cut within 25 s.
+`TestASiteIsAwaitedOnlyOnceItHasWrittenForTwentySeconds` asserts both sides of the limit. It replaces the marked test of eb864330, which was F400's with 15 s in place of 30. The story is unchanged, and can fail for the seeds that cut within 25 s.

@@ -6,26 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
 // At version 8 a load balancer takes every series from node to node. That says nothing of its source (F400).
 func TestASiteThatIsCutSoonAfterFinalizingIsAwaited(t *testing.T) {
 	t.Parallel()
-	cutSiteAfterFinalizing(t, 30*sec)
-}
-
-// The site has written for minutes, but version 8 keeps no record of sources.
-func TestASiteThatIsCutInTheFirstSecondsAfterFinalizingIsAwaited(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "P650", "early watermark") {
-		return
-	}
-	cutSiteAfterFinalizing(t, 15*sec)
-}
-
-func cutSiteAfterFinalizing(t *testing.T, after time.Duration) {
 	sim.RunFewer(t, 6, nil, playing(func(w *world) {
 		const cut = 3 * time.Minute
 		w.writesV8.Store(true)
@@ -35,7 +21,7 @@ func cutSiteAfterFinalizing(t *testing.T, after time.Duration) {
 		}
 		w.Pass(3 * time.Minute)
 		w.writesV8.Store(false)
-		w.Pass(after)
+		w.Pass(30 * sec)
 		fault := w.Now
 		cutSite(fleet, w.Now+cut)
 		w.trouble(cut + 20*sec)
