@@ -220,7 +220,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [H29: a stranger who checks through the load balancer can make its route seem lost](h29-a-stranger-checks-through-the-balancer.md)
 - [H30: a tenant with thousands of routes is minutes late, though nothing has failed](h30-a-tenant-with-many-routes-is-late.md)
 - [P14: a sender that kept to a node which was cut off paged after one horizon](p14-sender-keeps-to-a-cut-off-node.md)
-- [P650: a site that is cut off in the first seconds after finalizing pages falsely **(open)**](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
+- [P650: a site that is cut off in the first seconds after finalizing pages falsely](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
