@@ -94,6 +94,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
 | [How is a node shared?](scheduler.md) | One kind of fair queue, and one measure of pressure | The ranks, windows and rests of the next rows (until e3b58b4) |
 | [What of a backlog, or an overload that feeds itself?](backlogs-and-overload.md) | Wait before refusing; book each retry | A turnstile for requests (b3c6f6a); order of arrival at all times |
+| [What work does trouble add?](calm-in-trouble.md) | Early passes that wait for news; a turn for groups that are behind; a budget for leaders | Looking less often; a short backlog as current |
 | [What does a long overload waste?](long-overloads.md) | One hold for a throttled tenant; one order for writes | A fixed window; a special order after a start (until d09bf02) |
 | [What if there are too many writes?](overload.md) | Three ranks by what is usual, and a window for each | A window for each tenant (5b0d83f); a falling trust in usual traffic (5593792) |
 | [What if one query would take a node down?](sandbox.md) | A child process that the kernel limits | A patch for each expression (b60e70b) |
@@ -192,6 +193,7 @@ The [known issues](../docs/known-issues.md) are those that are still open, in wh
 - [The promise check at version 7](promise-check-at-version-7.md): every story after that version's last fix, and the early runs before the first.
 - [The promise check at version 8](promise-check-at-version-8.md): every story after that version's fixes, and before them what the last check had left out.
 - [The promise check at version 9](promise-check-at-version-9.md): real senders through ordinary outages, and half of the stories.
+- [The promise check with real senders](promise-check-with-real-senders.md): those outages as stories that are kept, the other half, and the new admission controller.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.
