@@ -8,6 +8,7 @@ Area: Late data
 
 [The story](../promise-check-with-real-senders.md) `real-upgrade` with seed 961062 cut one of three sites off about 25 s after finalizing, on 26ea8761. Its Collector wrote every 5 s. The tenant got seven false pages and no notice, lost three true ones, and had one alert resolved early.
 A tenant that was cut off as a whole at the same moment was awaited. Its Prometheus wrote more often.
+To test the cause, we played that seed on 1fefec3d with the cut at a fixed time. At 12 s both tenants paged falsely, and at 32 s neither did.
 
 ## The cause
 
