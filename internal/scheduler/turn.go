@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/bits"
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -182,10 +181,6 @@ func (t *Turn) acquire() (err error) {
 		correction = t.finish()
 	}
 	queue, claim := t.job.nextClaim()
-	// Go would let the job run for ten turns while the writes that go before it wait.
-	if held && t.job.scheduler.Overloaded() {
-		runtime.Gosched()
-	}
 	if held && queue == t.permit.queue {
 		t.permit, err = t.permit.exchange(t.ctx, correction, claim)
 		return err
