@@ -92,6 +92,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | Question | What won | What lost |
 |---|---|---|
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
+| [What goes first on a full node?](admission.md) | A window for each class, by how long work waits for a processor | A loop for each kind of work (until feb482b8); yielding after each turn (af68f01d) |
 | [How is a node shared?](scheduler.md) | One kind of fair queue, and one measure of pressure | The ranks, windows and rests of the next rows (until e3b58b4) |
 | [What of a backlog, or an overload that feeds itself?](backlogs-and-overload.md) | Wait before refusing; book each retry | A turnstile for requests (b3c6f6a); order of arrival at all times |
 | [What does a long overload waste?](long-overloads.md) | One hold for a throttled tenant; one order for writes | A fixed window; a special order after a start (until d09bf02) |

@@ -2,4 +2,60 @@
 
 Area: Tenants, strangers and overload
 
-The design is in [the docs](../docs/sharing.md#when-the-processors-are-short). Its measurements follow.
+**Problem.** Writes, queries and rules each had a feedback loop of their own, and none knew of the others. After a minute without a load balancer, four nodes on two cores refused 37,342 writes while taking writes had only a fifth of their time.
+The window of writes followed how fast they finished, so other work that slowed them also closed it. All rules together were paced by what had been usual, which a hold makes very little. And the one signal, the pressure, reads 0.9 on a node that is 80% busy and on one that is drowning.
+
+**Design.** The probe now also says how *long* runnable work waits. That delay is about 1 ms at 70% busy, 5 ms on full cores, and 50 to 400 ms in an overload. Each class has a window that shrinks to a guarantee at its own delay,
+and those delays halve from class to class ([the table](../docs/sharing.md#when-the-processors-are-short)). The controller keeps no state, so it has nothing to recover from, and nodes that share cores agree without talking.
+
+It replaced the window by Little's law, the narrower one for surges, the bounds on starting queries and rules, and the pacing of all rules and of all backfill as classes. **Pacing a tenant's flood and booking retries stay:** the first must act long before a node is full, and the second acts on senders.
+So the package is no shorter. `TestTheProcessorsGoToTheClassesInOrder` runs the controller on a model of shared cores, against strict priority.
+
+## What we rejected, and what went wrong
+
+- **One bucket of tokens, spent in order,** was not built. It needs true costs, and a node with few writes would spend on old windows what its neighbour on the same cores needs for writes. Rates also overshoot, since a write's cost comes a flush later. Windows limit themselves.
+- **The same slope for every class** (feb482b8) failed in the model: dashboards kept 14% of the cores while current windows waited. The longer each turn waits, the more work must be under way to fill the cores, so the upper classes open faster. Dashboards then kept 3 to 5%.
+- **Guarantees by the cores that a node may use** (until 3f086199). Two of six nodes on six shared cores each took two for catching up. Guarantees now go by the processor time that the process has lately had.
+- **Having long jobs yield after each turn in an overload** (af68f01d) gained nothing: the worst half-minute was 92% of the best with it and without.
+- **A slow heartbeat passed for a pause.** With 30,000 tenants at 83% busy, a zone that returned after a surge brought the cluster down, with the controller in place. Writes had 5% of the time, ticks 20%, outlooks 17% and heartbeats 12%. Building a heartbeat took over 4.5 s,
+  which began a new epoch, which made work for every partition. A pause is now measured by a goroutine that does nothing else, an overloaded ruler fetches outlooks only every 5 s, and a follower opens its replicas at the pace of catching up.
+  These went in together, and that exact run was not repeated. Ticks and heartbeats still wait for nothing, and still cost more in trouble.
+- **Pacing had no end** (C670), and **early passes could starve within a tenant** (C671). A second reader found both.
+
+## A busy intake keeps its heartbeat
+
+An intake that could not read its requests within 3 s fell silent, refused everything from 6 s on, and was kept busy by the retries. Now it repeats its last heartbeat with an age, for up to 15 s. That heartbeat is still true, so nothing new enters the log,
+and the partitions' clocks wait. The price is that one slow intake delays every page by up to twice its lag. A lag of over 4.5 s still begins an epoch, since health checks lie unread too.
+Our first version began that epoch before the wait, and so ignored every answer for as long as the lag lasted. Sending a new time with a hold on all tenants would have needed a new kind of hold in the log. Only scenarios and simulations show what this gains.
+
+## Small clusters
+
+**One run each**, side by side, on a machine whose other cores were busy. The old code is d4e525f4. No answer was wrong, and no page false or missed. All have 2,000 tenants.
+
+| The controller by itself | Old | New |
+|---|---|---|
+| 4 nodes on 2 cores, 71% busy, `balancer-down`: writes refused afterwards | 37,342 | 0 |
+| 3 nodes with a core each, `--scale 0.4`, `surge`: the worst and best half-minute, in points a second | 10,276 and 258,348: **4%** | 206,942 and 268,720: **77%** |
+| The same: writes refused, and seconds until they were as before | 174,793, over 54 | 4,226, 8 |
+
+With the ruler's [own changes](calm-in-trouble.md), that surge had 92% and no write refused. 39 queries ran into the client's limit of 10 s and were not refused.
+
+| With both, about 80% busy | Old | New |
+|---|---|---|
+| `pause=6`: seconds until writes, dashboards and windows were as before | 10, 0, 91 | 10, 0, 89 |
+| `slow=0.2` | 0, 0, 0 | 0 for windows. Writes and dashboards had a bad stretch in the run's last seconds, which we did not trace. |
+| `balancer-down`, `--irregular` | Not run | **Missed:** 144, 146, over 150, with 12,348 writes refused |
+
+The last row cannot meet 90 s as it is: the watermarks wait a retry horizon after the senders are back, which was 110 s after the outage, and the windows then take 40 s.
+
+| Neighbours' p99 in ms, 3 nodes on 3 cores, `--scale 0.3` | Queries: old, new | Writes: old, new |
+|---|---|---|
+| Steady, on 1.66 and 1.60 cores | 83, 77 | 104, 115 |
+| `burst-unlimited` | 81, 62 | 102, 105 |
+| `flood-queries` | 73, 81 | 116, 116 |
+| `flood-unlimited` | 79, **121** | 168, **216** |
+FLOODS
+LARGE
+## False pages
+
+None of these runs had one, so the 241 of an earlier overload were not seen again and could not be traced.

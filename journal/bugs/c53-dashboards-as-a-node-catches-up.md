@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-While a node catches up after a pause or an absence, it takes all the processor time that it can get. If it shares its cores with other nodes and they have little to spare, dashboards can take a second or two, and not 200 ms, for five to ten seconds after a pause of a minute. The answers are right. Give each node cores of its own.
+While a node catches up after a pause or an absence, it takes at least half a core. If it shares its cores with other nodes and they have little to spare, dashboards can take a second or two, and not 200 ms, for five to ten seconds after a pause of a minute. The answers are right. Give each node cores of its own.
 
 ## How it shows
 
@@ -22,7 +22,7 @@ The p99 was 47 ms when steady, 84 in the pause, and 273 in the 15 s after it, wh
 - **The woken node took 1 to 1.6 cores,** about twice its usual share. Half of that went into applying the log, in equal parts to the points and to the ticks of the watermark, and a tenth into snapshots. The two others took up to 1.3 each.
 - **The slow queries waited for a processor.** In the traces that we read, calls to the two healthy nodes took two to over ten times the time for which they were busy. The woken node refused what it was behind on. Some small queries spent most of their time outside the engine, in the node's server or in the benchmark, which shares the cores.
 
-The [scheduler](../../docs/sharing.md) paces only what clients ask for. A log waits for nothing, since a partition has no replica to spare until this one has caught up. So a node that is a minute behind takes all that it can get, also from other nodes on its machine.
+The scheduler paced only what clients ask for, so a node that was a minute behind took all that it could get, also from other nodes on its machine.
 
 ## The test
 
@@ -35,4 +35,7 @@ A second reader had it stop asking after a query of 5 s, since forty that each w
 We ran the benchmark once more, and gave the paused node the lowest priority by hand, which is about the most that yielding could gain. The p99 after the pause was then 133 ms, and 4 of 740 queries took over 200 ms, the slowest 704.
 The cores were still full for four seconds. So that helps, and does not end the slow queries. It is one run against one, on a machine whose other cores were in use.
 
-We have built nothing. A thread that Go has lowered holds up all who wait for its locks, among them the node's heartbeats, and a slower replay lengthens the time in which a second failure stops writes. Cheaper ticks in a replay might gain a quarter of the woken node's time.
+But a thread that Go has lowered holds up all who wait for its locks, among them the node's heartbeats.
+
+[The controller](../admission.md) now paces the applying, while the replica logs and votes at once. **That did not mend the test:** its slowest dashboard took 685, 371 and 290 ms, against about 112 before the node woke.
+The guarantee is half of its one core, and sending and logging the entries are not paced. A smaller guarantee might never catch up. In the benchmark, on three cores at 55%, the p99 after a pause of 30 s was 94 ms with the controller and without.

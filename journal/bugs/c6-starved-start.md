@@ -45,4 +45,6 @@ None lost a point or paged falsely. The machine was crowded, so differences of a
 
 The last row says the most. With the rush kept out, the first complete answer still took over 20 s. That seems to be what opening 512 replicas and electing their leaders takes on an eighteenth of a core. And the fleet's ordinary load needs nearly the whole core, of which the nodes have a sixth, so most writes must be refused for as long as that lasts.
 
+[The controller](../admission.md) does not help either: the test failed three times of three, because a partition had not recorded the intake's heartbeats within 9 s. The controller holds back only admitted work, and here the time goes to the logs and to requests that wait for them.
+
 What is left to try is a start that takes less processor time, or that opens first the partitions for which requests are waiting.
