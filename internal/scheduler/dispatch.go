@@ -76,9 +76,6 @@ func (q *Queue) isFull(f *flow) bool { return q.used.Load() >= q.cfg.places(q, f
 func (q *Queue) fits(f *flow, c *Claim) bool {
 	room := q.cfg.Room()
 	used := q.used.Load()
-	if q.cfg.hasEnough != nil && q.cfg.hasEnough(q, f) {
-		return false
-	}
 	if f.atLimit(c) || (f.Background && f.class.held+c.Size > room/2) {
 		return false
 	}

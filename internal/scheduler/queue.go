@@ -33,8 +33,6 @@ type QueueConfig struct {
 	places func(*Queue, *flow) int64
 	// order is lowest for the flow that goes first. Without one, that is the flow that has lately used least.
 	order func(*Queue, *flow) float64
-	// hasEnough, unless nil, says that a flow must wait for some of its own claims to end.
-	hasEnough func(*Queue, *flow) bool
 	// backgroundLast gives background work only what is left over, and not a part of the time.
 	backgroundLast bool
 	// pacing, unless nil, slows down floods.

@@ -74,7 +74,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
 	s.writes = s.NewQueue(QueueConfig{
 		Room:   func() int64 { return min(memoryForWrites()/4, maxWriteBytes) },
-		places: s.writePlaces, order: writeOrder, hasEnough: s.floodHasEnough, backgroundLast: true,
+		places: s.writePlaces, order: writeOrder, backgroundLast: true,
 		pacing: &pacing{applies: hasSettledWriters, share: writeShare, shareOfSeries: func(string) float64 { return 0 }},
 	})
 	return s

@@ -94,13 +94,6 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 	return int64(s.window(class, 1) * bytesPerCore)
 }
 
-// floodHasEnough bounds what one surging tenant has under way beside settled neighbours. Pacing would come too late for
-// its first seconds, since it learns only afterwards how many series a write has made.
-func (s *Scheduler) floodHasEnough(q *Queue, f *flow) bool {
-	most := overPressure(SurgingWrite.terms().guarantee*bytesPerCore*float64(s.Cores()), q.pressure)
-	return float64(f.held) >= most && !f.Background && q.isSurging(f) && q.isPaced(f)
-}
-
 // writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual
 // rate go before all others, so an overload falls on those who brought it. And a write counts as having come a little
 // later, the more its tenant has lately used. So a backlog delays all tenants about equally, whatever their size, but if
