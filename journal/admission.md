@@ -54,8 +54,33 @@ The last row cannot meet 90 s as it is: the watermarks wait a retry horizon afte
 | `burst-unlimited` | 81, 62 | 102, 105 |
 | `flood-queries` | 73, 81 | 116, 116 |
 | `flood-unlimited` | 79, **121** | 168, **216** |
-FLOODS
-LARGE
+| Three such floods in a row, in another run | 63, **110**; 73, 72; 38, 43 | 116, **264**; 119, 117; 84, 84 |
+
+**A tenant's first flood of points now slows its neighbours more than it did.** Probably that is because a surge's window is wide until the delay rises. Bounding one flood by the old window (ec5d3e70) also slowed a large tenant in `TestNoTenantIsPacedForBeingLarge`, and came out again.
+
+## 30,000 tenants and 400,000 rules
+
+Three runs each of d4e525f4 and c7c83722, alternately, five scenarios side by side on 32 cores that ran nothing else. The new code has the ruler's changes too. The first old run was disturbed by its host, and is left out.
+
+    tidemark-lab bench --scale 0.3 --tenants 30000 --rules 400000 --qps 10 --fill 2m --range 2m --interval 14999ms --probes \
+        --serve-arg=--memory=4GiB --write-requests 6000 --warmup 30s --duration 15s --cpus CORES --scenario SCENARIO
+
+**We gave the runs too little time.** Each was stopped 1 to 88 s after its trouble, so they say nothing of recovery within 90 s, and we did not record how busy the nodes were, or the verdicts on answers and pages.
+
+| Six nodes | Old | New |
+|---|---|---|
+| On four shared cores, `kill` for 40 s: dashboard p99 in ms | 377, 535 | 172, 267, 261 |
+| The same, after it | 420, 400 | 201, 265, 269 |
+| `pause=6`: dashboard and write p99 after it | 341 and 845, 629 and 1,208 | 173 and 266, 261 and 400, 200 and 276 |
+| `balancer-down`: dashboard p99 meanwhile | 703, 671 | 174, 174, 199 |
+| With a core each, `surge`: the worst half-minute, of the best | 70%, 37% | **36%, 49%, 61%** |
+| `zone`: writes refused | 0, 0 | **1,875, 33,857, 6,034** |
+| `zone`: write p99 in s | 4.0, 1.5 | **8.1, 26.6, 12.9** |
+| `zone`: dashboard p99 in s | 2.7, 1.1 | **Over 1% were refused** |
+
+**Both targets are missed on nodes of one core, and a lost zone is worse there than it was.** The cause is not known. The nodes had sized their pools of workers for 32 cores before they were confined.
+On six shared cores, one `surge` had 89% and refused no write while it lasted.
+
 ## False pages
 
-None of these runs had one, so the 241 of an earlier overload were not seen again and could not be traced.
+None of the runs on small clusters had one, so the 241 of an earlier overload were not seen again and could not be traced.
