@@ -79,6 +79,7 @@ Three runs each of d4e525f4 and c7c83722, alternately, five scenarios side by si
 | `zone`: dashboard p99 in s | 2.7, 1.1 | **Over 1% were refused** |
 
 **Both targets are missed on nodes of one core, and a lost zone is worse there than it was.** The cause is not known. The nodes had sized their pools of workers for 32 cores before they were confined.
+One later run of `zone`, with later fixes, and with pools sized for 8 cores, was 67% busy before the loss and refused no write in the 45 s that we watched. Its dashboard p99 was 2 to 3 s, with delays of up to 680 ms in bursts.
 On six shared cores, one `surge` had 89% and refused no write while it lasted.
 
 ## False pages
