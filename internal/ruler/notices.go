@@ -38,6 +38,8 @@ const (
 	maxNamesListed = 100
 )
 
+func urgentNoticeAfter(horizon int64) int64 { return min(horizon, latestUrgentNotice.Milliseconds()) }
+
 // A herald sends the notices.
 type herald struct {
 	// These are what the present round has found.
@@ -133,7 +135,7 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, 
 		for _, u := range byRoute[route] {
 			all = append(all, u.Alert)
 			if u.Due {
-				due, startsAt = append(due, u.Alert), since+min(o.Horizon, latestUrgentNotice.Milliseconds())
+				due, startsAt = append(due, u.Alert), since+urgentNoticeAfter(o.Horizon)
 			}
 		}
 		if startsAt > now {

@@ -251,6 +251,8 @@ func (w *watchdog) isLateForSilence(ctx context.Context, t *tenant.Tenant, v *ve
 	for _, c := range causes {
 		isBack := c.Reason == watermark.ReasonSourceBack
 		switch {
+		case (isBack || c.IsSilence()) && c.Lasted < urgentNoticeAfter(t.Settings.RetryHorizon().Milliseconds()):
+			// It has brought no notice that could stand for this one.
 		case c.IsSilence(), isBack && v.graceEnds == 0:
 			v.graceEnds = w.cfg.Clock.Mono() + tooLong
 		case !isBack && w.present()-c.Since > tooLong.Milliseconds():

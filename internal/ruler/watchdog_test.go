@@ -214,3 +214,14 @@ func TestADelayIsNotResolvedByTheFirstTick(t *testing.T) {
 		require.False(t, w.pager.has(delayedAlert+" resolved"), "the group is ten minutes behind")
 	})
 }
+
+func TestSilencesThatAreTooShortForTheirOwnNoticeDoNotHideADelay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.load("{name: g, interval: 10s, rules: [{alert: A, expr: load}]}", 0)
+		w.runTo(60)
+		w.fail("short silences", true)
+		w.fail("agents", true)
+		require.Contains(t, w.runTo(450), delayedAlert)
+	})
+}

@@ -280,7 +280,12 @@ func (w *world) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermar
 
 func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
 	if o := w.outlook(); len(o.Waits) > 0 {
-		return o.Tenant, []heartbeat.Cause{{Cause: watermark.Cause{Reason: o.Waits[0].Reason, Since: o.Waits[0].Since}}}
+		c := watermark.Cause{Reason: o.Waits[0].Reason, Since: o.Waits[0].Since}
+		c.Lasted = time.Now().UnixMilli() - c.Since
+		return o.Tenant, []heartbeat.Cause{{Cause: c}}
+	}
+	if w.fails("short silences") {
+		return w.mark(), []heartbeat.Cause{{Cause: watermark.Cause{Reason: watermark.ReasonSourceBack, Lasted: 60_000}}}
 	}
 	return w.mark(), []heartbeat.Cause{{Partition: 1, Cause: watermark.Cause{Reason: "refused", Detail: "no majority"}}}
 }

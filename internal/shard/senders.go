@@ -99,7 +99,7 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 }
 
 // WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
-// that keep to that source.
+// that keep to that source, or with model.AnySource those that roam.
 type WrittenSeries = struct {
 	Tenant   string
 	Via      uint32
@@ -139,12 +139,15 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		if wholes[rec.Tenant].Add(rec, false); rec.Running() {
 			count(rec, own, 0)
 			count(rec, own, max(rec.Via&^model.SourceMayDrop, 1))
+			if rec.Roams() {
+				count(rec, own, model.AnySource)
+			}
 		}
 	}
 	running := make([]int, len(selections))
 	for number, own := range byTenant {
 		for _, i := range own {
-			if running[i] = tallies[i].Through; selections[i].Via != 0 {
+			if running[i] = tallies[i].Through; selections[i].Via != 0 && selections[i].Via != model.AnySource {
 				running[i] = tallies[i].StickyAmong(&wholes[number])
 			}
 		}

@@ -23,6 +23,8 @@ type doubt struct {
 	// The awaited series were last written from quietFrom to quietTo, which is never while a source is silent.
 	quietFrom, quietTo int64
 	began              int64
+	// firstCut, unless it is zero, is when the cuts of its source began that were still awaited then: see flapping.go.
+	firstCut int64
 	// waited is how much of the tenant's patience it has used.
 	waited int64
 	// deadline, unless it is zero, is the reading of the open clock at which it closes.
@@ -108,7 +110,7 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 func (s *State) doubtSource(c *source) *doubt {
 	d := c.team.openDoubt(c)
 	if d == nil {
-		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never}
+		d = &doubt{source: c, quietFrom: c.runningSince(), quietTo: never, firstCut: c.cutSince()}
 		s.beginDoubt(c.team, d)
 	}
 	return d
@@ -350,7 +352,7 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
 	}
 	own.Troubles = foldSources(own.Troubles)
-	own.Waits = s.waitsOf(t, func(*doubt) bool { return true })
+	own.Waits = mergeWaits(s.waitsOf(t, func(*doubt) bool { return true }), s.flappingWaits(t))
 	return o.Merge(own)
 }
 

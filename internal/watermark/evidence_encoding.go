@@ -199,7 +199,7 @@ func sourceFromProto(m *watermarkpb.Source) *source {
 func (d *doubt) toProto() *watermarkpb.Doubt {
 	m := &watermarkpb.Doubt{
 		From: d.from.toProto(), Own: d.own.toProto(), QuietFrom: d.quietFrom, QuietTo: d.quietTo,
-		Began: d.began, Waited: d.waited, Deadline: d.deadline, Unexplained: d.unexplained,
+		Began: d.began, Waited: d.waited, Deadline: d.deadline, Unexplained: d.unexplained, FirstCut: d.firstCut,
 		Closed: d.closed, LastFailure: d.lastFailure.toProto(), Horizon: d.horizon,
 	}
 	if d.source != nil {
@@ -213,7 +213,7 @@ func (d *doubt) toProto() *watermarkpb.Doubt {
 func doubtFromProto(m *watermarkpb.Doubt, c *source) *doubt {
 	d := &doubt{
 		source: c, from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), quietFrom: m.QuietFrom, quietTo: m.QuietTo,
-		began: m.Began, waited: m.Waited, deadline: m.Deadline, unexplained: m.Unexplained,
+		began: m.Began, waited: m.Waited, deadline: m.Deadline, unexplained: m.Unexplained, firstCut: m.FirstCut,
 		closed: m.Closed, lastFailure: momentFromProto(m.LastFailure), horizon: m.Horizon,
 	}
 	if c == nil {

@@ -20,7 +20,8 @@ const (
 	ReasonIntakeBehind = "intake_behind"
 	ReasonNoIntake     = "no_intake"
 	ReasonLoadBalancer = "load_balancer"
-	// ReasonSourceBack says that a Wait is over, but for the retries of its senders.
+	// ReasonSourceBack says that a silence is over, but for the retries of its senders. A Wait has it only for a source
+	// that keeps falling silent.
 	ReasonSourceBack = "source_back"
 	// ReasonPartition is for those who can see that a partition's log is not
 	// moving. The partition itself cannot.
@@ -44,6 +45,8 @@ type Cause struct {
 	Intake rpc.NodeID
 	// Source and Token are as in a Wait.
 	Source, Token string `json:",omitempty"`
+	// Lasted, for a silence or its end, is the length of the tenant's longest that is still awaited.
+	Lasted int64 `json:",omitempty"`
 	// Refusal is the reason that the sender was given, if it was refused. For a limit, that is the setting's name.
 	Refusal string
 	// Ceiling is how far this cause alone lets the watermark go.
@@ -222,13 +225,14 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 }
 
 func (s *State) explainDoubts(t Terms) (causes []Cause) {
+	lasted := s.longestSilence(s.doubtsOf(t.Tenant))
 	for _, d := range s.doubtsOf(t.Tenant) {
 		mark := d.from.watermark(t)
 		if d.closed { // It does not end while the same senders are silent again.
 			d = cmp.Or(s.teams[t.Tenant].openDoubt(d.source), d)
 		}
 		w := s.waitOf(d, t).ForTenant()
-		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Ceiling: mark}
+		c := Cause{Reason: w.Reason, Since: d.began, Source: w.Source, Token: w.Token, Lasted: lasted, Ceiling: mark}
 		switch {
 		case d.closed:
 			c.Reason = ReasonSourceBack

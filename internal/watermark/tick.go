@@ -38,7 +38,10 @@ func (s *State) tick(t *Tick, shard Shard) {
 	next, _ := s.nextClock(t.Now)
 	s.judgeSources(next, t.MostStopped)
 	s.noteRemoved(t.Removed)
-	s.countSeries(s.doubting, shard, s.now/recountEvery != before/recountEvery)
+	recount := s.now/recountEvery != before/recountEvery
+	if s.countSeries(s.doubting, shard, recount); recount {
+		s.acquitRoamers(shard)
+	}
 	s.awaitBacklogs(shard)
 
 	open := next - s.Clock()

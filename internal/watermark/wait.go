@@ -26,7 +26,7 @@ type Wait struct {
 	Token string
 	// Nodes are the addresses of the nodes that the senders were lost with, and Zones the zones that have no node left.
 	Nodes, Zones []string
-	// Since is when the wait began.
+	// Since is when the wait began. For a source that keeps falling silent, that is its first cut.
 	Since int64
 	// Until is when the tenant's patience runs out, or zero while no timer runs. In Outlook.GivenUp, it is when the wait ended.
 	Until int64
@@ -49,6 +49,10 @@ func (w Wait) String() string {
 		return "some series fell silent as the load balancer was lost"
 	case w.Reason == ReasonLostWithNodes:
 		return fmt.Sprintf("some series fell silent as nodes were lost (%s)", nodes)
+	case w.Reason == ReasonSourceBack && w.Source == "":
+		return "all of the tenant's senders keep falling silent"
+	case w.Reason == ReasonSourceBack:
+		return fmt.Sprintf("source %s keeps falling silent", w.Source)
 	case w.Source == "":
 		return "all of the tenant's senders are silent"
 	case nodes != "":
@@ -99,9 +103,9 @@ func (o Outlook) WithPatience(patience int64) Outlook {
 
 // withoutWhole returns a copy that leaves out the tenant's silence as a whole, if that of named sources explains it.
 func withoutWhole(waits []Wait) []Wait {
-	isNamed := slices.ContainsFunc(waits, func(w Wait) bool { return w.Reason == ReasonSourceSilent && w.Source != "" })
 	return slices.DeleteFunc(slices.Clone(waits), func(w Wait) bool {
-		return isNamed && w.Reason == ReasonSourceSilent && w.Source == ""
+		explains := func(named Wait) bool { return named.Reason == w.Reason && named.Source != "" }
+		return w.Source == "" && slices.ContainsFunc(waits, explains)
 	})
 }
 
@@ -117,7 +121,7 @@ func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
 }
 
 func (s *State) waitOf(d *doubt, t Terms) Wait {
-	w := Wait{Reason: ReasonSourceSilent, Since: d.began, Trouble: d.trouble(t, s.Clock())}
+	w := Wait{Reason: ReasonSourceSilent, Since: d.since(), Trouble: d.trouble(t, s.Clock())}
 	c := d.source
 	if c == nil {
 		w.Reason = ReasonLostWithNodes

@@ -1686,7 +1686,9 @@ type Doubt struct {
 	LastFailure *Moment  `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	Horizon     int64    `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The senders write straight to nodes, and may be keeping to the one in nodes.
-	Unsteered     bool `protobuf:"varint,15,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
+	Unsteered bool `protobuf:"varint,15,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
+	// When the cuts of its source began that were still awaited as it began, or 0.
+	FirstCut      int64 `protobuf:"varint,16,opt,name=first_cut,json=firstCut,proto3" json:"first_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1826,13 @@ func (x *Doubt) GetUnsteered() bool {
 		return x.Unsteered
 	}
 	return false
+}
+
+func (x *Doubt) GetFirstCut() int64 {
+	if x != nil {
+		return x.FirstCut
+	}
+	return 0
 }
 
 type Wait struct {
@@ -2930,7 +2939,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
 	"outage_age\x18\x03 \x01(\x03R\toutageAge\x12\x16\n" +
-	"\x06memory\x18\x04 \x01(\x03R\x06memory\"\xe9\x03\n" +
+	"\x06memory\x18\x04 \x01(\x03R\x06memory\"\x86\x04\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x06R\x05nodes\x12\x1d\n" +
@@ -2949,7 +2958,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06closed\x18\f \x01(\bR\x06closed\x12=\n" +
 	"\flast_failure\x18\r \x01(\v2\x1a.tidemark.watermark.MomentR\vlastFailure\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tunsteered\x18\x0f \x01(\bR\tunsteered\"\x99\x02\n" +
+	"\tunsteered\x18\x0f \x01(\bR\tunsteered\x12\x1b\n" +
+	"\tfirst_cut\x18\x10 \x01(\x03R\bfirstCut\"\x99\x02\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\x14\n" +
