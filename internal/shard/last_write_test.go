@@ -63,3 +63,18 @@ func TestASeriesThatIsExpectedIsNotForgotten(t *testing.T) {
 	sh.ForgetExcept(2*anHour, func(string, uint32, int64) bool { return false })
 	require.Zero(t, sh.Active("acme"))
 }
+
+func TestOneMoveOfAnOldSeriesIsNoSignOfRoaming(t *testing.T) {
+	sh, put := withLiveSeries(t, true)
+	at := int64(2 * anHour)
+	roamersAfter := func(vias ...uint32) int {
+		for _, via := range vias {
+			at += 1000
+			put(Origin{Via: via, At: at}, at, 1)
+		}
+		return sh.CountRunning([]WrittenSeries{{Tenant: "acme", Via: model.AnySource, To: at}})[0]
+	}
+	require.Zero(t, roamersAfter(7, 7, 7, 7, 8))
+	require.Equal(t, 1, roamersAfter(9))
+	require.Zero(t, roamersAfter(9, 9, 9))
+}

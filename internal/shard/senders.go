@@ -99,7 +99,7 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 }
 
 // WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
-// that keep to that source, or with model.AnySource those that roam.
+// that keep to that source, or with model.AnySource those that may roam.
 type WrittenSeries = struct {
 	Tenant   string
 	Via      uint32
@@ -139,7 +139,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		if wholes[rec.Tenant].Add(rec, false); rec.Running() {
 			count(rec, own, 0)
 			count(rec, own, max(rec.Via&^model.SourceMayDrop, 1))
-			if rec.Roams() {
+			if rec.MayRoam() {
 				count(rec, own, model.AnySource)
 			}
 		}

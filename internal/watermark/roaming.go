@@ -18,12 +18,13 @@ func (d *doubt) isAboutANode() bool {
 	return c != nil && c.name != "" && c.token == "" && !c.isRelayed() && d.quietFrom != 0
 }
 
-// acquitRoamers ends such doubts at once, open or closed, if every series that they could be about roams. One that
-// keeps to a source or has moved only once leaves them all in place, since its sender may have a backlog.
-func (s *State) acquitRoamers(shard Shard) {
+// acquitRoamers ends such doubts at once, open or closed, if all the tenant's series show signs of roaming.
+// One that keeps to a source, or has left it after a long time, leaves them in place: its sender may have a backlog.
+func (s *State) acquitRoamers(shard Shard, recount bool) {
+	isDue := func(d *doubt) bool { return d.isAboutANode() && (recount || d.began == s.now) }
 	var selections []Selection
 	for _, t := range s.doubting {
-		if !slices.ContainsFunc(t.doubts, (*doubt).isAboutANode) {
+		if !slices.ContainsFunc(t.doubts, isDue) {
 			continue
 		}
 		all := Selection{Tenant: t.Tenant, From: never, To: never}

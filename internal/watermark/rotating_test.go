@@ -70,7 +70,7 @@ func (f *directFleet) CountRunning(selections []Selection) []int {
 		var tally seriestable.Tally
 		for _, rec := range f.senders[s.Tenant] {
 			at := int64(rec.At) * second
-			matches := s.Via == 0 || s.Via == rec.Via || (s.Via == model.AnySource && rec.Roams())
+			matches := s.Via == 0 || s.Via == rec.Via || (s.Via == model.AnySource && rec.MayRoam())
 			tally.Add(&rec.Record, rec.Running() && matches && s.From <= at && at <= s.To)
 		}
 		if counts[i] = tally.Through; s.Via != 0 && s.Via != model.AnySource {
@@ -112,7 +112,7 @@ func TestSendersThatRotateAreHeldOnlyUntilTheirSeriesHaveShownIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		choice func(*rand.Rand) func() int
 		writes int64
-	}{"in turn": {inTurn, 4}, "at random": {atRandom, 8}} {
+	}{"in turn": {inTurn, 3}, "at random": {atRandom, 5}} {
 		f := newDirectFleet(t)
 		f.addRotating(c.choice)
 		f.pass(c.writes * directInterval * second)

@@ -42,7 +42,7 @@ type Shard interface {
 }
 
 // A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that
-// keep to that source, or with model.AnySource those that roam.
+// keep to that source, or with model.AnySource those that may roam.
 type Selection = struct {
 	Tenant   string
 	Via      uint32

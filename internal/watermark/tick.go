@@ -39,9 +39,8 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.judgeSources(next, t.MostStopped)
 	s.noteRemoved(t.Removed)
 	recount := s.now/recountEvery != before/recountEvery
-	if s.countSeries(s.doubting, shard, recount); recount {
-		s.acquitRoamers(shard)
-	}
+	s.countSeries(s.doubting, shard, recount)
+	s.acquitRoamers(shard, recount)
 	s.awaitBacklogs(shard)
 
 	open := next - s.Clock()

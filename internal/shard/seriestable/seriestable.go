@@ -85,6 +85,9 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 // takes more than one change, since a sender with one address sees one whenever it is pointed at another node.
 func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
 
+// MayRoam is the first sign of that habit: a change within the series' first four writes, or two within any four.
+func (rec *Record) MayRoam() bool { return rec.Habits.Roaming() > roamingStep }
+
 // Running reports whether the series was last written through an intake, and has not ended.
 func (rec *Record) Running() bool { return rec.Via != 0 && rec.Via != Ended }
 
