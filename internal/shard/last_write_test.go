@@ -76,5 +76,5 @@ func TestOneMoveOfAnOldSeriesIsNoSignOfRoaming(t *testing.T) {
 	}
 	require.Zero(t, roamersAfter(7, 7, 7, 7, 8))
 	require.Equal(t, 1, roamersAfter(9))
-	require.Zero(t, roamersAfter(9, 9, 9))
+	require.Zero(t, roamersAfter(9, 9, 9, 9))
 }
