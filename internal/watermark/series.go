@@ -102,7 +102,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		return o.Unseen, false
 	}
 	watermark, awaited = o.firstOpenGap(e, spacing)
-	if named := o.firstNaming(e); named <= watermark {
+	if named := min(o.firstNaming(e), o.silencedUnlearned(e, spacing)); named <= watermark {
 		watermark, awaited = max(named-1, o.Tenant), true
 	}
 	return min(watermark, o.siblingsOf(e)), awaited
@@ -116,6 +116,21 @@ func (o *Outlook) firstNaming(e Evidence) int64 {
 		if t.Identity.names(e) && !t.NoHoles && !t.Retried && !t.isPassedElsewhereBy(e) {
 			from = min(from, t.From)
 		}
+	}
+	return from
+}
+
+// silencedUnlearned returns when a series' source fell silent, if it still is and the series had shown no interval by
+// then, or never. What has got through since may be any sample of its points, however regular that looks.
+func (o *Outlook) silencedUnlearned(e Evidence, spacing int64) int64 {
+	from, silent := int64(never), false
+	for _, t := range o.Troubles {
+		if t.Via != 0 && model.SameSource(t.Via, e.Via) && t.mayConcern(e) && !t.NoHoles {
+			from, silent = min(from, t.From), silent || t.silencesSource()
+		}
+	}
+	if !silent || (spacing > 1 && e.Times[leastPoints-1] < from) {
+		return never
 	}
 	return from
 }
@@ -312,14 +327,18 @@ func unevenSpacing(times []int64) int64 {
 	for i := range steps {
 		shortest = min(shortest, times[i+1]-times[i])
 	}
-	var usual int
+	var usual, long int
 	var longest int64
 	for i := range steps {
 		if step := times[i+1] - times[i]; 10*step < 17*shortest {
 			usual, longest = usual+1, max(longest, step)
+			if 4*step > 5*shortest {
+				long++
+			}
 		}
 	}
-	if 10*usual < 9*steps {
+	// A long step among even ones is no habit. It may be a hole, with a restart of the timer.
+	if 10*usual < 9*steps || (2*longest >= 3*shortest && 10*long <= steps) {
 		return 0
 	}
 	return max(longest/2+1, shortest*3/4)
