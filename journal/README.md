@@ -92,6 +92,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | Question | What won | What lost |
 |---|---|---|
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
+| [What goes first on a full node?](admission.md) | A window for each class, by how long work waits for a processor | A loop for each kind of work (until feb482b8); yielding after each turn (af68f01d) |
 | [How is a node shared?](scheduler.md) | One kind of fair queue, and one measure of pressure | The ranks, windows and rests of the next rows (until e3b58b4) |
 | [What of a backlog, or an overload that feeds itself?](backlogs-and-overload.md) | Wait before refusing; book each retry | A turnstile for requests (b3c6f6a); order of arrival at all times |
 | [What work does trouble add?](calm-in-trouble.md) | Early passes that wait for news; a turn for groups that are behind; a budget for leaders | Looking less often; a short backlog as current |
@@ -127,6 +128,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How does a pair of Prometheus servers count once?](pairs.md) | Store both halves, and merge them as they are read | Electing one; interleaving them |
 | [Which of a pair's points does a query see?](one-whole-half.md) | One whole half for each window | One spliced timeline; always one half; an election |
 | [Where does a pair's window begin and end?](edges-of-a-pair.md) | At the points of the most preferred half that is running | One whole half also across a takeover; other edges for short ranges only |
+| [What does a rule do when a late half catches up?](a-late-half.md) | It reaches back to the other half, where the shard has noted points behind the watermark | Reaching back from every late point; one span of lateness for each half |
 | [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
 | [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [Who learns that series were rejected?](rejected-series.md) | A leased note in the catalog | The settings alone; a series; the first partition |
