@@ -38,7 +38,9 @@ func (s *State) tick(t *Tick, shard Shard) {
 	next, _ := s.nextClock(t.Now)
 	s.judgeSources(next, t.MostStopped)
 	s.noteRemoved(t.Removed)
-	s.countSeries(s.doubting, shard, s.now/recountEvery != before/recountEvery)
+	recount := s.now/recountEvery != before/recountEvery
+	s.countSeries(s.doubting, shard, recount)
+	s.acquitRoamers(shard, recount)
 	s.awaitBacklogs(shard)
 
 	open := next - s.Clock()

@@ -190,6 +190,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F522: after one quick restart, the slowest page is three seconds late **(open)**](f522-the-slowest-page-after-a-quick-restart.md)
 - [F530: at version 9, a leader that had restarted took a firewall for the end of a node](f530-a-restarted-leader-took-a-firewall-for-an-end.md)
 - [F531: a few points that got through a cut passed for a whole series](f531-a-sample-of-points-passed-for-a-whole-series.md)
+- [F690: senders that take the nodes in turn were held for minutes in good health](f690-senders-that-rotate-were-held-in-health.md)
+- [F691: a flapping uplink held pages for five minutes without any notice](f691-a-flapping-uplink-brought-no-notice.md)
+- [F692: new senders that take the nodes in turn are held until their series show it **(open)**](f692-new-senders-that-rotate-are-held-briefly.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
