@@ -28,7 +28,8 @@ No rule commits a window that the watermark has not passed, so the note misses n
 
 Every false page here has a `for` one interval longer than fires for one server, as [Q49](bugs/q49-a-pair-shows-a-burst-for-longer.md) has at any takeover.
 
-**What it costs.** The shard knows what a rule may have missed, not what it did miss. A rule that is behind the watermark, or has an `offset` or a long `query_offset`, may have seen the late points after all. It then gets a takeover that it did not need, with about the false pages of a rule that was on time. That is the last column. Second reading: pending.
+**What it costs.** The shard knows what a rule may have missed, not what it did miss. A rule that is behind the watermark, or has an `offset` or a long `query_offset`, may have seen the late points after all. It then gets a takeover that it did not need, with about the false pages of a rule that was on time. That is the last column.
+Second reading: agreed, from the code and this table. The burst is real, and is shown for at most an interval longer, which Q49 allows wherever a half was missing. The other choice loses pages. The marked test's points and assertions are unchanged.
 
 **What is not covered.** A series that has been forgotten for its silence begins again without its notes, and so does a partition that is recovered from the bucket. For a moment after a tenant's lateness is lowered, the log still has the old one.
 

@@ -33,7 +33,9 @@ Each row is one run of `bench --scale 0.03 --tenants 600 --rules 600 --nodes 6 -
 
 ## What gets worse
 
-One history loses its wait. A site keeps to a node that the tenant's rotating senders never use, is cut off, and returns through another node, either within its first four writes or changing nodes twice. Its backlog is then awaited only once some of it arrives. The tenant's other series in that partition must all be roaming. Second reading: pending.
+One history loses its wait. A site keeps to a node that the tenant's rotating senders never use, is cut off, and returns through another node, either within its first four writes or changing nodes twice. Its backlog is then awaited only once some of it arrives. The tenant's other series in that partition must all be roaming.
+
+Second reading: agreed, from the code. Every series of that site must already have come through another node, and before its backlog, so its source is getting through. That is assumption 2, which now names the case. 8159ec6b did not await such a site at all.
 
 ## The tests
 

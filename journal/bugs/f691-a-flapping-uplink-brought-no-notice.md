@@ -27,4 +27,4 @@ One cut of under 90 s still brings no notice, and holds for a horizon after it. 
 
 ## The tests
 
-`TestAFlappingUplinkBringsItsNoticeInTime` in the simulation, `TestCutsInARowAreOneWait`, `TestBackoffsFromKnownFailuresAreNoCuts` and `TestSilencesThatAreTooShortForTheirOwnNoticeDoNotHideADelay`. Second reading: pending.
+`TestAFlappingUplinkBringsItsNoticeInTime` in the simulation, `TestCutsInARowAreOneWait`, `TestBackoffsFromKnownFailuresAreNoCuts` and `TestSilencesThatAreTooShortForTheirOwnNoticeDoNotHideADelay`. A second reader went through the change, and found that it moves no watermark.

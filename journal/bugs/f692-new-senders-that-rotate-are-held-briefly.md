@@ -14,7 +14,7 @@ This is what [F690](f690-senders-that-rotate-were-held-in-health.md) left. A ser
 
 ## Why it is not mended
 
-Not to wait would page falsely for a new site that is cut off. We propose to settle this as a bounded delay. Second reading: pending.
+Not to wait would page falsely for a new site that is cut off. A second reader left it open, as a bounded delay, since the nodes could perhaps judge by the tenant's older series.
 
 ## The tests
 
