@@ -18,7 +18,7 @@ No run lost a point, or had an answer that was silently short. One had false pag
 | Promises | What was seen | Whose fault |
 |---|---|---|
 | B1, B11, G10, G11, R17 | A site that was cut off 25 s after finalizing had seven false pages, and lost three true ones | Tidemark's: [P650](bugs/p650-a-site-cut-in-the-first-seconds-after-finalizing.md) |
-| G13, R17 | An uplink was cut again and again, for 45 to 75 s at a time. Its tenant's aggregates and absences paged up to 345 s late, and no notice came. Ten minutes of it made the wait no longer | Tidemark's. No silence lasts the 90 s that `TidemarkSourceSilent` needs, and the watchdog keeps `TidemarkAlertsDelayed` back as if that had been sent. The story checks this only since seed 961070 |
+| G13, R17 | An uplink was cut again and again, for 45 to 75 s at a time. Its tenant's aggregates and absences paged up to 345 s late, and no notice came. Ten minutes of it made the wait no longer | Tidemark's. No silence lasts the 90 s that `TidemarkSourceSilent` needs, and the watchdog keeps `TidemarkAlertsDelayed` back as if that had been sent. The story checks this only since seed 961070. With e95a339e, the notice came within 135 s |
 | Promise 5 | In `fan-out`, writes failed for over 10 s as a mute node came back to its 512 partitions | Probably the crowded cores'. We first suspected the paced follower. But side by side, d4e525f4 failed one run of two at the same seconds, and 26ea8761 neither. Not traced further |
 
 Fifteen more runs failed by [mistakes of the new stories](changed-tests/first-runs-with-real-senders.md), and had no false page or lost point.
@@ -59,13 +59,13 @@ Three things were as designed, but may surprise:
 
 ## Every run
 
-Of 159 runs, 19 failed. The sections above explain each. An even seed has HAProxy in HTTP mode, and `--seconds` is 180 unless it is given.
+Of 160 runs, 19 failed. The sections above explain each. An even seed has HAProxy in HTTP mode, and `--seconds` is 180 unless it is given.
 
 | Story | Held: seed and commit | Failed |
 |---|---|---|
 | `real-balancer-down` | 961025 fb6c7626, 964014 1fefec3d, 966010 70d68fd8 |  |
 | `real-deploy` | 964001 1fefec3d | 961000 c20e96d7: the judge counted `ALERTS` as foreign points |
-| `real-flapping --seconds 120` | 967001 e95a339e |  |
+| `real-flapping --seconds 120` | 967001 e95a339e, 967002 e95a339e |  |
 | `real-flapping --seconds 300` | 961070 26ea8761 | 961071 26ea8761: a wait of 335 s had no notice |
 | `real-flapping` | 961040 fb6c7626, 961043 fb6c7626 |  |
 | `real-lagging` | 964011 1fefec3d, 966009 70d68fd8 | 961010 c20e96d7: the judge counted `ALERTS` as foreign points |
