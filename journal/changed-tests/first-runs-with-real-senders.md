@@ -14,4 +14,4 @@ These stories were new, and [their first runs](../promise-check-with-real-sender
 Nothing changed in what counts as a false page, a lost page or a lost point.
 The hub also got a fixed hardware address. Before, a new machine could change it, and the nodes' probes then failed for half a minute.
 
-Second reading: agreed, from this table. Three rows loosen a page's time, and none a promise. The second and third hide missed targets from those stories, so the guarantees list both as missed.
+Second reading: agreed, from this table. Several rows loosen a page's time, and none a promise. The second and third hide missed targets from those stories, so the guarantees list both as missed.
