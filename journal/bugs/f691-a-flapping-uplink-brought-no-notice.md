@@ -23,6 +23,8 @@ A cut is a silence that outlasts the lateness, and that no known failure explain
 | Find the first cut among the doubts, without a new field | That doubt ends after three horizons, and the wait would then look like a new sender's |
 | Count every silence | A sender that backs off from a limit would be called silent |
 
+With real senders, two flapping runs then got the notice after 127 and 135 s.
+
 One cut of under 90 s still brings no notice, and holds for a horizon after it. A notice needs a second cut that is 8 s old, and a window that is evaluated in it. So after a long return it can take over 150 s: a cut of 75 s and a return of 70 s come to about 160.
 
 ## The tests
