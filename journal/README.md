@@ -50,6 +50,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Which alerts can fire while series are awaited?](alerts-that-no-late-point-can-undo.md) | Those in breach on the complete series, if more series could not undo that | A list of shapes, judged on the points that have come |
 | [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md) | Holding the page in the log, and reporting it | Taking the alert out of the result |
 | [Which known limits of pages are faults?](what-is-left-of-pages.md) | Four were, and are mended | |
+| [What was left of waiting by sources?](finishing-the-wait-by-sources.md) | Version 8's signs for five minutes after finalizing; awaiting senders that have no load balancer | Following sources before finalizing |
 | [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md) | One notice for each set of the rules' labels | One for each group, or for each source |
 
 ## Never lose a point
@@ -169,7 +170,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
 - [A newcomer follows the docs](newcomer.md): what tripped a first reader, and how the pages were rearranged.
 - [Taking stock](taking-stock.md): how much the code has grown, its feedback loops, and what its next maintainer should simplify first.
-- [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
+- [A benchmark that checks every answer](benchmarking.md), and its own mistakes. [An irregular fleet](irregular-fleet.md) for it, held against real senders.
 - [A wide benchmark of reads](read-benchmark.md), and where it found us slow.
 - [Earlier benchmarks](earlier-benchmarks.md): the baseline, the rivals, five kinds of fault, floods and overload, each on the commit of its day.
 - [Failed runs that had no cause](failures-without-a-cause.md): three that were traced, and those that were not.
