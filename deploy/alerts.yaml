@@ -74,10 +74,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of writes are refused, and not for a tenant's limit."}
 
+      # A rule's query is tried until it is complete, so its failures are delays, which TidemarkRulesBehind covers.
       - alert: TidemarkQueriesFailing
         expr: |
-          sum by (job) (rate(tidemark_queries_total{outcome=~"incomplete|unavailable"}[5m]))
-          / sum by (job) (rate(tidemark_queries_total[5m])) > 0.01
+          sum by (job) (rate(tidemark_queries_total{class="dashboard", outcome=~"incomplete|unavailable"}[5m]))
+          / sum by (job) (rate(tidemark_queries_total{class="dashboard"}[5m])) > 0.01
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of queries get an incomplete answer, or none."}

@@ -135,3 +135,8 @@ Both came from reading. No simulation could have shown them, since those admit a
 | The scenario `slow` on busy cores, once, beside 8159ec6b | Nothing was refused, but **write p99 was 602 ms against 255**. Our guess is that leaders now stay on a slow node while its peers are busy. |
 
 The swap of `_default`, the kept rules and the handovers of a node that stops, drains or has a failing disk were only read. A cgroup's limit was not tried.
+
+## Two failures of tests
+
+- **The operator's alerts.** `TestTheOperatorsDashboardAndAlertsWorkOnALiveCluster` failed once in CI, waiting for exactly three alerts after a second node's death. It does not print what it saw. With that added, one of 27 raced runs on crowded cores had `TidemarkQueriesFailing` too: a rule had been due as its partitions lost their majority, and was tried 17 times. Nobody gets those answers, so that alert now counts only dashboards' queries. The test is unchanged.
+- **One query hung, and we do not know why.** A step of `TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding` once ran out its 60 s on two crowded cores. About 190 later runs passed, so there is no dump of its goroutines. The scheduler's queues look at their waiters every 25 ms, which speaks against a lost wake-up there.

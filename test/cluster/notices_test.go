@@ -31,7 +31,8 @@ type watchedTeam struct {
 	posts strings.Builder
 }
 
-// startWatchedTeam returns once the alert Gone has been evaluated on enough points of the metric. Each node has a zone.
+// startWatchedTeam returns once the alert Gone has been evaluated on enough points of the metric.
+// The nodes take the zones a, b and c in turn.
 func startWatchedTeam(t *testing.T, nodes int, metric string, write func(url string, at time.Time)) *watchedTeam {
 	team := &watchedTeam{}
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -42,7 +43,7 @@ func startWatchedTeam(t *testing.T, nodes int, metric string, write func(url str
 	t.Cleanup(receiver.Close)
 	team.Cluster = clustertest.Start(t, localcluster.Config{
 		Nodes: nodes, Partitions: 8, Alertmanagers: []string{receiver.URL},
-		Args: func(i int) []string { return []string{"--zone", "abc"[i : i+1]} },
+		Args: func(i int) []string { return []string{"--zone", string("abc"[i%3])} },
 	})
 	url := team.Nodes[0].URL
 	set := call("PUT", url+"/admin/tenants/default", `{"lateness_seconds": 5, "retry_horizon_seconds": 8}`)
@@ -137,22 +138,48 @@ func TestTheGapOfARealSDKPagesNobodyAndItsDeathDoes(t *testing.T) {
 
 func TestHostsThatWereLostWithAZonePageOnceItIsDeclaredDead(t *testing.T) {
 	t.Parallel()
+	team := loseZone(t, 6, func(nodes []*localcluster.Node) {
+		nodes[2].Kill()
+		nodes[5].Kill()
+	})
+	team.requireWaitUntilDeclaredDead(t, "lost with 2 nodes")
+}
+
+func TestHostsThatWereLostWithTheDarkOnlyNodeOfAZonePageOnceItIsDeclaredDead(t *testing.T) {
+	t.Parallel()
+	team := loseZone(t, 3, func(nodes []*localcluster.Node) { nodes[2].Pause() })
+	team.requireWaitUntilDeclaredDead(t, "lost with 1 node")
+}
+
+func TestAHostThatDiesWithTheKilledOnlyNodeOfAZonePagesItself(t *testing.T) {
+	t.Parallel()
+	posts := loseZone(t, 3, func(nodes []*localcluster.Node) { nodes[2].Kill() }).await(t, `"alertname":"Gone"`)
+	require.NotContains(t, posts, "may_fire")
+	require.NotContains(t, posts, "tidemark_given_up")
+}
+
+// loseZone has the host of zone c fall silent as that zone's nodes fail.
+func loseZone(t *testing.T, nodes int, fail func([]*localcluster.Node)) *watchedTeam {
 	var lost atomic.Bool
-	team := startWatchedTeam(t, 3, "c_up", func(url string, at time.Time) {
+	team := startWatchedTeam(t, nodes, "c_up", func(url string, at time.Time) {
 		for _, zone := range []string{"a", "b", "c"} {
 			if zone != "c" || !lost.Load() {
 				call("POST", url+"/api/v2/write", fmt.Sprintf("%s,host=%[1]s up=1 %d", zone, at.UnixNano()))
 			}
 		}
 	})
-	team.Nodes[2].Kill()
+	fail(team.Nodes)
 	lost.Store(true)
-	posts := team.await(t, `"may_fire":"Gone"`)
+	return team
+}
+
+func (w *watchedTeam) requireWaitUntilDeclaredDead(t *testing.T, declared string) {
+	posts := w.await(t, `"may_fire":"Gone"`)
 	require.Contains(t, posts, "zone c was lost")
 	require.NotContains(t, posts, `"alertname":"Gone"`)
 
-	sh := shell{node: team.Nodes[0]}
+	sh := shell{node: w.Nodes[0]}
 	sh.run(t, "node dead --zone d", 1, `no node is in zone "d"`)
-	sh.run(t, "node dead --zone c", 0, "lost with 1 node")
-	require.Contains(t, team.await(t, `"alertname":"Gone"`), "tidemark_given_up")
+	sh.run(t, "node dead --zone c", 0, declared)
+	require.Contains(t, w.await(t, `"alertname":"Gone"`), "tidemark_given_up")
 }
