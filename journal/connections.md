@@ -50,3 +50,8 @@ A histogram counted as one point whatever its size. It now counts as one for eve
 Looking for the same trick in compression found that a zstd frame of 10 bytes made the decoder allocate the 32 MiB window that it announced. The body is now decoded straight into memory that has been charged for.
 
 With 200 connections of compression bombs, huge lines, labels or histograms in each format, a node of 256 MiB peaked at 190 to 243 MiB. That is closer than we would like. With histograms it first touched 256, until their buffer was made to grow by doubling.
+
+## An evicted connection slept on its headers
+
+That test once failed in CI with 195 MiB resident of 192, under unfinished headers. d4e525f4 reached 220 in one run of four. An evicted connection is no longer charged, but its reader was still in the pause of 100 ms that follows long headers, and held all that it had parsed.
+The pause now ends with the connection. In 26 runs of each, side by side on crowded cores, the most that was resident was 159 to 210 MiB before, and 158 to 167 after. The collector's own limit is about 160. The test is unchanged.

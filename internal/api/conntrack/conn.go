@@ -102,13 +102,25 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	if c.oversized.Load() && c.tenant == "" && c.listener.manyAnonymous() {
 		c.cleared.Store(c.listener.round.Load())
-		time.Sleep(oversizedPause)
+		if !c.pause() {
+			return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: net.ErrClosed}
+		}
 	}
 	if c.handshaking.Load() && !c.takeTurn() {
 		c.endTurn()
 		return 0, os.ErrDeadlineExceeded
 	}
 	return c.n, nil
+}
+
+// pause waits for oversizedPause, and reports false as soon as the connection is being closed. Its headers are then no
+// longer charged, but stay in memory until its reader returns.
+func (c *conn) pause() bool {
+	const looks = 20
+	for i := 0; i < looks && !c.closing.Load(); i++ {
+		time.Sleep(oversizedPause / looks)
+	}
+	return !c.closing.Load()
 }
 
 func (c *conn) largestWriteCharge() int64 {
