@@ -82,6 +82,68 @@ Three runs each of d4e525f4 and c7c83722, alternately, five scenarios side by si
 One later run of `zone`, with later fixes, and with pools sized for 8 cores, was 67% busy before the loss and refused no write in the 45 s that we watched. Its dashboard p99 was 2 to 3 s, with delays of up to 680 ms in bursts.
 On six shared cores, one `surge` had 89% and refused no write while it lasted.
 
+## The same load again, with the later fixes
+
+Three runs each of d4e525f4 and 3c495e61, alternately, with the latter's benchmark. Three clusters of six nodes ran side by side, on cores of their own once loaded, among 32 cores that ran nothing else.
+
+    tidemark-lab bench --tenants 30000 --rules 400000 --qps 10 --fill 2m --range 2m --interval 14999ms --probes \
+        --serve-arg=--memory=4GiB --write-requests 6000 --incidents 0 --warmup 30s --duration 25s --victim 5 --binary BINARY ...
+
+The data was in memory. **The host took processor time from the first run of each build:** the cores waited 4,722 s in all in the old one, and 1,789 s in the new one. In the other four they waited 2 to 83 s.
+The first old run was stopped 17 s into `zone` on one core, and before the other two scenarios had begun, so it is in no table. It had been 90% busy in health, with a write p99 of 30 s, and 29,618 writes went unanswered.
+The first new run is in brackets. No answer was wrong and no page false, but no incident was cued, so a missed page could not show.
+
+| `zone`, a core each: `--scale 0.3 --recovery 100s` | Old | New |
+|---|---|---|
+| Busy in health | 62%, 70% | (69%), 59%, 65% |
+| Writes refused | 0, 0 | (0), 0, 1 |
+| Writes unanswered, those to the killed nodes included | 154, 424 | (823), 229, 673 |
+| Dashboard p99 in health, ms | 184, 414 | (337), 151, 432 |
+| Dashboard p99 without the zone | 670, 1,304 | **(5,870), 2,484, 3,859** |
+| Write p99 without the zone | 1,109, 1,050 | **(5,384), 2,209, 4,950** |
+| Seconds until writes were as before | 16, 18 | **(51), 89, 28** |
+| The same for dashboards | 38, 11 | (46), 52, 0 |
+| The same for windows | Over 100, twice | (59), 62, 62 |
+
+**The refusals are all but gone, but a lost zone is still slower than it was on nodes of one core.** Only the new code had recovered within 90 s. In all but the last run, some writes waited for a connection inside the benchmark.
+Four cores were left for a load that took 3.5 to 4.2 in health. These are shares of one surviving node's processor time in the first 30 s, with what each function calls:
+
+| | Old | New |
+|---|---|---|
+| Serving other nodes (`rpc.runHandler`) | 8%, 9% | (17%), 15%, 15% |
+| Of that, scans (`scan.Serve`) | 4%, 5% | (8%), 7%, 8% |
+| Early passes (`evaluateEarly`) | 4%, 7% | (7%), 7%, 9% |
+| Parsing rules (`parseSource`) | 19%, 8% | (6%), 10%, 7% |
+| The watermark's `tick` | 9%, 10% | (8%), 9%, 9% |
+| Taking writes (`remoteWrite`) | 7%, 7% | (6%), 5%, 6% |
+
+No one function explains it. Our guess is that early passes, the lower class, still get too much while dashboards wait.
+
+| `zone`, two cores each: `--scale 0.7 --recovery 60s` | Old | New |
+|---|---|---|
+| Busy in health | 39%, 42% | (42%), 37%, 41% |
+| Dashboard p99 in health, ms | 79, 87 | (132), 66, 111 |
+| Dashboard p99 without the zone | 557, 504 | **(628), 811, 577** |
+| The same in the minute after | 1,137, 409 | (186), 263, 434 |
+| Write p99 without the zone | 536, 596 | (563), 760, 676 |
+| Writes refused | 0, 0 | (0), 0, 0 |
+| Seconds until writes were as before | 20, 17 | (0), 37, 45 |
+| The same for dashboards | 39, 14 | (0), 39, 45 |
+
+**The target of 200 ms is missed, and at a lighter load than its 55%,** which we had guessed too low. Windows were still late when the 60 s ended, in every run.
+
+| `rolling`, six shared cores: `--scale 0.3 --recovery 30s` | Old | New |
+|---|---|---|
+| Busy in health | 73%, 77% | (76%), 67%, 73% |
+| Write p99 in health, ms | 156, 155 | (157), 133, 139 |
+| Write p99 while it rolled | 695, 647 | (214), 262, 253 |
+| Their ratio | 4.5, 4.2 | **(1.36), 1.97, 1.82** |
+| Oldest window, s | 137, 32 | **(18), 19, 19** |
+| Dashboard p99 while it rolled | 282, 231 | (82), 107, 109 |
+| Writes refused or unanswered | 0, 0 | (54), 0, 0 |
+
+**Both targets of a rolling restart are met,** that for writes narrowly. The run in brackets was stopped while its last node restarted, which is probably why 54 writes went unanswered.
+
 ## False pages
 
 None of the runs on small clusters had one, so the 241 of an earlier overload were not seen again and could not be traced.
