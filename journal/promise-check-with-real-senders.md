@@ -125,3 +125,9 @@ The older stories all held. Eight of the first 34 stopped at their first cut, si
 - On c20e96d7: `recover-five` 960001, `external-labels` 960002, `recover-choice` 960003, `recover-reset` 960004, `remove-race` 960005, `removed-return` 960006, `grow-wipe` 960007, `grow-pause` 960008, `reroles` 960009, `bad-entry` 960010, `restore-defaults` 960011, `backup-cut` 960012, `downsampled` 960013, `downsampled-apart` 960014, `fast-sender` 960015, `expiry` 960016, `transfer` 960017, `purge` 960018, `whole-requests` 960019, `full-reshard` 960020, `reject-room` 960021, `crowded` 960022, `greedy` 960023, `overlap` 960024, `overlap-slow` 960025, `revoked-lag` 960026, `revoked-paused` 960027, `revoked-restart` 960028, `revoked-replay` 960029, `stale-request` 960030, `stale-settings` 960031, `stale-pager` 960032, `stale-layout` 960033, `half-deleted` 960034.
 - On 26ea8761: `late-always` 963001, `late-full` 963002, `edits-in-a-hold` 963003, `late-small-sender` 963004, `owing-recorder` 963005, `late-unreached` 963006, `failing-rule` 963007, `edits` 963008.
 - On 1fefec3d: `late-split` 964020.
+
+## After the last fix
+
+Ten stories with real senders and six runs of `verify` were played side by side on a6a50360, with the seeds 968001 to 968016. Whoever started them had not written the stories. Fifteen held.
+
+`real-upgrade` failed with seed 968007: two tenants had 25 false pages, and lost true ones. By the first false page's window, their last points came 16 to 21 s after finalizing, which fits the limit of [P650](bugs/p650-a-site-cut-in-the-first-seconds-after-finalizing.md). This time a whole tenant was affected too. It was not played again.
