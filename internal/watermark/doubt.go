@@ -211,7 +211,7 @@ func (s *State) passTime(t *team, open int64) {
 			}
 			continue
 		case c == nil && !s.isCutOff(d.lost):
-			s.closeDoubt(t, d, d.began)
+			s.closeDoubt(t, d, s.now) // Its senders may have failed until now, even if no node has returned.
 		case c == nil || s.isBlocked(c):
 		case c.token != "" && s.Clock() > c.last+c.gap+t.Horizon:
 			s.closeDoubt(t, d, s.now) // Nobody uses the token any more.

@@ -70,20 +70,30 @@ func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(to
 // too.
 func (s *State) declareDead(nodes []rpc.NodeID) {
 	isDeclared := func(in *Intake) bool { return in != nil && slices.Contains(nodes, in.ID) }
+	isSettled := func(d *doubt) bool {
+		return d.lost != nil && !d.closed && !d.lost.isBalancer() &&
+			!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
+	}
 	for _, t := range s.teams {
 		for _, c := range t.sources {
-			if isDeclared(s.awayAt(c.onlyNode())) {
+			diedWith := func(d *doubt) bool { return isSettled(d) && s.fellSilentWith(c, d) }
+			if isDeclared(s.awayAt(c.onlyNode())) || slices.ContainsFunc(t.lost, diedWith) {
 				s.giveUpSource(t, c.name)
 			}
 		}
-		s.giveUp(t, func(d *doubt) bool {
-			return d.lost != nil && !d.closed && !d.lost.isBalancer() &&
-				!slices.ContainsFunc(s.stillAway(d.lost), func(in *Intake) bool { return !isDeclared(in) })
-		})
+		s.giveUp(t, isSettled)
 	}
 	for i := range s.intakes {
 		if in := &s.intakes[i]; in.Away && isDeclared(in) {
 			in.LostAt = 0
 		}
 	}
+}
+
+// fellSilentWith reports whether a source stopped as some nodes were lost, and nothing else accounts for that.
+func (s *State) fellSilentWith(c *source, loss *doubt) bool {
+	if c.token != "" || s.way == WayClosed || s.isBlocked(c) {
+		return false
+	}
+	return loss.own.clock <= c.dueBy() && c.last <= loss.quietTo
 }
