@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build install run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
+.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -16,6 +16,19 @@ PREFIX ?= /usr/local
 install: build
 	install -d "$(PREFIX)/bin"
 	install bin/tidemark "$(PREFIX)/bin/tidemark"
+
+## dist: an archive of the program for each of PLATFORMS, and their checksums, in dist/.
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+dist: build
+	rm -rf dist && mkdir dist
+	set -e; version=$$(bin/tidemark --version | awk '{print $$3; exit}'); for platform in $(PLATFORMS); do \
+	  name=tidemark-$$version-$$platform; \
+	  CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ ./cmd/tidemark; \
+	  cp -R LICENSE README.md CHANGELOG.md docs deploy dist/$$name; \
+	  tar -C dist -czf dist/$$name.tar.gz $$name; \
+	  rm -r dist/$$name; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
 
 ## run: three nodes, simulated agents and a few rules, until Ctrl-C.
 run: build
@@ -102,4 +115,4 @@ $(NODE_MODULES): web/package-lock.json
 	cd web && npm ci --ignore-scripts
 
 clean:
-	rm -rf bin $(UI) web/node_modules
+	rm -rf bin dist $(UI) web/node_modules

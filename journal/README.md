@@ -22,6 +22,8 @@ For what went wrong, read about [an optimisation that vanished at full size](cor
 
 **Names.** Many things were [renamed](names.md) after most of these pages were written. [The key](names.md#the-key) leads from the old names to the new.
 
+**Fine print.** [That folder](fine-print) has the constants and rare cases behind each page of the manual.
+
 **Hashes.** We commit a design that lost before we remove it, so `git show` or `git checkout` of its hash brings it back. A loser without a hash was a prototype from before
 the first commit or a quick trial, or was ruled out by argument and never built.
 
@@ -178,7 +180,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 
 ## Bugs
 
-A search of commit 18c2b0d for broken [promises](../docs/promises.md) found 176 bugs, and attacks on their fixes found more. **[Read the overview first](the-bug-fixes.md):** the common causes, and what was tried for each bug that was open at 8159ec6b.
+A search of commit 18c2b0d for broken [promises](../test/promises/PROMISES.md) found 176 bugs, and attacks on their fixes found more. **[Read the overview first](the-bug-fixes.md):** the common causes, and what was tried for each bug that was open at 8159ec6b.
 
 [Each bug has a page](bugs/README.md): how it showed, its cause, the fix and its cost, and how the fix was attacked.
 The [known issues](../docs/known-issues.md) are those that are still open, in whole or in part. [Each changed fault test](changed-tests/README.md) has a page too.

@@ -1227,7 +1227,7 @@ Their tenant now has `over_series_limit` at `retry` in place of `reject`. That m
 Both now also demand that the watermark is before the breach when they are about to lift the limit. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` waits until 28 s for that, so its hold is longer, and it has lost its mark.
 
 A second reader agrees that **the tests were wrong.** A 400 says that a request will never be accepted as it is, and a tenant chooses `reject` so that its senders and alerts carry on. The points of the breach were in no request that had reached a node,
-and their sender was later than the horizon without having been asked to try again. [The third promise](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) ended there before these tests were written, as X2 and X26 in [the list of promises](../docs/promises.md) show.
+and their sender was later than the horizon without having been asked to try again. [The third promise](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) ended there before these tests were written, as X2 and X26 in [the list of promises](../test/promises/PROMISES.md) show.
 A wait for such a sender would have no end, since its request never succeeds while the limit stands. So the line in [On call](../docs/on-call.md#where-the-promise-ends) is an example of that limit, and takes no promise back.
 It did suggest that a horizon's wait is owed after a 400, which happens only if the request also has a late point that is stored. It no longer does.
 

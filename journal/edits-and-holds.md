@@ -16,6 +16,6 @@ It found [W17](bugs/w17-a-moved-rule-leaves-its-old-series.md) in its first run.
 ## Against Alertmanager
 
 `TestReceiversAreToldWhatAlertmanagerWouldTellThem`, in `internal/pager/plan`, gives the same random routes, alerts and silences to the planner and to Alertmanager's own dispatcher, inhibitor, silencer and notification log, in fake time.
-Each notification must be the same to the millisecond. A small stage before Alertmanager's pipeline gives it two of [the differences that we intend](../docs/pager.md#differences-from-alertmanager).
+Each notification must be the same to the millisecond. A small stage before Alertmanager's pipeline gives it two of [the differences that we intend](fine-print/pager.md#differences-from-alertmanager).
 
 It found [W20](bugs/w20-a-muted-alert-does-not-page-anew.md). After that fix, 2,000 histories agreed. CI plays 40. Receivers never fail in it, and the configuration never changes.

@@ -1,6 +1,6 @@
 # The exceptions about answers
 
-[The list of promises](../docs/promises.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. Four are about answers. Their ids are those of that list, and not of the bugs that share them.
+[The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. Four are about answers. Their ids are those of that list, and not of the bugs that share them.
 
 ## X13: a pair can page where one healthy server would not
 

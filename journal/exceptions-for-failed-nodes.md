@@ -1,6 +1,6 @@
 # The exceptions for failed nodes
 
-[The list of promises](../docs/promises.md#where-the-documents-promise-less-than-the-brief) ends with the exceptions that the documents made. These are X3 to X8, which are about how long alerts wait after a failure.
+[The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the exceptions that the documents made. These are X3 to X8, which are about how long alerts wait after a failure.
 Where nothing can be done, we give two histories that look the same to Tidemark. Those are arguments, and not runs, unless a test is named.
 
 ## X3: a sender that waits longer than its retry horizon

@@ -1,6 +1,6 @@
 # The other exceptions
 
-[The list of promises](../docs/promises.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. This page accounts for those that the pages on [failed nodes](exceptions-for-failed-nodes.md), [senders](exceptions-for-senders.md) and [answers](exceptions-for-answers.md) leave.
+[The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. This page accounts for those that the pages on [failed nodes](exceptions-for-failed-nodes.md), [senders](exceptions-for-senders.md) and [answers](exceptions-for-answers.md) leave.
 The ids are those of that list, and not of the bugs that share them. X30 is about speed, and stays as it is.
 
 | Exception | Gone | No fix is possible | A fix is left to try |

@@ -433,7 +433,7 @@ A fourth reader listed the promises from the documents again, and then read all 
 | On a cluster elsewhere, a node that never came back from a power cut excused itself for good | It fails `no-recovery`. |
 | `Retry-After` was held to 30 s | And to a third of the horizon. |
 
-Each new check has a forgery in the checker's tests. In one pair of small runs the test and the nodes used as much processor time as before. [The checker's page](../docs/verifying.md#what-it-does-not-check) lists what is still not judged.
+Each new check has a forgery in the checker's tests. In one pair of small runs the test and the nodes used as much processor time as before. [The checker's page](../lab/verify/README.md#what-it-does-not-check) lists what is still not judged.
 
 **The first full run of CI's seeds with it failed 18 of 37**, with early watermarks, false pages and stalls, but no point lost and no answer short. It ran six at a time in one process, at low priority, on four cores that other work had filled.
 In all 18 the test's own timers fired 2 to 10 s late, where the lateness is 4 s. In the records that were read, nearly every late point was a Telegraf's, which gives up after 2 s at that speed. They could not say whether a request had ever left the test, so a record now notes that.

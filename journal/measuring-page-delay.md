@@ -3,7 +3,7 @@
 **Problem.** The fault tests failed on a false page and never on a late one, so a system that paged nobody for 20 minutes passed them. They also could not see why it waited. The simulation's tenants had four agents at most,
 no pod was ever replaced, every host had the same interval, and the stand-in for vmagent sent in order.
 
-[The checker's page](../docs/verifying.md#the-scenarios-of-page-delay) lists the scenarios and targets that close this gap. They were written from the promises, by someone who did not write or read the new watermarks.
+[The checker's page](../lab/verify/README.md#the-scenarios-of-page-delay) lists the scenarios and targets that close this gap. They were written from the promises, by someone who did not write or read the new watermarks.
 
 ## Decisions
 

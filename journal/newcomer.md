@@ -26,7 +26,7 @@ Two things were left. `tidemark tenant set` prints all 25 settings to confirm on
 
 The hardest pages each served two readers at once: someone who needs to act, and someone who wants every number. Cutting the numbers would have lost true things, so the pages were split by reader.
 
-- **The guarantees** went from 5,300 words to 1,300: six promises, and where each ends. The checker, its faults and its scenarios are in [verifying](../docs/verifying.md), and the runs are in [fault testing](fault-testing.md#what-has-been-run).
+- **The guarantees** went from 5,300 words to 1,300: six promises, and where each ends. The checker, its faults and its scenarios are in [verifying](../lab/verify/README.md), and the runs are in [fault testing](fault-testing.md#what-has-been-run).
 - **The ways in which late data can still page** were in two lists that overlapped. The guarantees now have the five common ones. [On call](../docs/on-call.md#where-the-promise-ends) has the rest, grouped by what had happened.
 - **Limits** now begins with how to see and change one. The scheduler, memory and connections, which have no settings, are in [how a node is shared](../docs/sharing.md).
 - **Rules, querying, operating and on call** begin with a command to type.

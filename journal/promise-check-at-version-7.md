@@ -1,6 +1,6 @@
 # The promise check at version 7
 
-Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md), as [last time](promise-check-at-version-6.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
+Someone who had written none of Tidemark checked [the list of promises](../test/promises/PROMISES.md), as [last time](promise-check-at-version-6.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. No run that failed was played again in the hope that it would pass.
 
 | Of the 132 promises, at 91bcbbf5 | | |

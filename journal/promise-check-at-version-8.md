@@ -81,7 +81,7 @@ Most of the stories and scenarios, B2 and G15, and the rest of what the last che
 
 ## The final check
 
-People who had written none of Tidemark checked [the list of promises](../docs/promises.md) at 1a63d88c, with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
+People who had written none of Tidemark checked [the list of promises](../test/promises/PROMISES.md) at 1a63d88c, with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. Of 109 runs, 104 held and 5 failed, and none was played again. There were also one run of the benchmark, and four [to trace a failure](#four-runs-to-trace-n23).
 
 The program has changed three times since, by the small fixes of [D78](bugs/d78-going-back-to-blocks-that-a-stale-leader-deletes.md), [D79](bugs/d79-a-missing-milestone-is-taken-to-be-there.md) and [W122](bugs/w122-a-faster-interval-shortens-an-earlier-gap.md). No run of this check had those. What is left of W122, and [W121](bugs/w121-a-slow-successor-that-takes-nothing-over.md), were found after it, and are a false and a lost page of an alert that reads a recorded series.

@@ -53,7 +53,7 @@ No shard can say that they are missing, so they decide how long `absent` and wid
 A stuck sender's points stop at some moment, and at first nothing said which series were that sender's. A host that died at about that moment looked just like it, so its alerts, and its service's,
 waited for as long as the sender kept trying: up to 1,260 s on real processes. In the simulation, where a host dies every few seconds, even alerts whose own series had arrived took 648 s at p99.
 
-Now a series remembers a hash of its sender's address, and whether its target has always come alone. A trouble remembers the same of its request. [The rules](../docs/rules.md#whose-trouble-it-is) have the table.
+Now a series remembers a hash of its sender's address, and whether its target has always come alone. A trouble remembers the same of its request. [The rules](fine-print/rules.md#whose-trouble-it-is) have the table.
 
 | What could tell senders apart | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # The bug fixes: what was wrong, and what still is
 
-Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../docs/promises.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
+Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../test/promises/PROMISES.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
 Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 580 in all. This page is the one to read first.
 
 ## The common causes
@@ -25,7 +25,7 @@ Many fixes needed a new format, and take effect only once the cluster has been [
 The last fixes, those of [W113](bugs/w113-a-finished-revision-takes-its-interval.md), [W114](bugs/w114-a-slow-later-recorder-holds-a-reader.md), [W122](bugs/w122-a-faster-interval-shortens-an-earlier-gap.md) and [D79](bugs/d79-a-missing-milestone-is-taken-to-be-there.md), were attacked only in the simulated world, and that of [D78](bugs/d78-going-back-to-blocks-that-a-stale-leader-deletes.md) only by reading. Many of the later ones were played only in simulation, as each page says.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
-[The list of promises](../docs/promises.md) says what [the last check](promise-check-at-version-8.md#the-final-check) saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
+[The list of promises](../test/promises/PROMISES.md) says what [the last check](promise-check-at-version-8.md#the-final-check) saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
 
 At cluster version 6 we tried two things by hand, once each. Three nodes of 18c2b0d took 62,000 points of two tenants, a deletion, a rule and a dashboard, and were killed. The new program gave the same points from their folders,
 before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written. Both were [repeated at version 8](promise-check-at-version-8.md#by-hand-at-de519d15), before its fixes.

@@ -36,7 +36,7 @@ A sender whose clock is really fast gets 503 after 30 s and ten requests, and th
 
 `TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint` is the marked test.
 
-In one history a new node is 11 minutes slow, and its first sender is right. In the other the node is right, and the sender is 11 minutes fast. The disk is empty in both, the clock shows the same time, which is after the release, and the request is the same. The second history demands 400, and that the point is not stored ([promise S1](../../docs/promises.md)). A 503 until some sender agrees would never end there, so whoever tries a new node with a wrong unit of time would see retries for ever, and no error. So the node gives the 400 first, and the 503 once it has lasted. That is a choice between two harms, and it costs the first history 30 s of points.
+In one history a new node is 11 minutes slow, and its first sender is right. In the other the node is right, and the sender is 11 minutes fast. The disk is empty in both, the clock shows the same time, which is after the release, and the request is the same. The second history demands 400, and that the point is not stored ([promise S1](../../test/promises/PROMISES.md)). A 503 until some sender agrees would never end there, so whoever tries a new node with a wrong unit of time would see retries for ever, and no error. So the node gives the 400 first, and the 503 once it has lasted. That is a choice between two harms, and it costs the first history 30 s of points.
 
 The same two histories exist after a restart, until a backlog has shown the mistake, and for a machine that is resumed with a clock that stood still, which shows no restart. They last for as long as some senders share the slow clock, since the others then look like a minority that is fast. And an intake that holds no replica hears no other intake, so only the first of the three rules protects it.
 

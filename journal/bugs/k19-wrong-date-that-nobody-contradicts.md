@@ -48,7 +48,7 @@ After a true stop, expired points keep their space for longer by the length of t
 
 Take two histories of a node with a retention of 15 days. In the first it is off for 31 days. In the second it is off for a second, and it and its senders then have a date that is 31 days ahead. Its disk, its clocks and every request are the same in both, so it must act alike. The build's date and the stored points bound the time only from below, and monotonic time starts anew with the machine. No waiting helps, since the two stay the same for as long as the date stays wrong.
 
-- **Older points are hidden.** In the first history they must be, by [promise D8](../../docs/promises.md). To mark the answers instead would stop every rule that reads so far back, for a whole retention, after each true stop.
+- **Older points are hidden.** In the first history they must be, by [promise D8](../../test/promises/PROMISES.md). To mark the answers instead would stop every rule that reads so far back, for a whole retention, after each true stop.
 - **Points from before the leap get 400,** as from a sender whose clock is right. In the first history they are beyond the retention, and a 503 would have their sender repeat them for ever, with all its newer points behind them.
 - **Silences end, and tokens expire.** In the first history a silence that stayed would mute a real page.
 - If the date is then set right, and a tenant is soon held for as long as the date was ahead, the rules skip some of that hold's windows.

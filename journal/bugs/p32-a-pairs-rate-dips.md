@@ -36,7 +36,7 @@ It needs no fault of a node. Let both halves scrape every 15 s, and the preferre
 | 7.5 s | 0.50 | 0.79 | 0.85 | 1 | 1 |
 | 13 s | 0.72 | 1 | 1 | 1 | 1 |
 
-Over a minute, it is more than 1% too low for up to 19 s in all, in stretches that come once in each interval. So a rule can meet it at several evaluations in a row, and fire or resolve falsely. That breaks [promise S8](../../docs/promises.md#sending). `irate` stayed right.
+Over a minute, it is more than 1% too low for up to 19 s in all, in stretches that come once in each interval. So a rule can meet it at several evaluations in a row, and fire or resolve falsely. That breaks [promise S8](../../test/promises/PROMISES.md#sending). `irate` stayed right.
 
 ## The cause
 

@@ -6,7 +6,7 @@ This was a bug of the second checker, and not of the server.
 
 ## How it showed
 
-`grow --new-machines --seconds 60 --faults wipe` with seed 540023 failed [promise G9](../../docs/promises.md): a node was still ready 15 s after it had been isolated.
+`grow --new-machines --seconds 60 --faults wipe` with seed 540023 failed [promise G9](../../test/promises/PROMISES.md): a node was still ready 15 s after it had been isolated.
 
 ## The cause
 

@@ -2,12 +2,12 @@
 
 Area: Checking the fixes
 
-It broke [promise L3](../../docs/promises.md). No point was lost and no answer was wrong.
+It broke [promise L3](../../test/promises/PROMISES.md). No point was lost and no answer was wrong.
 
 ## How it showed
 
 In [a run](../promise-check-at-version-5.md#the-two-runs-that-were-left) of `verify` with seed 540011, a tenant that may have 3,000 series had stood at just that for 17 s. One node's links then began to lose packets. It went on refusing new series, while the other two took 1,286 more in under five seconds.
-[The limits](../../docs/limits.md#how-exact-the-limits-are) allow only for the series that had been granted and not yet stored, of which there were none. `verify` does not judge how far a limit is overshot.
+[The limits](../fine-print/limits.md#how-exact-the-limits-are) allow only for the series that had been granted and not yet stored, of which there were none. `verify` does not judge how far a limit is overshot.
 
 ## The cause
 

@@ -18,7 +18,7 @@ We found it by attacking the fix of [P32](p32-a-pairs-rate-dips.md), whose tests
 | The pair, before the fix of P32 | 200 | 160 | 130 | 120 |
 | The pair, with that fix | 290 | 197 | 133 | 120 |
 
-So a rule whose threshold lies between those can page because a half has died, if a burst falls in the same window. That breaks [promise S8](../../docs/promises.md#sending). The bug is older than that fix, which made it worse. A burst between the two halves' points gave 290 and 197 before it too.
+So a rule whose threshold lies between those can page because a half has died, if a burst falls in the same window. That breaks [promise S8](../../test/promises/PROMISES.md#sending). The bug is older than that fix, which made it worse. A burst between the two halves' points gave 290 and 197 before it too.
 
 ## The cause
 

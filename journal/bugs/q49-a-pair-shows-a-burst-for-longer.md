@@ -14,7 +14,7 @@ Second reading: agreed. At 316 s only 34 s of rises are left for a sum that need
 
 ## How it showed
 
-The page of [Q40](q40-a-pair-stretches-a-burst.md) listed it as a cost, but it can page falsely. Both halves scrape every 15 s, 4 s apart, and the preferred one ends at 300 s. A counter rises at 302 s. `increase` over a minute has that for 56 s, where either server has it for 45. A rule with a `for` of 45 s ignores every single burst from one server, and can fire for this one. That breaks [promise S8](../../docs/promises.md#sending).
+The page of [Q40](q40-a-pair-stretches-a-burst.md) listed it as a cost, but it can page falsely. Both halves scrape every 15 s, 4 s apart, and the preferred one ends at 300 s. A counter rises at 302 s. `increase` over a minute has that for 56 s, where either server has it for 45. A rule with a `for` of 45 s ignores every single burst from one server, and can fire for this one. That breaks [promise S8](../../test/promises/PROMISES.md#sending).
 
 The bug is older than the fix of Q40, which made it worse. In 20,000 random histories the longest was 57 s in cluster version 6, and 60 s in version 7, where about one burst in eight was shown for longer than by both one server and version 6. With true clocks none was shown for longer than the window, so a `for` as long as the range is safe. A rule whose `for` is one interval short of its range [pages falsely](q40-a-pair-stretches-a-burst.md#is-version-7-better) about four times as often as in version 6.
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 ## How it showed
 
-A second reader found that the fix of [W3](w3-a-new-recorder-leaves-a-hole.md) had narrowed [promise R5](../../docs/promises.md). A recording group that was made at 300 s, in an outage, recorded from 44 s on, and an alert on it fired from 50 s.
+A second reader found that the fix of [W3](w3-a-new-recorder-leaves-a-hole.md) had narrowed [promise R5](../../test/promises/PROMISES.md). A recording group that was made at 300 s, in an outage, recorded from 44 s on, and an alert on it fired from 50 s.
 
 ## The cause
 

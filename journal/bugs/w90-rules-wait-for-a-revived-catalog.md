@@ -5,7 +5,7 @@ Area: Rules and the pager
 ## How it showed
 
 In an attack on [W57's fix](w57-a-revived-catalog-forgets-a-gap.md), which caused it, in the simulated world. The catalog was revived while a partition had no leader, and had failed again when that partition came back.
-The tenant's rules waited until the catalog was back too, though [promise O9](../../docs/promises.md) says that they go on without it. `TidemarkAlertsDelayed` fired and named the cause. The page came late, and was not lost.
+The tenant's rules waited until the catalog was back too, though [promise O9](../../test/promises/PROMISES.md) says that they go on without it. `TidemarkAlertsDelayed` fired and named the cause. The page came late, and was not lost.
 
 ## The cause
 

@@ -1,4 +1,4 @@
-"""Checks a record against the promises, which it names by their ids in docs/promises.md. It never calls a node."""
+"""Checks a record against the promises, which it names by their ids in PROMISES.md. It never calls a node."""
 import bisect, collections, datetime, json, math, re, statistics, struct
 from load import key, labels_of
 

@@ -15,7 +15,7 @@ import (
 // Check names one way to break a promise.
 type Check string
 
-// docs/verifying.md says what each check looks for.
+// lab/verify/README.md says what each check looks for.
 const (
 	LostPoint        Check = "lost-point"
 	AckWithoutQuorum Check = "ack-without-quorum"

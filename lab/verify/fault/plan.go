@@ -18,7 +18,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// docs/verifying.md describes each kind.
+// lab/verify/README.md describes each kind.
 const (
 	Kill         Kind = "kill"
 	KillMajority Kind = "kill-majority"

@@ -1,0 +1,72 @@
+# Fine print: the pager
+
+The constants and rare cases behind [the manual's page](../../docs/pager.md), whose headings these follow.
+
+## When a receiver fails
+
+An attempt may take 15 seconds. It is made again after a second, then after twice as long each time up to 30 seconds, and at once when the configuration changes. A 429 or 503 with `Retry-After` puts the group's next attempt off for as long as it asks, up to 10 minutes. Other
+integrations and other tenants do not wait for it. When the receiver is back, it is told of what fires, and of what came and went in the last hour.
+
+One alert that a receiver cannot take does not keep its group from paging. After half a minute of errors other than 429 and 503, each attempt that fails is followed by the same without annotations.
+If that fails too, one alert stands in for the group. It has the labels that all share, and is called `TidemarkNotificationRefused` if their names differ. Once that is taken, the new alerts follow
+in halves, in 14 requests at most. Those that are still refused are not named, and `tidemark pager` says that the message was shortened.
+
+A template that fails does not stop a page. Its text becomes the alert's name and the error, and `tidemark pager` shows that too.
+If a group is too large for its templates, they are shown its first 100 alerts, and one more whose annotation `omitted` counts the others. The common labels stay those of the whole group.
+
+| Metric | |
+|---|---|
+| `tidemark_pager_notifications_total{integration}`, `tidemark_pager_notification_failures_total{integration}` | Notifications taken, and attempts that failed. |
+| `tidemark_pager_refused_alerts_total` | Alerts for which a pager had no room. |
+| `tidemark_pagers_active` | Tenants with alerts or silences whose pager this node runs. |
+
+## When a node fails
+
+A node that is split from the catalog pages by the configuration that it has. If it then hears of a newer one, the group is notified again by that, at its next `group_interval`.
+
+- A silence or an alert that was acknowledged survives the loss of a node, and a restart of the whole cluster.
+- A notification that was due is sent by the next leader, even if its alert has resolved meanwhile.
+- A notification is repeated only if nobody can know whether it arrived: the attempt timed out, it was still under way a second after a change of leader, and was a retry or the old leader could not be asked (a node that is stopped cleanly first waits 10 seconds for a first attempt), or the node died between the receiver's answer and its record in the log.
+  PagerDuty, Opsgenie and the like know such a repeat by its group. After a change of leader, a webhook gets the same `Idempotency-Key` header as before, and a mail the same `Message-Id`, unless its alerts have changed. A retry has a new one.
+- A rule's alert fires until the rule resolves it, however long the watermark is held. It lapses only after six days without a word from its partition.
+  An alert that another program posts lapses at its `endsAt`, also if that passes while the cluster is down.
+
+While that partition has no majority, the tenant's pager sends nothing and its API answers 503. The exception is `TidemarkAlertsDelayed`, which a surviving node then routes from memory, if it reaches most of the cluster. It does not page again for what its replica shows to have been sent. Otherwise it may come more than once, and the API does not list it.
+If the pager had that alert already, it is routed from memory only after two repeats in a row have failed, so an election does not page again. For the same reason a new one is routed from memory only at its first repeat, after half a minute.
+That alert also goes to the cluster's `--alertmanager`, so that the operator hears of it.
+
+## Secrets
+
+A secret is never shown again. `tidemark pager get` has `<secret>` in its place, and leaves out comments and writes out aliases. Passwords in URLs and the values of `http_headers` count as secrets. Template files do not.
+
+You can edit what you read and apply it: each `<secret>` keeps the value that was in the same place. That is refused, with the place, in these cases:
+
+- The receiver was renamed, or has fewer integrations of that kind than before.
+- The secret could now go to a new address, such as another `url`, proxy or mail server. For a secret under `global`, that is any new address in the file. A host that comes from a template is new if a template file has changed.
+
+## Limits
+
+| | |
+|---|---|
+| All tenants' configurations, compressed | A 32nd of the smallest node's `--memory`. A quarter of what one takes beyond 256 KiB once parsed counts too, and so do 400 bytes in it for each integration of each route. One that counts for under 2 KiB is always accepted |
+| Integrations | 16 in a receiver, and 256 that one alert could reach. All alerts together reach 4,096, and 32 for each alert. Beyond that, the newest leave out their last routes until others have gone |
+| The settings of one integration | 1 MiB of memory in each attempt, and private keys of 4,096 bits |
+| The regular expressions of one route, silence or filter | About 10,000 characters |
+| The templates of one notification | 64 MiB of memory (less on a node of under 1 GiB), 2 seconds of processor time, and 1 MiB of text each. The message may take 4 MiB more than its alerts do |
+| Sources of inhibition | 4,096, and four for each alert. An alert counts once for each rule whose source it matches, and further ones inhibit nothing |
+| Groups | 2,000, or as many as fit in the tenant's part of that 16th, at 400 bytes for each integration of each group. 160 such always fit. Further alerts share one group for each route, so they still page, at its `group_interval`, and stay there until they end |
+| Requests of a tenant at one node | 4 at a time, of 1 MiB each, or 32 MiB of alerts. On a busy node, posts of alerts [are paced](../../docs/limits.md), and the tenant that has posted least goes first |
+
+Templates that take over a quarter of a second wait behind other tenants' slow ones. Quicker ones wait for one slow one at most, and a quarter of a second for each other tenant ahead of them. The tenant that has used least goes first.
+
+## Differences from Alertmanager
+
+- A new group always waits for `group_wait`, even if its alerts began long ago. Late alerts come in bursts, and the wait lets an inhibiting one arrive.
+- An alert that came and went without a receiver being told is not listed to it as resolved.
+- An alert that fires again after a `group_interval` has ended with it resolved pages again, also without `send_resolved`.
+- A rule's alert that came late, and is over, is judged by when it really fired. It pages if it was long enough to meet a flush, and not if silences or time intervals covered all of it.
+- A 301, 302 or 303 is followed only where `http_config` says `follow_redirects: true`, since it turns a notification into a GET without a body. A 307 or 308 is followed unless it says `false`.
+- A rule's alert that has no label `tenant` gets one with the tenant's name.
+- Receivers are called with HTTP/1.1, whatever `enable_http2` says.
+- A notification that gets a 4xx is tried again like any other. `group_interval` is a second at least.
+- Deleting the configuration, or the tenant, deletes the silences and tells the receivers nothing. Close open incidents there by hand.
