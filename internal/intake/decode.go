@@ -100,7 +100,8 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
-		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
+		Translation: decode.TranslationOf(s),
+		Reserve:     reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

@@ -73,6 +73,8 @@ type Request struct {
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
+	// SkippedStrings is as in decode.Builder.
+	SkippedStrings int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
 }

@@ -56,6 +56,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
 	}
+	all.SkippedStrings = j.builder.SkippedStrings
 	return all, final
 }
 

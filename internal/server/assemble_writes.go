@@ -31,7 +31,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter}
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter, n.writesV8}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

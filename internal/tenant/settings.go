@@ -55,6 +55,10 @@ type Settings struct {
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
 	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
 	InfluxBucketLabel bool `json:"influx_bucket_label"`
+	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
+	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
+	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
+	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -126,6 +130,9 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+
+		OTLPTranslationStrategy:       NoTranslation,
+		OTLPPromoteResourceAttributes: []string{AllAttributes},
 	}
 }
 
@@ -267,6 +274,9 @@ func (s Settings) check() error {
 		return fmt.Errorf("patience_seconds must be at most %d", 7*day)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
+	}
+	if err := s.checkOTLP(); err != nil {
+		return err
 	}
 	for _, address := range s.AlertmanagerURLs {
 		if err := CheckAlertmanagerURL(address); err != nil {

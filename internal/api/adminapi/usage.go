@@ -36,6 +36,18 @@ func (s server) usage(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 }
 
+func (s server) ownUsage(w http.ResponseWriter, r *http.Request, id string) {
+	counts, counted := usage.Counts{}, true
+	if t, exists := s.catalog.Tenant(id); exists {
+		counts, counted = s.meter.Reported(r.Context(), []*tenant.Tenant{t})[id]
+	}
+	if !counted {
+		rest.Fail(w, http.StatusServiceUnavailable, "the partition that keeps these totals does not answer; try again")
+		return
+	}
+	rest.JSON(w, http.StatusOK, counts)
+}
+
 // wantsText reports whether the caller asks for Prometheus's text format, by name or as a scraper does.
 func wantsText(r *http.Request) bool {
 	accept := r.Header.Get("Accept")
@@ -73,6 +85,7 @@ func writeUsageText(w http.ResponseWriter, all []TenantUsage) {
 	family("writes_total", "counter", "Write requests.", func(u TenantUsage) any { return u.Writes })
 	family("refused_writes_total", "counter", "Write requests that did not get a 2xx.", func(u TenantUsage) any { return u.RefusedWrites })
 	family("queries_total", "counter", "Queries, and lists of series and labels.", func(u TenantUsage) any { return u.Queries })
+	family("skipped_strings_total", "counter", "String fields that were left out.", func(u TenantUsage) any { return u.SkippedStrings })
 	incomplete := 0
 	for _, u := range all {
 		if !u.Complete {

@@ -11,6 +11,7 @@ import (
 // while those of this release made it.
 var settingsOfV9 = []string{
 	"alertmanager_wait_seconds", "patience_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label",
+	"otlp_translation_strategy", "otlp_promote_resource_attributes",
 }
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.

@@ -56,6 +56,8 @@ type Rules struct {
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
 	ScopeLabels, BucketLabel bool
+	// Translation is for OTLP.
+	Translation Translation
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool
@@ -110,6 +112,8 @@ type findings struct {
 	Oldest, Newest int64
 	// BreaksSettings says that something was left out which other settings of the tenant might allow.
 	BreaksSettings bool
+	// SkippedStrings counts the fields of line protocol that were passed over for being strings.
+	SkippedStrings int
 
 	bad            int
 	firstBad       string

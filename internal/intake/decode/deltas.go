@@ -60,10 +60,24 @@ type pendingDelta struct {
 // end closes a series of the current point, and notes its origin if it is a delta.
 func (d *otlpDecoder) end() {
 	b := d.b
+	d.noteInfoTime()
+	switch {
+	case d.isMerged():
+		b.Drop("otlp_translation_strategy gives it the name and labels of another series, which was sent with other names or another unit; rename one of them")
+		b.BreaksSettings = true
+	case d.delta:
+		b.endDelta(d.origin)
+	default:
+		b.End()
+	}
+}
+
+// endDelta is End for a series that has one delta.
+func (b *Builder) endDelta(origin tally.Origin) {
 	n := len(b.Series)
 	b.end()
-	if d.delta && len(b.Series) > n {
-		b.deltas = append(b.deltas, pendingDelta{n, d.origin})
+	if len(b.Series) > n {
+		b.deltas = append(b.deltas, pendingDelta{n, origin})
 	}
 	b.cut()
 }

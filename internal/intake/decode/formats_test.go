@@ -35,8 +35,12 @@ func lineProtocol(t testing.TB, precision string) Decoder {
 
 // show gives all that came of a request.
 func show(t testing.TB, decode Decoder, body []byte) string {
+	return showBy(t, formatRules, decode, body)
+}
+
+func showBy(t testing.TB, rules Rules, decode Decoder, body []byte) string {
 	var b Builder
-	if err := b.Decode(decode, body, formatRules); err != nil {
+	if err := b.Decode(decode, body, rules); err != nil {
 		return fmt.Sprintln("failed:", err)
 	}
 	var out strings.Builder
@@ -83,7 +87,10 @@ func TestFormats(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			body := []byte(strings.NewReplacer("<BOM>", "\ufeff", "<LONG>", strings.Repeat("é", 200)).Replace(d.Input))
 			if d.Cmd == "otlp" {
-				return strings.ReplaceAll(show(t, OTLPJSON, body), strings.Repeat("é", 50), "<50>")
+				rules := formatRules
+				d.MaybeScanArgs(t, "strategy", (*string)(&rules.Translation.Strategy))
+				rules.Translation.PromotesSome = d.MaybeScanArgs(t, "promote", &rules.Translation.Promoted)
+				return strings.ReplaceAll(showBy(t, rules, OTLPJSON, body), strings.Repeat("é", 50), "<50>")
 			}
 			var precision, bucket string
 			d.MaybeScanArgs(t, "precision", &precision)
@@ -172,7 +179,12 @@ func FuzzOTLP(f *testing.F) {
 		require.NoError(f, err)
 		f.Add(body)
 	}
-	f.Fuzz(func(t *testing.T, body []byte) { show(t, OTLP, body) })
+	translating := formatRules
+	translating.Translation = Translation{Strategy: "UnderscoreEscapingWithSuffixes", PromotesSome: true}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		show(t, OTLP, body)
+		showBy(t, translating, OTLP, body)
+	})
 }
 
 func FuzzOTLPJSON(f *testing.F) {

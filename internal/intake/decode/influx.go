@@ -183,6 +183,7 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 			if l.firstString == "" {
 				l.firstString = quote(slices.Concat(measurement, []byte("_"), name))
 			}
+			b.skipString(measurement, name)
 			continue
 		}
 		// The slices double as they grow.
@@ -198,6 +199,20 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 	}
 	b.undated = b.undated || digits == nil
 	return l.stamp(digits, b.rules.Now)
+}
+
+// skipString counts a string, and describes the first few of a request in the metadata. Whoever misses the series finds
+// the reason there.
+func (b *Builder) skipString(measurement, field []byte) {
+	const mostDescribed, longestName = 32, 256
+	b.SkippedStrings++
+	if len(b.Metadata) >= mostDescribed || len(measurement)+len(field) >= longestName {
+		return
+	}
+	name := append(append(append(make([]byte, 0, longestName), measurement...), '_'), field...)
+	if !slices.ContainsFunc(b.Metadata, func(d model.Metadata) bool { return bytes.Equal(d.Metric, name) }) {
+		b.AddMetadata(model.Metadata{Metric: bytes.Clone(name), Help: skippedStringHelp})
+	}
 }
 
 func number(v lineprotocol.Value) float64 {
@@ -247,7 +262,8 @@ func (l *line) spell(b *Builder) {
 var (
 	metricName = []byte(model.MetricName)
 	// Telegraf's own plugins have tags called bucket and db.
-	bucketLabel = []byte("influx_bucket")
+	bucketLabel       = []byte("influx_bucket")
+	skippedStringHelp = []byte("Not stored: this field is a string. To keep it, send it as a tag.")
 	// Windows begins a text file with a byteOrderMark.
 	byteOrderMark = []byte("\ufeff")
 )

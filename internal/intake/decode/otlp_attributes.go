@@ -25,11 +25,14 @@ type attributes struct {
 	text  []byte // of the values that were not strings
 	// charged is the capacity that text had when the Builder was last told of it.
 	charged int
+	// spelling is a hash of the names as they were sent, if names are translated.
+	spelling uint64
 }
 
 func (a *attributes) reset() {
 	a.pairs = a.pairs[:0]
 	a.text = a.text[:0]
+	a.spelling = 0
 }
 
 func (a *attributes) add(keyValue []byte, b *Builder) error {

@@ -44,6 +44,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 		}
 	}
 	sortPairs(d.point.pairs)
+	d.names.labels(&d.point)
 	return cmp.Or(f.err, d.b.err)
 }
 

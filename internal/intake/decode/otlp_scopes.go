@@ -82,5 +82,6 @@ func (d *otlpDecoder) readScope(scope []byte) error {
 	if several {
 		d.scope.pairs = append(d.scope.pairs, pair{scopeVersion, version})
 	}
+	d.names.labels(&d.scope)
 	return err
 }

@@ -169,6 +169,11 @@ func (p *pending) acknowledge(report *usagepb.Report) {
 // left out.
 func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
 	m.flushAllNodes(ctx)
+	return m.Reported(ctx, tenants)
+}
+
+// Reported is Totals without what the nodes have counted since their last reports, and so asks only the tenants' partitions.
+func (m *Meter) Reported(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
 	byPartition := map[model.Partition][]string{}
 	for _, t := range tenants {
 		byPartition[t.Layout.First()] = append(byPartition[t.Layout.First()], t.ID)

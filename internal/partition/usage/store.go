@@ -33,21 +33,26 @@ type Counts struct {
 	Writes        uint64 `json:"writes"`
 	RefusedWrites uint64 `json:"refused_writes"`
 	Queries       uint64 `json:"queries"`
+	// SkippedStrings is the fields of line protocol that were left out for being strings.
+	SkippedStrings uint64 `json:"skipped_strings"`
 }
 
 func (c Counts) plus(other Counts) Counts {
-	return Counts{c.Points + other.Points, c.Writes + other.Writes, c.RefusedWrites + other.RefusedWrites, c.Queries + other.Queries}
+	return Counts{
+		c.Points + other.Points, c.Writes + other.Writes, c.RefusedWrites + other.RefusedWrites, c.Queries + other.Queries,
+		c.SkippedStrings + other.SkippedStrings,
+	}
 }
 
 func (c Counts) message(tenant string, generation uint64) *usagepb.Counts {
 	return &usagepb.Counts{
 		Tenant: tenant, Generation: generation,
-		Points: c.Points, Writes: c.Writes, RefusedWrites: c.RefusedWrites, Queries: c.Queries,
+		Points: c.Points, Writes: c.Writes, RefusedWrites: c.RefusedWrites, Queries: c.Queries, SkippedStrings: c.SkippedStrings,
 	}
 }
 
 func countsOf(m *usagepb.Counts) Counts {
-	return Counts{Points: m.Points, Writes: m.Writes, RefusedWrites: m.RefusedWrites, Queries: m.Queries}
+	return Counts{Points: m.Points, Writes: m.Writes, RefusedWrites: m.RefusedWrites, Queries: m.Queries, SkippedStrings: m.SkippedStrings}
 }
 
 // A Store is the totals that one partition keeps. The zero value is empty, and it is safe for concurrent use.
