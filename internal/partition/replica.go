@@ -107,6 +107,11 @@ func (r *Replica) Watermark() *watermark.State { return r.watermark }
 // Mark returns a tenant's watermark in this replica.
 func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
+// Outlook returns a tenant's outlook in this replica.
+func (r *Replica) Outlook(t *tenant.Tenant) watermark.Outlook {
+	return r.watermark.Outlook(watermark.TermsOf(t))
+}
+
 // ChangesSince says which of a tenant's points have stayed as they were since a time on the partition's clock.
 func (r *Replica) ChangesSince(tenant string, since int64) shard.Changes {
 	return r.shard.ChangesSince(tenant, since)

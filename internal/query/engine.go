@@ -26,7 +26,6 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -72,8 +71,6 @@ type Config struct {
 	Log     Log
 	Store   *shard.Store
 	Replica func(model.Partition) (Replica, bool)
-	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
-	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
 	// SureTime, if set, returns shard.Selection's for a retention, or 0 if the node has none. Without one, points are
 	// hidden only by their partition's clock.
 	SureTime func(context.Context, time.Duration) int64

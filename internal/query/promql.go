@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -84,25 +83,15 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
-	a, err := e.evaluateOnce(ctx, tenant, p, s, o)
-	if err != nil || o.Background || o.Outlook != nil {
-		return a, err
-	}
-	return e.refine(ctx, tenant, a, func(ctx context.Context, outlook *watermark.Outlook) (*Answer, error) {
-		o.Outlook = outlook
-		o.spent += a.Stats.Total
-		return e.evaluateOnce(ctx, tenant, p, s, o)
-	}), nil
-}
-
-func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s span, o Options) (*Answer, error) {
 	a := &Answer{}
 	o.wasQuick = p.wasQuick.Load()
+	var hold scan.Hold
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
 		began := r.elapsed()
+		r.refines, r.hold = !o.Background && o.Outlook == nil, scan.NoHold()
 		defer func() {
-			a.selectors = r.selectors
+			hold = r.finalHold()
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
 		p := p
@@ -124,5 +113,6 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 	if err != nil {
 		return nil, err
 	}
+	a.refine(hold)
 	return a, nil
 }

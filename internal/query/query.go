@@ -24,7 +24,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -143,8 +142,6 @@ type Answer struct {
 	Stats    Stats
 	// Late, unless it is empty, warns that selected series are waiting in a sender that was turned away.
 	Late string
-
-	selectors [][]*labels.Matcher
 }
 
 // Path is how a query was evaluated.

@@ -83,6 +83,9 @@ type read struct {
 	recoveries []scan.Recovery
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
+	// refines says that the answer may get a later watermark than the tenant's, and hold is what the nodes have said of that.
+	refines bool
+	hold    scan.Hold
 	// laggingByTask has the nodes keep the lagging series of each task apart.
 	laggingByTask bool
 	// changes is what the nodes have said of the time since changesSince, unless that is 0.
@@ -267,6 +270,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 			r.stats.Series += reply.Work.Series
 			r.stats.Points += reply.Work.Points
 			r.moved += reply.Work.Moved
+			r.hold = r.hold.Merge(reply.Hold)
 		}
 		resharded = resharded || reply.Resharded
 		cost += reply.Work.Busy
@@ -423,6 +427,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Generation:     &r.tenant.Generation,
 		WasQuick:       r.options.wasQuick,
 		CompleteBeyond: r.completeBeyond(),
+		Check:          r.check(),
 
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,

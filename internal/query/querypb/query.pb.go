@@ -127,8 +127,11 @@ type ScanRequest struct {
 	Asker uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
 	// Whether nothing takes a rate of the points, so that they need no junctions. Earlier releases have none, and ignore it.
 	WithoutJunctions bool `protobuf:"varint,87,opt,name=without_junctions,json=withoutJunctions,proto3" json:"without_junctions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Has the node judge the selected series by its own replicas' outlook: 1 if a sender has been turned away, and 2 if the
+	// tenant is held at all. Earlier releases ignore it.
+	Check         uint32 `protobuf:"varint,100,opt,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -343,6 +346,13 @@ func (x *ScanRequest) GetWithoutJunctions() bool {
 	return false
 }
 
+func (x *ScanRequest) GetCheck() uint32 {
+	if x != nil {
+		return x.Check
+	}
+	return 0
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -382,9 +392,17 @@ type ScanReply struct {
 	// Whether the halves of some pair had different values for one time.
 	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The partitions of which a recovery may have lost points that the tasks select.
-	Recoveries    []*Recovery `protobuf:"bytes,51,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recoveries []*Recovery `protobuf:"bytes,51,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// What the request's check has found: the watermarks of the selected series and of those that may yet appear, unless
+	// they are 0; a sender that was turned away; whether selected series are awaited; and whether they were not checked,
+	// although the tenant has been held for over its horizon.
+	FoundWatermark  int64  `protobuf:"varint,100,opt,name=found_watermark,json=foundWatermark,proto3" json:"found_watermark,omitempty"`
+	UnseenWatermark int64  `protobuf:"varint,101,opt,name=unseen_watermark,json=unseenWatermark,proto3" json:"unseen_watermark,omitempty"`
+	Refusal         []byte `protobuf:"bytes,102,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Waiting         bool   `protobuf:"varint,103,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Overdue         bool   `protobuf:"varint,104,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanReply) Reset() {
@@ -564,6 +582,41 @@ func (x *ScanReply) GetRecoveries() []*Recovery {
 	return nil
 }
 
+func (x *ScanReply) GetFoundWatermark() int64 {
+	if x != nil {
+		return x.FoundWatermark
+	}
+	return 0
+}
+
+func (x *ScanReply) GetUnseenWatermark() int64 {
+	if x != nil {
+		return x.UnseenWatermark
+	}
+	return 0
+}
+
+func (x *ScanReply) GetRefusal() []byte {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *ScanReply) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *ScanReply) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 // A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -625,7 +678,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xd0\x06\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xe6\x06\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -663,8 +716,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\tsure_time\x18< \x01(\x03R\bsureTime\x12\x14\n" +
 	"\x05asker\x18F \x01(\x06R\x05asker\x12+\n" +
-	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctionsB\r\n" +
-	"\v_generation\"\xe5\x04\n" +
+	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctions\x12\x14\n" +
+	"\x05check\x18d \x01(\rR\x05checkB\r\n" +
+	"\v_generation\"\x87\x06\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -689,7 +743,12 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\bdisputed\x18  \x01(\bR\bdisputed\x128\n" +
 	"\n" +
 	"recoveries\x183 \x03(\v2\x18.tidemark.query.RecoveryR\n" +
-	"recoveries\"8\n" +
+	"recoveries\x12'\n" +
+	"\x0ffound_watermark\x18d \x01(\x03R\x0efoundWatermark\x12)\n" +
+	"\x10unseen_watermark\x18e \x01(\x03R\x0funseenWatermark\x12\x18\n" +
+	"\arefusal\x18f \x01(\fR\arefusal\x12\x18\n" +
+	"\awaiting\x18g \x01(\bR\awaiting\x12\x18\n" +
+	"\aoverdue\x18h \x01(\bR\aoverdue\"8\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"

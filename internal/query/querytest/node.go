@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Fault is what is wrong with a node.
@@ -116,10 +117,12 @@ type replica struct {
 	commit, applied int // guarded by cluster.mu
 }
 
-func (r *replica) Mark(*tenant.Tenant) int64 {
+func (r *replica) Mark(t *tenant.Tenant) int64 { return r.Outlook(t).Tenant }
+
+func (r *replica) Outlook(*tenant.Tenant) watermark.Outlook {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
-	return r.cluster.watermarks[r.partition]
+	return r.cluster.outlooks[r.partition]
 }
 
 func (r *replica) RecoveredAt() int64 {

@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const seed = 1
@@ -61,7 +62,7 @@ type Cluster struct {
 	tenants     map[string]*tenant.Tenant
 	fences      map[string]tenant.Span
 	logs        map[model.Partition][]entry
-	watermarks  map[model.Partition]int64
+	outlooks    map[model.Partition]watermark.Outlook
 	recoveries  map[model.Partition]int64
 	catalogDown bool
 }
@@ -74,7 +75,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	c := &Cluster{
 		t: t, cfg: cfg, changed: make(chan struct{}),
 		tenants: map[string]*tenant.Tenant{}, fences: map[string]tenant.Span{},
-		logs: map[model.Partition][]entry{}, watermarks: map[model.Partition]int64{}, recoveries: map[model.Partition]int64{},
+		logs: map[model.Partition][]entry{}, outlooks: map[model.Partition]watermark.Outlook{}, recoveries: map[model.Partition]int64{},
 	}
 	for _, network := range rpctest.New(t, cfg.Nodes) {
 		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[model.Partition]*replica{}})
@@ -171,7 +172,12 @@ func (c *Cluster) Reshard(id string, s tenant.Span) {
 
 // SetWatermark sets a partition's watermark for every tenant.
 func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
-	c.change(func() { c.watermarks[p] = mark })
+	c.SetOutlook(p, watermark.Outlook{Tenant: mark, Unseen: mark, Limit: mark})
+}
+
+// SetOutlook sets a partition's outlook, and so its watermark, for every tenant.
+func (c *Cluster) SetOutlook(p model.Partition, o watermark.Outlook) {
+	c.change(func() { c.outlooks[p] = o })
 }
 
 // SyncCatalog has the node learn of the tenants as they are now.

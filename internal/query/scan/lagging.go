@@ -114,6 +114,9 @@ func (x *execution) checkAll(ctx context.Context, c *check) error {
 	counted, moved := x.series, x.moved
 	defer func() { x.series, x.moved = counted, moved }()
 	x.series, x.moved = 0, 0
+	if x.Check != CheckNever {
+		defer x.points.Store(x.points.Load()) // A panel that fits its limit in good health must fit while its tenant is held.
+	}
 	found, err := x.collect(ctx, &c.task, x.appendIfLagging)
 	c.lagging = append(c.lagging, found...)
 	c.series = x.series

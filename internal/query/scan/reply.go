@@ -28,6 +28,8 @@ type Reply struct {
 	Recoveries []Recovery
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
+	// Hold has no time before the Watermark, once the reply has been decoded.
+	Hold Hold
 	// Changes is also taken before reading, if the request asks for it.
 	Changes shard.Changes
 	// Resharded says that the tenant may have more partitions than the request assumed.
@@ -73,6 +75,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+		FoundWatermark: p.Hold.Found, UnseenWatermark: p.Hold.Unseen, Refusal: []byte(p.Hold.Refusal), Waiting: p.Hold.Waiting, Overdue: p.Hold.Overdue,
 	}
 	for _, r := range p.Recoveries {
 		m.Recoveries = append(m.Recoveries, &querypb.Recovery{Partition: uint32(r.Partition), At: r.At})
@@ -121,6 +124,10 @@ func DecodeReply(body []byte) (*Reply, error) {
 	p := &Reply{
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
 		Lost: convert[model.Partition](m.Lost), Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
+		Hold: Hold{
+			Found: max(m.FoundWatermark, m.Watermark), Unseen: max(m.UnseenWatermark, m.Watermark),
+			Refusal: string(m.Refusal), Waiting: m.Waiting, Overdue: m.Overdue,
+		},
 		Work: Work{
 			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed,
 			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),

@@ -59,6 +59,8 @@ type Request struct {
 	Tasks        []Task
 	// Outlook, if set, asks for one more result after those of the tasks: see AppendLagging.
 	Outlook *watermark.Outlook
+	// Check asks for Reply.Hold. It is for a request without an Outlook.
+	Check Check
 	// CompleteBeyond, unless it is 0, has the tasks pass over the series whose watermarks are not beyond that time.
 	CompleteBeyond int64
 	// LaggingByTask asks for one such result for each task instead.
@@ -134,7 +136,7 @@ func (q *Request) Results() int {
 func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
-		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
+		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable, Check: uint32(q.Check),
 		Retention: int64(q.Retention), SureTime: q.SureTime, CompleteBeyond: q.CompleteBeyond, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: !q.WantsJunctions,
@@ -163,9 +165,12 @@ func DecodeRequest(body []byte) (*Request, error) {
 	if len(m.ReadIndexes) != len(m.Partitions) || min(m.MaxSeries, m.MaxPoints, m.MaxWork) < 0 {
 		return nil, fmt.Errorf("%w: a negative limit, or a partition without its read index", codec.ErrMalformed)
 	}
+	if m.Check != 0 && (m.Background || m.LaggingByTask || len(m.Outlook) > 0) {
+		return nil, fmt.Errorf("%w: a rule asks for a dashboard's check", codec.ErrMalformed)
+	}
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
-		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
+		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable, Check: Check(m.Check),
 		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, WantsJunctions: !m.WithoutJunctions,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const steps = 200
@@ -40,6 +41,8 @@ func (r *replica) Mark(*tenant.Tenant) int64 {
 	}
 	return 5
 }
+
+func (*replica) Outlook(*tenant.Tenant) watermark.Outlook { return watermark.Outlook{} }
 
 // node holds partition 0, in which series i of host i/2 has the value i at every second.
 type node struct {

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Replica is this node's copy of a partition. One that is opened afresh must
@@ -30,6 +31,8 @@ import (
 type Replica interface {
 	// Mark is the tenant's watermark.
 	Mark(t *tenant.Tenant) int64
+	// Outlook says which of the tenant's points may still be on their way.
+	Outlook(t *tenant.Tenant) watermark.Outlook
 	// ChangesSince says which of the tenant's points have stayed as they were.
 	ChangesSince(tenant string, since int64) shard.Changes
 	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
@@ -140,7 +143,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	if len(partitions) == 0 {
 		return reply.encode(nil)
 	}
-	s.describe(ctx, q, replicas, reply)
+	outlook := s.describe(ctx, q, replicas, reply)
 	lease := s.cfg.Memory.Lease(q.Tenant)
 	defer func() { lease.Release() }()
 	var results []pieces
@@ -157,7 +160,14 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 		lease = reserved
 		return lane.Run(ctx, execute)
 	}
-	err := execute(ctx)
+	var err error
+	if outlook == nil {
+		err = execute(ctx)
+	} else if results, err = s.executeChecked(ctx, *q, outlook, partitions, lease, reply); err == errUnchecked {
+		lease.Release()
+		lease = s.cfg.Memory.Lease(q.Tenant)
+		err = execute(ctx)
+	}
 	if q.Background && lease.Contended() {
 		err = executeInReserve(FastLane)
 	}
@@ -190,14 +200,16 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	return reply.encode(results)
 }
 
-// describe adds to a reply what must be known of the replicas before they are read.
-func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, reply *Reply) {
+// describe adds to a reply what must be known of the replicas before they are read. It returns the outlook by
+// which to check the selected series, if any.
+func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, reply *Reply) (outlook *watermark.Outlook) {
 	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
 		q.layout = t.Layout
 		reply.Watermark = math.MaxInt64
 		for _, r := range replicas {
 			reply.Watermark = min(reply.Watermark, r.Mark(t))
 		}
+		outlook = s.outlookToCheck(q, t, replicas, reply.Watermark)
 	}
 	if q.ChangesSince != 0 {
 		reply.Changes = shard.NoChanges()
@@ -205,6 +217,7 @@ func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, r
 			reply.Changes = reply.Changes.Union(r.ChangesSince(q.Tenant, q.ChangesSince))
 		}
 	}
+	return outlook
 }
 
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {
