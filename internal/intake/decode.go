@@ -101,6 +101,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
+		Filter:    in.filterFor(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

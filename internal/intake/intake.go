@@ -75,11 +75,15 @@ type Written struct {
 	Points, Histograms, Exemplars int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
+	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
+	Dropped  decode.Dropped
+	Rejected int
 }
 
 func (w *Written) add(part Written) {
 	w.Points, w.Histograms, w.Exemplars = w.Points+part.Points, w.Histograms+part.Histograms, w.Exemplars+part.Exemplars
 	w.Warning = cmp.Or(w.Warning, part.Warning)
+	w.Rejected += part.Rejected
 }
 
 // count adds the points of a series. A tally counts as what it adds up to.
@@ -118,6 +122,7 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 
+	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 }
 

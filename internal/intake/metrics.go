@@ -15,6 +15,7 @@ type metrics struct {
 	requests       *prometheus.CounterVec
 	accepted       prometheus.Counter
 	live, backfill prometheus.Counter
+	dropped        prometheus.Counter
 	repeatedDeltas prometheus.Counter
 	seconds        prometheus.Histogram
 }
@@ -34,6 +35,9 @@ func newMetrics(registerer prometheus.Registerer, queue *scheduler.Queue) *metri
 	return &metrics{
 		requests: requests, accepted: requests.WithLabelValues("accepted"),
 		live: points.WithLabelValues("live"), backfill: points.WithLabelValues("backfill"),
+		dropped: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_intake_dropped_points_total", Help: "Points that their tenants' metric_relabel_configs dropped.",
+		}),
 		repeatedDeltas: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_intake_repeated_delta_requests_total",
 			Help: "Write requests with deltas that were taken for a retry, though no request is known to have failed.",
@@ -51,6 +55,9 @@ func (m *metrics) observe(backfill bool, written Written, err error, took time.D
 		m.backfill.Add(points)
 	} else {
 		m.live.Add(points)
+	}
+	if dropped := written.Dropped.Points + written.Dropped.Histograms; dropped > 0 {
+		m.dropped.Add(float64(dropped))
 	}
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok {
 		m.requests.WithLabelValues(refusal.Reason).Inc()

@@ -5,11 +5,36 @@ import (
 	"math"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
+
+// Containment applies a team's own rules to its series. See package containment.
+type Containment interface {
+	limits.Containment
+	Filter(*tenant.Tenant) decode.Filter
+}
+
+// filterFor returns nil unless the tenant has metric_relabel_configs.
+func (in *Intake) filterFor(t *tenant.Tenant) decode.Filter {
+	if t.Settings.MetricRelabelConfigs == "" {
+		return nil
+	}
+	return in.containment.Filter(t)
+}
+
+// omittedPoints counts the points of the series that were left out.
+func (job *write) omittedPoints() (n int) {
+	for i, state := range job.states {
+		if state == omitted {
+			n += len(job.sorted[i].Points) + len(job.sorted[i].Histograms)
+		}
+	}
+	return n
+}
 
 // noteRejection must precede a final refusal. The series that it leaves out are lost, so answers must be able to say
 // so.

@@ -62,6 +62,8 @@ type Config struct {
 	Catalog Catalog
 	// NoteRejected, if set, must succeed before a sender is told to drop new series.
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
+	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
+	Containment Containment
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
 	// Intakes lists the members that have the intake role.
@@ -89,7 +91,7 @@ func New(cfg Config) *Service {
 	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
-		Unknown: s.unknownSeries,
+		Unknown: s.unknownSeries, Containment: cfg.Containment,
 	})
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
@@ -108,6 +110,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		date:   newDateWitnesses(&s.cfg),
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		containment:  s.cfg.Containment,
 		noteRejected: s.cfg.NoteRejected,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}

@@ -56,6 +56,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
 	}
+	all.Dropped = j.builder.Dropped
 	return all, final
 }
 
@@ -100,6 +101,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 	written := Written{
 		Points: b.Points - j.leftOut.Points, Histograms: b.Histograms - j.leftOut.Histograms, Exemplars: stored,
 		Warning: j.warning,
+	}
+	if leftOut != nil {
+		written.Rejected = j.omittedPoints()
 	}
 	return written, cmp.Or(b.Invalid(), leftOut)
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 )
 
-func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer {
+func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment) *intake.Writer {
 	cluster := n.catalog.Cluster()
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
+		Containment: containment,
 	})
 	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake
@@ -31,7 +32,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter}
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter, n.writesV8}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

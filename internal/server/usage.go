@@ -34,7 +34,8 @@ func (n *node) assembleUsage() {
 // A meteredIntake counts each write towards its tenant's usage.
 type meteredIntake struct {
 	writeapi.Intake
-	meter *usage.Meter
+	meter    *usage.Meter
+	writesV8 func() bool
 }
 
 func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Written, error) {
@@ -42,6 +43,9 @@ func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Wr
 	counts := usage.Counts{Writes: 1, Points: uint64(written.Points + written.Histograms)}
 	if err != nil {
 		counts.RefusedWrites = 1
+	}
+	if dropped := written.Dropped.Points + written.Dropped.Histograms; dropped+written.Rejected > 0 && !in.writesV8() {
+		counts.DroppedPoints, counts.RejectedPoints = uint64(dropped), uint64(written.Rejected)
 	}
 	in.meter.Add(r.Tenant, counts)
 	return written, err

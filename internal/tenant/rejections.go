@@ -66,7 +66,7 @@ func (r Rejection) Series() string {
 func (r Rejection) Warning() string {
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 	return fmt.Sprintf("rejected: %s may be missing from %s until %s, because the tenant has chosen to reject them; "+
-		"tidemark tenant allow ends that", r.Series(), date(r.From), date(r.Until))
+		"tidemark tenant allow, or a higher max_series_per_metric, ends that", r.Series(), date(r.From), date(r.Until))
 }
 
 // Rejections cover every point that a tenant's settings have rejected for being of a new series. The latest is last.

@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant/relabel"
 )
 
 // What happens to new series beyond MaxSeries.
@@ -50,6 +51,10 @@ type Settings struct {
 	MaxPointsPerSecond    float64  `json:"max_points_per_second"`
 	MaxLabelsPerSeries    int      `json:"max_labels_per_series"`
 	MaxLabelBytes         int      `json:"max_label_bytes"`
+	// MaxSeriesPerMetric bounds the active series of each metric. New ones beyond it get 400.
+	MaxSeriesPerMetric int `json:"max_series_per_metric"`
+	// MetricRelabelConfigs drop series as they arrive. Their senders get 2xx.
+	MetricRelabelConfigs relabel.Configs `json:"metric_relabel_configs"`
 	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
 	HAReplicaLabel string `json:"ha_replica_label"`
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
@@ -134,6 +139,11 @@ func (s *Settings) Rejects(metric []byte) bool {
 	return slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == string(metric) })
 }
 
+// MayRejectAny reports whether the new series of any metric may get 400 for lack of room.
+func (s *Settings) MayRejectAny() bool {
+	return s.OverSeriesLimit == Reject || s.MaxSeriesPerMetric > 0
+}
+
 // MaxPagerBytes bounds the alerts in the tenant's pager. They are all read at once, so they get a part of MaxAlertStateBytes.
 func (s Settings) MaxPagerBytes() int64 {
 	return cmp.Or(int64(s.MaxAlertStateBytes)/4, math.MaxInt64)
@@ -188,6 +198,9 @@ func (s Settings) With(o Overrides) (Settings, error) {
 		field := reflect.ValueOf(&s).Elem().Field(i)
 		field.SetZero()
 		if err := json.Unmarshal(o[name], field.Addr().Interface()); err != nil {
+			if _, explains := field.Addr().Interface().(json.Unmarshaler); explains {
+				return s, fmt.Errorf("%s: %w", name, err)
+			}
 			return s, fmt.Errorf("%s must be %s, not %s", name, describe(field.Kind()), o[name])
 		}
 		if (field.CanInt() && field.Int() < 0) || (field.CanFloat() && field.Float() < 0) {
@@ -195,6 +208,18 @@ func (s Settings) With(o Overrides) (Settings, error) {
 		}
 	}
 	return s, s.check()
+}
+
+// CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
+// proposes a change. With leaves it out, since it is slow, and its verdict could differ between releases of Go.
+func (o Overrides) CheckPatterns() error {
+	var configs relabel.Configs
+	if json.Unmarshal(o["metric_relabel_configs"], &configs) == nil {
+		if _, err := configs.Compile(""); err != nil {
+			return fmt.Errorf("metric_relabel_configs: %w", err)
+		}
+	}
+	return nil
 }
 
 // SettingNames returns the JSON name of each field of Settings, in order.

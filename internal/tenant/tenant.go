@@ -49,7 +49,7 @@ func (t Tenant) WithoutWriteLimits() *Tenant {
 	s := &t.Settings
 	s.MaxSeries, s.MaxNewSeriesPerSecond, s.MaxPointsPerSecond = 0, 0, 0
 	s.MaxLabelsPerSeries, s.MaxLabelBytes, s.MaxStoredBytes, s.MaxDashboardBytes = 0, 0, 0, 0
-	s.RejectedMetrics = nil
+	s.RejectedMetrics, s.MaxSeriesPerMetric, s.MetricRelabelConfigs = nil, 0, ""
 	return &t
 }
 

@@ -72,6 +72,8 @@ func writeUsageText(w http.ResponseWriter, all []TenantUsage) {
 	family("points_total", "counter", "Points and histograms that were acknowledged.", func(u TenantUsage) any { return u.Points })
 	family("writes_total", "counter", "Write requests.", func(u TenantUsage) any { return u.Writes })
 	family("refused_writes_total", "counter", "Write requests that did not get a 2xx.", func(u TenantUsage) any { return u.RefusedWrites })
+	family("dropped_points_total", "counter", "Points that metric_relabel_configs dropped.", func(u TenantUsage) any { return u.DroppedPoints })
+	family("rejected_points_total", "counter", "Points of new series that got 400.", func(u TenantUsage) any { return u.RejectedPoints })
 	family("queries_total", "counter", "Queries, and lists of series and labels.", func(u TenantUsage) any { return u.Queries })
 	incomplete := 0
 	for _, u := range all {

@@ -86,9 +86,10 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 	}
 	written, err := h.accept(r, tenant, decoder, decode.Snappy)
 	if second {
-		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points))
-		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
-		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars))
+		// Prometheus takes a count that falls short for a failure, so what the tenant has chosen to drop is included.
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points+written.Dropped.Points))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms+written.Dropped.Histograms))
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars+written.Dropped.Exemplars))
 	}
 	if err != nil {
 		fail(w, r, err)

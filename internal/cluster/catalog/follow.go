@@ -104,6 +104,11 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	if err := c.checkSettingsOfV8(&change); err != nil {
 		return err
 	}
+	if change.Configure != nil {
+		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
+			return invalid("%v", err)
+		}
+	}
 	by := tenant.CallerOf(ctx)
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {

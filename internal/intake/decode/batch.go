@@ -61,6 +61,8 @@ type Rules struct {
 	Verbatim bool
 	// SumsDeltas says that tallies may not be written yet.
 	SumsDeltas bool
+	// Filter, if set, drops series without an error.
+	Filter Filter
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
@@ -110,6 +112,8 @@ type findings struct {
 	Oldest, Newest int64
 	// BreaksSettings says that something was left out which other settings of the tenant might allow.
 	BreaksSettings bool
+	// Dropped is what Rules.Filter has taken out.
+	Dropped Dropped
 
 	bad            int
 	firstBad       string
@@ -176,6 +180,9 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 func (b *Builder) finish() {
 	b.nameHalves()
 	b.tallyDeltas()
+	if b.rules.Filter != nil {
+		b.filter()
+	}
 }
 
 // dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,

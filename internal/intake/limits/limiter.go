@@ -44,6 +44,8 @@ type Config struct {
 	// Unresponsive reports whether a node has stopped answering writes. Such a node is not asked for quota.
 	Unresponsive func(rpc.NodeID) bool
 	Clock        clock.Clock
+	// Containment may be nil if no tenant uses it.
+	Containment Containment
 }
 
 // A Limiter holds tenants to their limits. Every node has one, since it is also the node's QuotaOwner.

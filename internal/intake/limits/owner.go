@@ -42,6 +42,8 @@ type QuotaOwner struct {
 	active    func(p model.Partition, tenant string) (int, bool)
 	clock     clock.Clock
 
+	containment Containment
+
 	mu       sync.Mutex
 	accounts map[string]*account
 }
@@ -69,6 +71,7 @@ type account struct {
 
 func newQuotaOwner(cfg Config) *QuotaOwner {
 	owner := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
+	owner.containment = cfg.Containment
 	owner.network.Handle(methodQuota, owner.serveQuota)
 	owner.network.Handle(methodCount, owner.serveCount)
 	return owner
@@ -198,6 +201,7 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	for _, n := range a.counts {
 		total += n
 	}
+	total -= owner.droppedRoom(ctx, c, total)
 	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
 	a.countedAt = owner.clock.Mono()
 	a.countedFor = c.maxSeries

@@ -17,17 +17,18 @@ import (
 
 // The reasons for a refusal. A tenant's limit goes by the name of its setting.
 const (
-	MaxSeries         = "max_series"
-	MaxNewSeries      = "max_new_series_per_second"
-	MaxStoredBytes    = "max_stored_bytes"
-	MaxPoints         = "max_points_per_second"
-	Rejected          = "rejected_metrics"
-	ConflictingValues = "conflicting_values"
-	ConflictingDeltas = "conflicting_deltas"
-	ClockAhead        = "clock_ahead"
-	Overload          = "overload"
-	Memory            = "memory"
-	Unavailable       = "unavailable"
+	MaxSeries          = "max_series"
+	MaxSeriesPerMetric = "max_series_per_metric"
+	MaxNewSeries       = "max_new_series_per_second"
+	MaxStoredBytes     = "max_stored_bytes"
+	MaxPoints          = "max_points_per_second"
+	Rejected           = "rejected_metrics"
+	ConflictingValues  = "conflicting_values"
+	ConflictingDeltas  = "conflicting_deltas"
+	ClockAhead         = "clock_ahead"
+	Overload           = "overload"
+	Memory             = "memory"
+	Unavailable        = "unavailable"
 )
 
 // A Refusal says why a write was not taken, or not all of it.

@@ -7,8 +7,41 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
+
+// Containment knows what a team's own rules do to its room. See package containment.
+type Containment interface {
+	// OverCap returns which of some new series would take their metric over a limit, by ID.Lo.
+	OverCap(ctx context.Context, t *tenant.Tenant, limit int, owners []rpc.NodeID, fresh []model.Series) map[uint64]bool
+	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
+	Dropped(ctx context.Context, tenant string) int
+}
+
+// droppedRoom is how many of a tenant's active series do not count, because it drops them. They are in memory until
+// they have been idle for long enough, so no more than max_series are let off. They are looked for only if room is short.
+func (owner *QuotaOwner) droppedRoom(ctx context.Context, c *quotaRequest, active int) int {
+	if owner.containment == nil || active+len(c.fresh) < c.maxSeries/4*3 {
+		return 0
+	}
+	return min(owner.containment.Dropped(ctx, c.tenant), active, c.maxSeries)
+}
+
+// overCap applies max_series_per_metric. Like max_series, it is relaxed while a resharding counts series twice.
+func (l *Limiter) overCap(ctx context.Context, t *tenant.Tenant, fresh []model.Series) map[uint64]bool {
+	limit := t.Settings.MaxSeriesPerMetric
+	if limit == 0 {
+		return nil
+	}
+	for _, span := range t.Layout.Spans[1:] {
+		if l.overlaps(span) {
+			limit = max(limit, limit+t.Settings.MaxSeriesPerMetric) // It may be near the largest int.
+		}
+	}
+	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
+	return l.owner.containment.OverCap(ctx, t, limit, owners, fresh)
+}
 
 // Series decides which of a tenant's new series may be created. If not all, it returns why, and allowed is nonzero at
 // the positions of those that may. The series of rejected metrics take none of the tenant's quota.
@@ -31,7 +64,8 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 
 // newSeries is Series as if no partition had any of them.
 func (l *Limiter) newSeries(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
-	isRejected := func(s model.Series) bool { return t.Settings.Rejects(s.Labels.Get(model.MetricName)) }
+	over := l.overCap(ctx, t, fresh)
+	isRejected := func(s model.Series) bool { return over[s.ID.Lo] || t.Settings.Rejects(s.Labels.Get(model.MetricName)) }
 	first := slices.IndexFunc(fresh, isRejected)
 	if first < 0 {
 		return l.seriesWithinLimits(ctx, t, fresh)
@@ -54,6 +88,11 @@ func (l *Limiter) newSeries(ctx context.Context, t *tenant.Tenant, fresh []model
 	}
 	if refusal != nil {
 		return allowed, refusal
+	}
+	if s := fresh[first]; over[s.ID.Lo] {
+		detail := fmt.Sprintf("tenant %s lets a metric have %d active series, and %s has no room for more, such as %s. "+
+			"The rest of the request is stored", t.ID, t.Settings.MaxSeriesPerMetric, s.Labels.Get(model.MetricName), s.Labels.WithoutHalf())
+		return allowed, &Refusal{Reason: MaxSeriesPerMetric, Detail: detail, Final: true}
 	}
 	detail := fmt.Sprintf("tenant %s has chosen to reject new series of %s, such as %s; tidemark tenant allow undoes that. The rest of the request is stored",
 		t.ID, fresh[first].Labels.Get(model.MetricName), fresh[first].Labels.WithoutHalf())

@@ -33,21 +33,31 @@ type Counts struct {
 	Writes        uint64 `json:"writes"`
 	RefusedWrites uint64 `json:"refused_writes"`
 	Queries       uint64 `json:"queries"`
+	// DroppedPoints were taken out by metric_relabel_configs, and RejectedPoints were of new series that got 400.
+	DroppedPoints  uint64 `json:"dropped_points"`
+	RejectedPoints uint64 `json:"rejected_points"`
 }
 
 func (c Counts) plus(other Counts) Counts {
-	return Counts{c.Points + other.Points, c.Writes + other.Writes, c.RefusedWrites + other.RefusedWrites, c.Queries + other.Queries}
+	return Counts{
+		c.Points + other.Points, c.Writes + other.Writes, c.RefusedWrites + other.RefusedWrites, c.Queries + other.Queries,
+		c.DroppedPoints + other.DroppedPoints, c.RejectedPoints + other.RejectedPoints,
+	}
 }
 
 func (c Counts) message(tenant string, generation uint64) *usagepb.Counts {
 	return &usagepb.Counts{
 		Tenant: tenant, Generation: generation,
 		Points: c.Points, Writes: c.Writes, RefusedWrites: c.RefusedWrites, Queries: c.Queries,
+		DroppedPoints: c.DroppedPoints, RejectedPoints: c.RejectedPoints,
 	}
 }
 
 func countsOf(m *usagepb.Counts) Counts {
-	return Counts{Points: m.Points, Writes: m.Writes, RefusedWrites: m.RefusedWrites, Queries: m.Queries}
+	return Counts{
+		Points: m.Points, Writes: m.Writes, RefusedWrites: m.RefusedWrites, Queries: m.Queries,
+		DroppedPoints: m.DroppedPoints, RejectedPoints: m.RejectedPoints,
+	}
 }
 
 // A Store is the totals that one partition keeps. The zero value is empty, and it is safe for concurrent use.

@@ -101,7 +101,7 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 // isStillChosen reports whether the tenant's settings can still reject some series of a rejection.
 func isStillChosen(t *tenant.Tenant, r tenant.Rejection) bool {
 	isRejected := func(metric string) bool { return t.Settings.Rejects([]byte(metric)) }
-	return t.Settings.OverSeriesLimit == tenant.Reject || slices.ContainsFunc(r.Metrics, isRejected)
+	return t.Settings.MayRejectAny() || slices.ContainsFunc(r.Metrics, isRejected)
 }
 
 // rejecting returns a notice for each tenant that is losing series, if this node has its first partition.
@@ -115,6 +115,10 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 		summary := fmt.Sprintf("Tenant %s is rejecting %s. They are lost, and no alert can fire for them.", t.ID,
 			r.Series())
 		remedy := "Mend their sender, or have max_series raised. Then undo the rejection with tidemark tenant allow."
+		if limit := t.Settings.MaxSeriesPerMetric; limit > 0 {
+			remedy += fmt.Sprintf(" If a metric has met max_series_per_metric, which is %d, raise that, "+
+				"or drop its unwanted series with metric_relabel_configs.", limit)
+		}
 		notices = append(notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: notify.Alert{
 			Labels: model.FromStrings("alertname", rejectedName, "severity", "warning"), StartsAt: now,
 			Annotations: model.FromStrings(
@@ -125,5 +129,5 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 }
 
 func rejectsAny(t *tenant.Tenant) bool {
-	return t.Settings.OverSeriesLimit == tenant.Reject || len(t.Settings.RejectedMetrics) > 0
+	return t.Settings.MayRejectAny() || len(t.Settings.RejectedMetrics) > 0
 }

@@ -98,7 +98,8 @@ func Remedy(t *tenant.Tenant, c watermark.Cause) string {
 	if one {
 		command += " " + Quote(metrics[0])
 	}
-	return "Have max_series raised, or give up those series: " + command
+	return "Have max_series raised. Or set max_series_per_metric, or drop series and get their room back with " +
+		"metric_relabel_configs, both by tidemark settings set. Or give up those series: " + command
 }
 
 var plainWord = regexp.MustCompile(`^\w[\w.:-]*$`)

@@ -31,8 +31,11 @@ type Counts struct {
 	Writes        uint64 `protobuf:"varint,4,opt,name=writes,proto3" json:"writes,omitempty"`
 	RefusedWrites uint64 `protobuf:"varint,5,opt,name=refused_writes,json=refusedWrites,proto3" json:"refused_writes,omitempty"`
 	Queries       uint64 `protobuf:"varint,6,opt,name=queries,proto3" json:"queries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These two are 0 before cluster version 9.
+	DroppedPoints  uint64 `protobuf:"varint,7,opt,name=dropped_points,json=droppedPoints,proto3" json:"dropped_points,omitempty"`
+	RejectedPoints uint64 `protobuf:"varint,8,opt,name=rejected_points,json=rejectedPoints,proto3" json:"rejected_points,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Counts) Reset() {
@@ -103,6 +106,20 @@ func (x *Counts) GetRefusedWrites() uint64 {
 func (x *Counts) GetQueries() uint64 {
 	if x != nil {
 		return x.Queries
+	}
+	return 0
+}
+
+func (x *Counts) GetDroppedPoints() uint64 {
+	if x != nil {
+		return x.DroppedPoints
+	}
+	return 0
+}
+
+func (x *Counts) GetRejectedPoints() uint64 {
+	if x != nil {
+		return x.RejectedPoints
 	}
 	return 0
 }
@@ -327,7 +344,7 @@ var File_internal_partition_usage_usagepb_usage_proto protoreflect.FileDescripto
 
 const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\n" +
-	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\xb1\x01\n" +
+	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\x81\x02\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -336,7 +353,9 @@ const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\x06points\x18\x03 \x01(\x04R\x06points\x12\x16\n" +
 	"\x06writes\x18\x04 \x01(\x04R\x06writes\x12%\n" +
 	"\x0erefused_writes\x18\x05 \x01(\x04R\rrefusedWrites\x12\x18\n" +
-	"\aqueries\x18\x06 \x01(\x04R\aqueries\"<\n" +
+	"\aqueries\x18\x06 \x01(\x04R\aqueries\x12%\n" +
+	"\x0edropped_points\x18\a \x01(\x04R\rdroppedPoints\x12'\n" +
+	"\x0frejected_points\x18\b \x01(\x04R\x0erejectedPoints\"<\n" +
 	"\bReportID\x12\x14\n" +
 	"\x05meter\x18\x01 \x01(\x06R\x05meter\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +

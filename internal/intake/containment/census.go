@@ -1,0 +1,185 @@
+package containment
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/tenant/relabel"
+)
+
+const (
+	methodCensus rpc.Method = "containment.census"
+
+	censusHedge   = 50 * time.Millisecond
+	censusTimeout = 400 * time.Millisecond
+	// Finding the dropped series takes a look at all of a tenant's, so the result is used for scanLife.
+	scanLife = 10 * time.Second
+)
+
+// A censusRequest asks how many active series of each metric some partitions have, without the dropped ones.
+// With no metrics it asks for one number: the active series that are dropped.
+type censusRequest struct {
+	Tenant     string            `json:"tenant"`
+	Partitions []model.Partition `json:"partitions"`
+	Metrics    []string          `json:"metrics,omitempty"`
+}
+
+// A census has those numbers for the partitions that could be counted.
+type census map[model.Partition][]int
+
+// takeCensus asks one replica of each of a tenant's partitions.
+func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	all := census{}
+	scatter.Gather[model.Partition, census]{
+		Replicas: s.cfg.Catalog.Replicas,
+		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (census, error) {
+			part := censusRequest{q.Tenant, asked, q.Metrics}
+			return rpc.CallJSON[census](ctx, s.cfg.Network, node, rpc.Write, methodCensus, part)
+		},
+		Take: func(asked []model.Partition, answer census) {
+			for _, p := range asked {
+				if len(answer[p]) == max(1, len(q.Metrics)) {
+					all[p] = answer[p]
+				}
+			}
+		},
+		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(all[p] != nil, all[p] != nil) },
+		Hedge:   censusHedge,
+	}.Run(ctx, q.Partitions)
+	return all
+}
+
+func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest) (census, error) {
+	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
+	if !ok {
+		return nil, errors.New("this node has yet to learn of the tenant")
+	}
+	if len(q.Metrics) == 0 {
+		return s.countDropped(ctx, t, q.Partitions), nil
+	}
+	var isKept func(model.Labels) (bool, error)
+	if judge := s.judge(t); judge != nil {
+		isKept = func(series model.Labels) (bool, error) {
+			drops, err := judge.Drops(ctx, series)
+			return !drops, err
+		}
+	}
+	answer := census{}
+	for _, p := range q.Partitions {
+		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}
+		for _, metric := range q.Metrics {
+			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.MetricName, Value: metric}}
+			n, err := s.cfg.CountActive(ctx, sel, isKept)
+			if err != nil {
+				delete(answer, p)
+				break
+			}
+			answer[p] = append(answer[p], n)
+		}
+	}
+	return answer, nil
+}
+
+// Dropped counts a tenant's active series that its metric_relabel_configs drop.
+func (s *Service) Dropped(ctx context.Context, id string) (total int) {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	if !ok || t.Settings.MetricRelabelConfigs == "" {
+		return 0
+	}
+	for _, counts := range s.takeCensus(ctx, censusRequest{Tenant: id, Partitions: t.Layout.Partitions()}) {
+		total += counts[0]
+	}
+	return total
+}
+
+type scanKey struct {
+	accountKey
+	partition model.Partition
+}
+
+// A scan counts the dropped series of one tenant and partition. It may outlast the census that began it.
+type scan struct {
+	mu sync.Mutex
+	// running is closed when the scan that is under way ends. It is nil if none is.
+	running chan struct{}
+	// The last result, the rules that it is for, and when it was found.
+	dropped int
+	rules   relabel.Configs
+	at      time.Duration
+}
+
+func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, partitions []model.Partition) census {
+	answer := census{}
+	for _, p := range partitions {
+		c := s.scans.get(scanKey{accountKey{t.ID, t.Generation}, p})
+		// A result is renewed well before it is too old, so that a large tenant's census seldom has to wait.
+		if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife/2); !ok {
+			done := s.startScan(c, t, p)
+			if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); !ok {
+				select {
+				case <-done:
+				case <-ctx.Done():
+					return answer
+				}
+			}
+		}
+		if n, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); ok {
+			answer[p] = []int{n}
+		}
+	}
+	return answer
+}
+
+// result reports whether there is one for the tenant's rules that was found since some time.
+func (c *scan) result(t *tenant.Tenant, since time.Duration) (dropped int, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.dropped, c.rules == t.Settings.MetricRelabelConfigs && c.at >= since
+}
+
+// startScan starts one unless one is under way, and returns a channel that is closed at its end.
+func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition) <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running != nil {
+		return c.running
+	}
+	c.running = make(chan struct{})
+	go func() {
+		n, err := s.scanPartition(t, p)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err == nil {
+			c.dropped, c.rules, c.at = n, t.Settings.MetricRelabelConfigs, s.cfg.Clock.Mono()
+		}
+		close(c.running)
+		c.running = nil
+	}()
+	return c.running
+}
+
+func (s *Service) scanPartition(t *tenant.Tenant, p model.Partition) (int, error) {
+	judge := s.judge(t)
+	if judge == nil {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), scanLife/2)
+	defer cancel()
+	recorded := sync.OnceValue(func() map[string]bool { return s.cfg.Recorded(t.ID) })
+	sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}
+	return s.cfg.CountActive(ctx, sel, func(series model.Labels) (bool, error) {
+		drops, err := judge.Drops(ctx, series)
+		return drops && !recorded()[string(series.Get(model.MetricName))], err
+	})
+}

@@ -1,0 +1,46 @@
+package decode
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/tally"
+)
+
+// A Filter picks the series that their tenant does not want. Its error ends the request.
+type Filter interface {
+	Drops(series model.Labels) (bool, error)
+}
+
+// Dropped counts what a Filter has taken out of a request.
+type Dropped struct{ Points, Histograms, Exemplars int }
+
+// filter takes out the series that Rules.Filter drops, and their exemplars.
+func (b *Builder) filter() {
+	drops := func(series model.Labels) (dropped bool) {
+		if b.err == nil {
+			dropped, b.err = b.rules.Filter.Drops(series)
+		}
+		return dropped
+	}
+	points, histograms, exemplars := b.Points, b.Histograms, len(b.Exemplars)
+	b.Series = slices.DeleteFunc(b.Series, func(s model.Series) bool {
+		if !drops(s.Labels) {
+			return false
+		}
+		b.Points -= len(s.Points)
+		for _, h := range s.Histograms {
+			if tally.IsNumber(h.Data) {
+				b.Points--
+			} else {
+				b.Histograms--
+			}
+		}
+		return true
+	})
+	b.Exemplars = slices.DeleteFunc(b.Exemplars, func(e model.Exemplar) bool { return drops(e.Series) })
+	b.Dropped.Points += points - b.Points
+	b.Dropped.Histograms += histograms - b.Histograms
+	b.Dropped.Exemplars += exemplars - len(b.Exemplars)
+	b.BreaksSettings = b.BreaksSettings || b.Dropped != Dropped{}
+}

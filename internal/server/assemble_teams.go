@@ -1,0 +1,27 @@
+package server
+
+import (
+	"github.com/harborlight/tidemark/internal/intake/containment"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+func (n *node) assembleContainment(store *shard.Store) *containment.Service {
+	service := containment.New(containment.Config{
+		Catalog: n.catalog, Network: n.network, Clock: n.env.clock, CountActive: store.CountActive, Recorded: n.recordedMetrics,
+	})
+	n.tasks = append(n.tasks, service.Run)
+	return service
+}
+
+// recordedMetrics returns those that a tenant's rules write.
+func (n *node) recordedMetrics(id string) map[string]bool {
+	recorded := map[string]bool{"ALERTS": true, "ALERTS_FOR_STATE": true}
+	for _, g := range n.catalog.RuleGroups(id) {
+		flow, _ := rules.DecodeFlow(g.Flow) // A group that an early release stored does not say what it records.
+		for _, metric := range flow.Records() {
+			recorded[metric] = true
+		}
+	}
+	return recorded
+}

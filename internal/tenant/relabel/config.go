@@ -1,0 +1,99 @@
+// Package relabel reads a tenant's metric_relabel_configs, and finds the series that they drop.
+//
+// The format is Prometheus's, and a series is dropped exactly if Prometheus would drop it. The actions that change
+// labels are refused. Each of them can give two series the same labels, and one's points would then be lost.
+package relabel
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	maxRules          = 100
+	maxSeparatorBytes = 16
+	// maxNames bounds the different labels that all the rules read, and the source_labels of one.
+	maxNames = 16
+)
+
+// Configs is a list of rules as compact JSON, or empty. As text it is small, immutable and quick to compare.
+type Configs string
+
+// A config is one rule. Modulus and Replacement have no effect, but Prometheus prints them for any action.
+type config struct {
+	SourceLabels []string `json:"source_labels,omitempty"`
+	Separator    *string  `json:"separator,omitempty"`
+	Regex        *pattern `json:"regex,omitempty"`
+	Modulus      uint64   `json:"modulus,omitempty"`
+	TargetLabel  string   `json:"target_label,omitempty"`
+	Replacement  *string  `json:"replacement,omitempty"`
+	Action       string   `json:"action"`
+}
+
+// A pattern may be a bare number or true, which is what "regex: 500" in YAML becomes.
+type pattern string
+
+func (p *pattern) UnmarshalJSON(data []byte) error {
+	if !bytes.ContainsAny(data[:1], `"[{`) {
+		*p = pattern(data)
+		return nil
+	}
+	return json.Unmarshal(data, (*string)(p))
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c Configs) MarshalJSON() ([]byte, error) { return []byte(cmp.Or(c, "[]")), nil }
+
+// UnmarshalJSON checks all but the regular expressions, which cost too much to compile whenever settings are read.
+func (c *Configs) UnmarshalJSON(data []byte) error {
+	configs, err := parse(data)
+	if *c = ""; err != nil || len(configs) == 0 {
+		return err
+	}
+	compact, err := json.Marshal(configs)
+	*c = Configs(compact)
+	return err
+}
+
+func parse(data []byte) ([]config, error) {
+	var list []json.RawMessage
+	if json.Unmarshal(data, &list) != nil || len(list) > maxRules {
+		return nil, fmt.Errorf(`give a list of up to %d rules, like `+
+			`[{"action": "drop", "source_labels": ["__name__"], "regex": "debug_.*"}]`, maxRules)
+	}
+	configs := make([]config, len(list))
+	for i, text := range list {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&configs[i])
+		configs[i].Action = strings.ToLower(cmp.Or(configs[i].Action, "replace"))
+		if err := cmp.Or(err, configs[i].check()); err != nil {
+			return nil, fmt.Errorf("rule %d: %w", i+1, err)
+		}
+	}
+	return configs, nil
+}
+
+func (c config) comparesLabels() bool { return c.Action == "dropequal" || c.Action == "keepequal" }
+
+func (c config) check() error {
+	changeLabels := []string{"replace", "labeldrop", "labelkeep", "labelmap", "hashmod", "lowercase", "uppercase"}
+	switch {
+	case slices.Contains(changeLabels, c.Action):
+		return fmt.Errorf("the action %s could merge different series, and lose points; "+
+			"use drop or keep, or change labels in the sender", c.Action)
+	case c.Action != "drop" && c.Action != "keep" && !c.comparesLabels():
+		return fmt.Errorf("action must be drop, keep, dropequal or keepequal, not %.50q", c.Action)
+	case len(c.SourceLabels) == 0 || len(c.SourceLabels) > maxNames || slices.Contains(c.SourceLabels, ""):
+		return fmt.Errorf("source_labels must name 1 to %d labels", maxNames)
+	case c.Separator != nil && len(*c.Separator) > maxSeparatorBytes:
+		return fmt.Errorf("separator may have %d bytes at most", maxSeparatorBytes)
+	case c.comparesLabels() && c.TargetLabel == "":
+		return fmt.Errorf("%s needs a target_label", c.Action)
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package relabel
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
+)
+
+// maxSteps bounds the size of all of a tenant's patterns. It has room for lists of some hundreds of names.
+const maxSteps = 10_000
+
+// Rules are compiled Configs. They are immutable.
+//
+// No rule changes a label, so their order does not matter: a series is dropped if any rule drops it. That lets the
+// rules which read the same labels be judged together, and their verdict on a value be remembered.
+type Rules struct {
+	// names are the labels that the rules read. initials has the bit len(name)%64 set under the first byte of each.
+	names       []string
+	initials    [256]uint64
+	groups      []group
+	comparisons []comparison
+}
+
+// A source is the text that a rule reads: some labels, by their positions in Rules.names, with a separator between.
+type source struct {
+	labels    []int
+	separator string
+}
+
+// A group has the drop and keep rules of one source. A series is kept if every matcher accepts its text.
+type group struct {
+	source
+	matchers []*labels.Matcher
+	// seed keeps the group's verdicts apart from all others in a Memo.
+	seed uint64
+}
+
+// A comparison is a dropequal or keepequal rule.
+type comparison struct {
+	source
+	target int
+	keep   bool
+}
+
+// Compile returns the rules, which see a series' model.HalfLabel under the name replicaLabel.
+func (c Configs) Compile(replicaLabel string) (*Rules, error) {
+	text, _ := c.MarshalJSON()
+	configs, err := parse(text)
+	if err != nil {
+		return nil, err
+	}
+	r, steps := &Rules{}, 0
+	for i, rule := range configs {
+		if rule.Regex != nil {
+			steps += regex.MatcherSize(string(*rule.Regex), maxSteps)
+		}
+		if steps > maxSteps {
+			return nil, fmt.Errorf("rule %d: regex: the patterns are too large together; shorten or remove some", i+1)
+		}
+		if err := r.add(rule); err != nil {
+			return nil, fmt.Errorf("rule %d: regex: %w", i+1, err)
+		}
+	}
+	if len(r.names) > maxNames {
+		return nil, fmt.Errorf("source_labels: all the rules together may read %d different labels at most", maxNames)
+	}
+	if i := slices.Index(r.names, replicaLabel); i >= 0 {
+		r.names[i] = model.HalfLabel
+	}
+	for _, name := range r.names {
+		r.initials[name[0]] |= 1 << (len(name) % 64)
+	}
+	return r, nil
+}
+
+func (r *Rules) add(c config) error {
+	from, keep := source{separator: ";"}, strings.HasPrefix(c.Action, "keep")
+	for _, name := range c.SourceLabels {
+		from.labels = append(from.labels, r.position(name))
+	}
+	if c.Separator != nil && len(from.labels) > 1 {
+		from.separator = *c.Separator
+	}
+	if c.comparesLabels() {
+		r.comparisons = append(r.comparisons, comparison{from, r.position(c.TargetLabel), keep})
+		return nil
+	}
+	kind, text := labels.MatchNotRegexp, ".*"
+	if keep {
+		kind = labels.MatchRegexp
+	}
+	if c.Regex != nil {
+		text = string(*c.Regex)
+	}
+	m, err := labels.NewMatcher(kind, "", text)
+	i := slices.IndexFunc(r.groups, func(g group) bool {
+		return g.separator == from.separator && slices.Equal(g.labels, from.labels)
+	})
+	if i < 0 {
+		i, r.groups = len(r.groups), append(r.groups, group{source: from, seed: rand.Uint64()})
+	}
+	r.groups[i].matchers = append(r.groups[i].matchers, m)
+	return err
+}
+
+func (r *Rules) position(name string) int {
+	if !slices.Contains(r.names, name) {
+		r.names = append(r.names, name)
+	}
+	return slices.Index(r.names, name)
+}
+
+// A Memo remembers recent verdicts for all of a node's tenants, in a fixed space and without locks. One half of a
+// text's hash picks a slot, which holds the other half with the verdict in its lowest bit.
+type Memo [1 << 18]atomic.Uint64
+
+// A Judge applies Rules to one series after another. It is not safe for concurrent use.
+type Judge struct {
+	Rules *Rules
+	Memo  *Memo
+
+	values [maxNames][]byte
+	joined []byte
+}
+
+// Drops reports whether the rules drop a series. It fails if the context ends.
+func (j *Judge) Drops(ctx context.Context, series model.Labels) (bool, error) {
+	j.read(series)
+	for i := range j.Rules.groups {
+		if drops, err := j.groupDrops(ctx, &j.Rules.groups[i]); drops || err != nil {
+			return drops, err
+		}
+	}
+	for i := range j.Rules.comparisons {
+		if c := &j.Rules.comparisons[i]; bytes.Equal(j.text(&c.source), j.values[c.target]) != c.keep {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// read finds the values of the labels that the rules name, in one pass.
+func (j *Judge) read(series model.Labels) {
+	names := j.Rules.names
+	clear(j.values[:len(names)])
+	for missing := len(names); missing > 0; {
+		name, value, rest, ok := series.Next()
+		if !ok {
+			return
+		}
+		series = rest
+		if j.Rules.initials[name[0]]&(1<<(len(name)%64)) == 0 {
+			continue
+		}
+		for i := range names {
+			if names[i] == string(name) {
+				j.values[i] = value
+				missing--
+				break
+			}
+		}
+	}
+}
+
+func (j *Judge) text(s *source) []byte {
+	if len(s.labels) == 1 {
+		return j.values[s.labels[0]]
+	}
+	j.joined = append(j.joined[:0], j.values[s.labels[0]]...)
+	for _, i := range s.labels[1:] {
+		j.joined = append(append(j.joined, s.separator...), j.values[i]...)
+	}
+	return j.joined
+}
+
+func (j *Judge) groupDrops(ctx context.Context, g *group) (bool, error) {
+	text := j.text(&g.source)
+	hash := xxh3.Hash128Seed(text, g.seed)
+	slot := &j.Memo[hash.Lo%uint64(len(j.Memo))]
+	if known := slot.Load(); known|1 == hash.Hi|1 {
+		return known&1 == 1, nil
+	}
+	for _, m := range g.matchers {
+		interruptible := regex.NewMatcher(m)
+		kept, err := interruptible.Accepts(ctx, text)
+		if err != nil {
+			return false, err
+		}
+		if !kept {
+			slot.Store(hash.Hi | 1)
+			return true, nil
+		}
+	}
+	slot.Store(hash.Hi &^ 1)
+	return false, nil
+}
