@@ -63,8 +63,8 @@ func (g *Group) Flow() Flow {
 // ReadsSeries reports whether the group has any selector.
 func (f Flow) ReadsSeries() bool { return len(f.reads) > 0 }
 
-// Records returns the metrics that the group records.
-func (f Flow) Records() []string { return f.records }
+// RecordedMetrics returns the metrics that the group records.
+func (f Flow) RecordedMetrics() []string { return f.records }
 
 // HasAlert reports whether the group has an alerting rule of a name.
 func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
