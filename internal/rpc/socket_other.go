@@ -4,5 +4,5 @@ package rpc
 
 import "net"
 
-func giveUpSoon(net.Conn) {}
-func resendSoon(net.Conn) {}
+func setUserTimeout(net.Conn)          {}
+func setMinRetransmitTimeout(net.Conn) {}
