@@ -9,6 +9,7 @@
 - [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
+- [A first attempt at cheaper writes and reads, whose code was lost](an-attempt-that-was-lost.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
 - [Backlogs, overload and who is to blame for a page](backlogs-and-overload.md)
 - [A backup is files, a restore is writes](backups.md)
