@@ -25,6 +25,7 @@
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
 - [Whose connection is closed?](connections.md)
+- [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)
 - [What a small rule costs](cost-of-a-rule.md)
 - [What the bug fixes cost in speed](cost-of-the-fixes.md)
