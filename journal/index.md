@@ -91,6 +91,7 @@
 - [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
+- [Panels of a held tenant](panels-of-a-held-tenant.md)
 - [What a surge of writes does to readers](peak-ingest.md)
 - [The promise check after the fixes](promise-check-after-the-fixes.md)
 - [The promise check at version 4](promise-check-at-version-4.md)
