@@ -7,6 +7,7 @@
 - [For how long is a late page shown?](a-committed-turn.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [One admission controller](admission.md)
+- [Letting in the agents that teams already run](agents.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [A first attempt at cheaper writes and reads, whose code was lost](an-attempt-that-was-lost.md)
