@@ -21,3 +21,18 @@ The names come from Prometheus's own library. Translation is many to one: `a.b` 
 | **Refuse a series whose labels equal those of an earlier one of the request, if its names were spelt otherwise** | Chosen. It costs a hash of each series, and only tenants that translate pay it |
 
 Promoting only some attributes merges series too: two pods without `service.instance.id` differ in nothing that is left, and their counters interleave. Here such a resource gets an `instance` that is a hash of what it loses.
+
+## gRPC
+
+**A heartbeat must not pass a request that lies unread.** With HTTP/1, a connection whose reader comes back for more has no such request. An HTTP/2 reader starts a goroutine for each request and reads on, so that no longer holds. These were weighed on paper, and only the last was built:
+
+| Option | |
+|---|---|
+| gRPC's own server, whose tap runs in the reader | It reads and decompresses each message whole before the handler runs, outside the node's memory budget, and needs a second copy of authorization |
+| Count headers and handlers, and wait until the counts are equal | A client that never pauses keeps them apart, and stops the node's heartbeats |
+| A server of our own on `http2.Framer` | Flow control and HPACK's limits are a library's job |
+| **A gate below `net/http` that stays shut after a request's headers until it is seen** | HTTP/1's invariant holds again, so catching up and evicting are unchanged |
+
+The gate also watches what the server writes, since that may reset or answer a stream without calling the handler. A request's headers can lie behind other requests' bodies, so the socket's buffer is fixed at 256 KiB, which bounds how much must be read to be sure of them.
+
+**A gRPC sender stays on one node,** and a TCP balancer adds no header. It would be taken for a sender that knows only that node, and be awaited whenever the node is away. So a call that names the host of `--external-url`, at any port, counts as balanced.

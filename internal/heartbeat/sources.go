@@ -23,6 +23,8 @@ type Addressing struct {
 	Name, Host string
 	// Proxied says that a proxy has added a header of its own.
 	Proxied bool
+	// GRPCPort is the port at which it came in, if it came by gRPC.
+	GRPCPort string
 }
 
 // A route is a request's source, and its way to this intake.
@@ -36,11 +38,12 @@ type route struct {
 // address, so that stands for this node.
 func (s *Sender) routeOf(a Addressing) route {
 	host := canonicalHost(a.Host)
-	isOwn := host != s.externalHost && (host == s.ownHost || isLoopback(host))
+	isBalancer := host == s.externalHost || s.isBalancersGRPCPort(host, a.GRPCPort)
+	isOwn := !isBalancer && (host == s.ownHost || isLoopback(host))
 	if isOwn || host == "" {
 		return route{source: cmp.Or(clip(a.Name), s.cfg.Name)}
 	}
-	return route{source: clip(cmp.Or(a.Name, host)), relayed: a.Proxied || host == s.externalHost}
+	return route{source: clip(cmp.Or(a.Name, host)), relayed: a.Proxied || isBalancer}
 }
 
 func canonicalHost(host string) string {

@@ -30,6 +30,24 @@ func TestTheSourceOfARequest(t *testing.T) {
 	}
 }
 
+func TestAGRPCSenderIsBehindTheBalancerIfItCallsThatMachine(t *testing.T) {
+	for _, c := range []struct {
+		external, called string
+		relayed          bool
+	}{
+		{"https://tidemark.example", "tidemark.example:4317", true},
+		{"https://tidemark.example", "db-1:4317", false},
+		{"https://tidemark.example", "localhost:4317", false},
+		{"http://127.0.0.1:9399", "127.0.0.1:4316", true},
+		{"http://127.0.0.1:9399", "127.0.0.1:4317", false},
+		{"http://db-1:9399", "db-1:4317", false},
+		{"", "tidemark.example:4317", false},
+	} {
+		s := &Sender{ownHost: "db-1:9400", externalHost: hostOf(c.external)}
+		assert.Equal(t, c.relayed, s.routeOf(Addressing{Host: c.called, GRPCPort: "4317"}).relayed, "%+v", c)
+	}
+}
+
 func TestWhatProbesSayOfTheWay(t *testing.T) {
 	fine, blind := probeCount{sent: true, answered: 15}, probeCount{sent: true, failed: 15, blind: true}
 	bypassed := blind

@@ -54,6 +54,9 @@ func (r *request) reportWithoutTenant(refusal *limits.Refusal) {
 	r.watch.Refused(refusal.Reason, refusal.Detail)
 }
 
+// noteLength follows a change of r.Length.
+func (r *request) noteLength() { r.watch.Headers(r.SenderTag, r.Length) }
+
 // noteBody says how a whole body began.
 func (r *request) noteBody(body *decode.Body) {
 	r.watch.Received(heartbeat.PrefixOf(body.Bytes(), r.Length), false)

@@ -68,6 +68,8 @@ type Request struct {
 	Length   int64 // of Body; negative if unknown
 	Encoding decode.Encoding
 	Decoder  decode.Decoder
+	// ReadPrefix, unless nil, reads what precedes Body, and returns what is to replace Length and Encoding.
+	ReadPrefix func() (int64, decode.Encoding, error)
 }
 
 // Written counts what was stored of a request.
@@ -196,6 +198,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
+	}
+	if err := r.readPrefix(); err != nil {
+		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)
 	if j != nil {

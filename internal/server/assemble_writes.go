@@ -27,7 +27,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL), WritesV8: n.writesV8,
-			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
+			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)

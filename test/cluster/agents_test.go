@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -46,5 +47,19 @@ func TestATenantChoosesWhatOTLPsNamesBecome(t *testing.T) {
 		"sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": 7}]}}]}]}]}`,
 		time.Now().Add(-time.Second).UnixNano())
 	require.Equal(t, http.StatusOK, postUntilFinal(t, base+"/v1/metrics", export, "Content-Type", "application/json").status)
-	require.Equal(t, 7.0, instantValue(t, base, `orders_placed_total{host_name="a", os_type=""} * on(job, instance) target_info{os_type="linux"}`))
+	awaitValue(t, base, `orders_placed_total{host_name="a", os_type=""} * on(job, instance) target_info{os_type="linux"}`, 7)
+}
+
+// awaitValue waits for a complete answer, which must have the one value.
+func awaitValue(t *testing.T, base, expr string, want float64) {
+	var a answer
+	eventually(t, func(t *assert.CollectT) {
+		a = call("GET", base+"/api/v1/query?partial_response=false&query="+url.QueryEscape(expr), "")
+		require.Equal(t, http.StatusOK, a.status, a.body)
+	})
+	result := decode[struct {
+		Data struct{ Result []struct{ Value [2]any } }
+	}](t, a).Data.Result
+	require.Len(t, result, 1, expr)
+	require.Equal(t, fmt.Sprint(want), result[0].Value[1], expr)
 }

@@ -194,7 +194,7 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		c.readInRound = 0
 	}
 	// A write's headers that had arrived before the round were in what it has dealt with by now.
-	if c.readInRound > largestTLSWriteHeader {
+	if c.readInRound > largestTLSWriteHeader+c.listener.queuedBytes {
 		c.cleared.Store(round)
 	}
 	// Even reading the headers can let the sender go on, and the kernel then forgets how long the request has waited.

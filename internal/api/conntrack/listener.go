@@ -18,7 +18,7 @@
 //     and finds none, or has read more than a write's headers take, or its request is marked as seen.
 //   - CatchUp waits for the node alone. No client can prolong it, by sending slowly, without pause, or without reading
 //     its answers.
-//   - A connection carries one request at a time. The server must not speak HTTP/2.
+//   - A connection has one unseen request at a time. http2.go sees to that for HTTP/2.
 package conntrack
 
 import (
@@ -71,6 +71,8 @@ type Listener struct {
 	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
 	open, identified, charged atomic.Int64
 
+	// queuedBytes is how much of other requests a connection may have before the headers of one.
+	queuedBytes int
 	// secure says that the connections use TLS.
 	secure atomic.Bool
 	turns  *turns

@@ -15,16 +15,7 @@ func ConfigureServer(server *http.Server) {
 	server.DisableGeneralOptionsHandler = true
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		c := unwrap(accepted)
-		c.secure = accepted != net.Conn(c)
-		c.handshaking.Store(c.secure)
-		c.listener.secure.Store(c.secure)
-		c.awaitRequest()
-		if c.secure && !c.listener.admitHandshake(c) {
-			_ = c.Close()
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		c.cancel.Store(&cancel)
-		return context.WithValue(ctx, key{}, c)
+		return c.begin(ctx, accepted != net.Conn(c))
 	}
 	notify := server.ConnState
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
@@ -50,6 +41,20 @@ func ConfigureServer(server *http.Server) {
 		c.cleared.Store(c.listener.round.Load())
 		c.seen.Store(false)
 	})
+}
+
+// begin returns the context of a new connection.
+func (c *conn) begin(ctx context.Context, secure bool) context.Context {
+	c.secure = secure
+	c.handshaking.Store(c.secure)
+	c.listener.secure.Store(c.secure)
+	c.awaitRequest()
+	if c.secure && !c.listener.admitHandshake(c) {
+		_ = c.Close()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	c.cancel.Store(&cancel)
+	return context.WithValue(ctx, key{}, c)
 }
 
 func unwrap(accepted net.Conn) *conn {
@@ -91,7 +96,7 @@ func CloseAfterAnswer(w http.ResponseWriter, r *http.Request) {
 // as the tenant's until another tenant uses it. Call it before writing the answer.
 func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 	c, ok := r.Context().Value(key{}).(*conn)
-	if !ok || c.tenant == tenant {
+	if !ok || (c.isMultiplexed() && sharesConn(r.Context())) || c.tenant == tenant {
 		return
 	}
 	c.listener.mu.Lock()
@@ -119,7 +124,9 @@ func ChargeBody(ctx context.Context) {
 // because the heartbeat sender now knows of it. A handler must call it before it waits for anything. The one exception
 // is the lookup of a token that this cluster signed, which takes a second at most.
 func MarkSeen(ctx context.Context) {
-	if c, ok := ctx.Value(key{}).(*conn); ok {
+	if c, ok := ctx.Value(key{}).(*conn); ok && c.isMultiplexed() {
+		ctx.Value(streamKey{}).(*stream).markSeen()
+	} else if ok {
 		c.seen.Store(true)
 	}
 }

@@ -8,17 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/grpc/codes"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
-)
-
-// The codes of google.rpc.Status that OTLP's failures carry.
-const (
-	invalidArgument = 3
-	unavailable     = 14
 )
 
 // otlp answers a request with bad points with 400, not with a partial success, because 2xx says that all is stored.
@@ -38,6 +32,10 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 	written, err := h.accept(r, tenant, decoder, decode.Identity)
 	if err != nil {
 		err = withinExportTimeout(err, time.Since(began))
+		if _, isGRPC := r.Body.(*grpcMessage); isGRPC {
+			fail(w, r, err)
+			return
+		}
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
 		return
 	}
@@ -66,19 +64,17 @@ func (o otlpReply) success(w http.ResponseWriter, warning string) {
 		o.send(w, http.StatusOK, object{}, nil)
 		return
 	}
-	partial := protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), warning)
-	encoded := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partial)
+	encoded := appendField(nil, 1, appendField(nil, 2, []byte(warning)))
 	o.send(w, http.StatusOK, object{"partialSuccess": object{"errorMessage": warning}}, encoded)
 }
 
 // failure answers with a google.rpc.Status.
 func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {
-	code := uint64(invalidArgument)
+	code := codes.InvalidArgument
 	if status == http.StatusServiceUnavailable {
-		code = unavailable
+		code = codes.Unavailable
 	}
-	encoded := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), code)
-	o.send(w, status, object{"code": code, "message": message}, protowire.AppendString(protowire.AppendTag(encoded, 2, protowire.BytesType), message))
+	o.send(w, status, object{"code": code, "message": message}, encodeStatus(code, message))
 }
 
 func (o otlpReply) send(w http.ResponseWriter, status int, asJSON object, asProtobuf []byte) {

@@ -119,8 +119,13 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	if err != nil {
 		return intake.Written{}, err
 	}
+	var readPrefix func() (int64, decode.Encoding, error)
+	if message, isGRPC := r.Body.(*grpcMessage); isGRPC {
+		readPrefix = message.readPrefix
+	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
+		ReadPrefix: readPrefix,
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 		MayDrop: mayDrop(r),
@@ -150,7 +155,7 @@ func AddressingOf(r *http.Request) heartbeat.Addressing {
 	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
 	return heartbeat.Addressing{
 		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
-		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "",
+		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "", GRPCPort: grpcPort(r),
 	}
 }
 
