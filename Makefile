@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises lint docs proto tools with-faults raced clean
+.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises check-agents lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -76,18 +76,27 @@ SEED ?= 1
 check-promises: build
 	test/promises/check.py --seed $(SEED) $(STORIES)
 
+## check-agents: real agents write while nodes are killed. It needs HAProxy and Python, and is not part of CI, since it downloads much.
+TELEGRAF_PLUGINS := inputs.statsd,inputs.socket_listener,inputs.system,parsers.graphite,processors.override,outputs.influxdb_v2
+check-agents: with-faults
+	cd tools/agents && go vet -tags zlib,zstd ./... && go build -tags zlib,zstd -o ../../bin/agents/ ./...
+	GOBIN=$(CURDIR)/bin/agents go install -tags custom,$(TELEGRAF_PLUGINS) github.com/influxdata/telegraf/cmd/telegraf@v1.38.4
+	python3 -m venv bin/agents/python
+	bin/agents/python/bin/pip install --quiet -r tools/agents/requirements.txt
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags agents -timeout 20m -v ./test/agents
+
 ## lint: formatting, types, go vet, staticcheck and ruff, which needs pip.
 RUFF_VERSION := 0.17.9
 RUFF := bin/ruff-$(RUFF_VERSION)/bin/ruff
 lint: tools $(NODE_MODULES) $(RUFF)
 	$(RUFF) check --no-cache
 	cd web && npm run --silent lint
-	@unformatted=$$(gofmt -l cmd internal lab test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l cmd internal lab test tools); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
-	go vet -tags faults,e2e,slow ./...
+	go vet -tags faults,e2e,slow,agents ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 	bin/staticcheck ./...
-	bin/staticcheck -tags faults,e2e,slow ./...
+	bin/staticcheck -tags faults,e2e,slow,agents ./...
 
 ## docs: regenerates the known issues and the journal's lists from its pages.
 docs:

@@ -48,6 +48,8 @@ type Request struct {
 	Addressing heartbeat.Addressing
 	// MayDrop is as in model.SourceMayDrop.
 	MayDrop bool
+	// Pace is what the sender needs of its tenant's settings.
+	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
@@ -128,6 +130,7 @@ type Intake struct {
 
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
+	allowFor     func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 }
 
 // A request is a Request that is being served.
@@ -199,7 +202,7 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
 	}
-	if err := r.readPrefix(); err != nil {
+	if err := in.prepare(ctx, r); err != nil {
 		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)

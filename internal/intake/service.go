@@ -62,6 +62,8 @@ type Config struct {
 	Catalog Catalog
 	// NoteRejected, if set, must succeed before a sender is told to drop new series.
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
+	// AllowFor is catalog.Catalog.AllowFor.
+	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
 	Containment Containment
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
@@ -112,6 +114,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
 		containment:  s.cfg.Containment,
 		noteRejected: s.cfg.NoteRejected,
+		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}
 }

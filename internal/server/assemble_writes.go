@@ -18,6 +18,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
+		AllowFor:    n.catalog.AllowFor,
 		Containment: containment,
 	})
 	n.tasks = append(n.tasks, service.Run)
@@ -36,5 +37,6 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)
+	n.routes = append(n.routes, writeapi.DatadogHandshake()...)
 	return service.Writer()
 }

@@ -234,7 +234,10 @@ func credential(r *http.Request) string {
 	if strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token") {
 		return strings.TrimSpace(token)
 	}
-	// Those of InfluxDB 1 may put the password in the URL. No route but theirs takes it there, since proxies log URLs.
+	if strings.HasPrefix(r.URL.Path, "/datadog/") {
+		return cmp.Or(r.Header.Get("Dd-Api-Key"), r.URL.Query().Get("api_key"))
+	}
+	// Those of InfluxDB 1 may put the password in the URL too. No other route takes it there, since proxies log URLs.
 	if r.URL.Path == "/write" || r.URL.Path == "/query" {
 		return r.URL.Query().Get("p")
 	}

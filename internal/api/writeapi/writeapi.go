@@ -54,6 +54,9 @@ func Routes(in Intake) []rest.Route {
 		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
 		{Pattern: "POST /v1/metrics", Scope: rest.Write, Serve: h.otlp},
 		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx2},
+		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON1, decode.DatadogJSON1)},
+		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON2, decode.DatadogSeries)},
+		{Pattern: "POST /datadog/api/beta/sketches", Scope: rest.Write, Serve: h.datadog(decode.DatadogSketches, decode.DatadogSketches)},
 
 		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.
 		{Pattern: "POST /api/v1/push", Scope: rest.Write, Serve: h.remoteWrite},
@@ -125,7 +128,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
-		ReadPrefix: readPrefix,
+		ReadPrefix: readPrefix, Pace: paceOf(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 		MayDrop: mayDrop(r),
@@ -138,10 +141,10 @@ var keepers = []string{
 	"collector", "otelcol", "alloy", "prometheus", "telegraf", "vmagent", "(linux/", "(windows/", "(darwin/",
 }
 
-// mayDrop reports whether the sender may be an OpenTelemetry SDK. A gap in any other's series is real, and must page.
+// mayDrop reports whether the sender may be a library without a queue. A gap in any other's series is real, and must page.
 func mayDrop(r *http.Request) bool {
 	if !strings.HasSuffix(r.URL.Path, "/v1/metrics") {
-		return false
+		return isDatadogLibrary(r)
 	}
 	agent := strings.ToLower(r.UserAgent())
 	if agent == "" { // An SDK names itself.

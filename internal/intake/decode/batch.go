@@ -1,5 +1,5 @@
-// Package decode decodes the request formats that agents write in: remote write 1.0 and 2.0, OTLP and InfluxDB's line
-// protocol.
+// Package decode decodes the request formats that agents write in: remote write 1.0 and 2.0, OTLP, InfluxDB's line
+// protocol, and Datadog's series and sketches.
 //
 // A [Decoder] knows one format and nothing else. It passes each series' labels and points to a [Builder], which sorts
 // the labels, applies the [Rules], keeps what is valid and remembers the first error. So every format is validated

@@ -65,7 +65,7 @@ func ParseEncoding(header string, usual Encoding) (Encoding, error) {
 		return Snappy, nil
 	case "gzip", "x-gzip":
 		return Gzip, nil
-	case "zstd":
+	case "zstd", "zstd1": // Datadog's clients say zstd1.
 		return Zstd, nil
 	case "deflate", "zlib":
 		return Zlib, nil

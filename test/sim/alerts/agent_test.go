@@ -34,6 +34,8 @@ type agent struct {
 	besideBalancer bool
 	// source is its X-Tidemark-Source, if it has one of its own.
 	source string
+	// breaker, unless nil, takes the place of each batch's own backoff.
+	breaker *breaker
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration
@@ -185,6 +187,9 @@ func (a *agent) send() {
 }
 
 func (b *batch) try() {
+	if b.breaker != nil && !b.breaker.admits(b) {
+		return
+	}
 	w := b.w
 	r := &request{batch: b}
 	l := b.address()
@@ -205,6 +210,9 @@ func (b *batch) try() {
 }
 
 func (r *request) succeed() {
+	if r.breaker != nil {
+		r.breaker.note(r.batch, false)
+	}
 	r.over, r.open = true, slices.DeleteFunc(r.open, func(b *batch) bool { return b == r.batch })
 	w := r.w
 	w.count("delivered_out_of_order", len(r.open) > 0 && r.open[0].first < r.first)
@@ -230,6 +238,10 @@ func (r *request) fail(why string) {
 		return
 	}
 	r.over, r.backoff = true, min(max(2*r.backoff, r.minBackoff), r.maxBackoff)
+	if r.breaker != nil {
+		r.breaker.note(r.batch, true)
+		return
+	}
 	r.w.Tell("%s fails to send %v (%s), and waits %v", r.host, r.w.when(r.points[0].T), why, r.backoff)
 	r.w.After(r.backoff, r.try)
 }

@@ -1,0 +1,73 @@
+package writeapi
+
+import (
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// datadog serves one of Datadog's endpoints, given its decoders for JSON and for any other content.
+func (h handlers) datadog(ofJSON, ofOther decode.Decoder) func(http.ResponseWriter, *http.Request, string) {
+	return func(w http.ResponseWriter, r *http.Request, tenant string) {
+		decoder := ofOther
+		if strings.Contains(r.Header.Get("Content-Type"), "json") {
+			decoder = ofJSON
+		}
+		written, err := h.accept(r, tenant, decoder, decode.Identity)
+		if err != nil {
+			status := prepareFailure(w, r, err)
+			if status == http.StatusUnsupportedMediaType {
+				status = http.StatusBadRequest // The Agent would send it again for ever.
+			}
+			rest.JSON(w, status, object{"errors": []string{explain(err)}})
+			return
+		}
+		answer := object{"status": "ok"}
+		if strings.Contains(r.URL.Path, "/v2/") { // A client of version 1 takes even an empty list for a failure.
+			answer = object{"errors": []string{}}
+		}
+		if written.Warning != "" {
+			answer["warnings"] = []string{written.Warning}
+		}
+		rest.JSON(w, http.StatusAccepted, answer)
+	}
+}
+
+func isDatadog(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/datadog/") }
+
+// paceOf returns what a sender needs of its tenant's settings, if that is more than the defaults give.
+func paceOf(r *http.Request) tenant.Pace {
+	if isDatadog(r) && (r.Header.Get("Dd-Agent-Version") != "" || strings.HasPrefix(r.UserAgent(), "datadog-agent/")) {
+		return tenant.DatadogPace()
+	}
+	return tenant.Pace{}
+}
+
+// isDatadogLibrary reports whether the sender is one of Datadog's API clients, which drop what they cannot send at once.
+func isDatadogLibrary(r *http.Request) bool {
+	return isDatadog(r) && (strings.HasPrefix(r.UserAgent(), "datadog-api-client") || strings.HasPrefix(r.UserAgent(), "datadogpy"))
+}
+
+// DatadogHandshake returns the endpoints at which Datadog's Agent checks its key, and sends what is no metric. They
+// store nothing. The Agent retries a 404, and such requests would push its metrics out of its queue.
+func DatadogHandshake() []rest.Route {
+	validate := func(w http.ResponseWriter, _ *http.Request, _ string) {
+		rest.JSON(w, http.StatusOK, object{"valid": true})
+	}
+	routes := []rest.Route{{Pattern: "GET /datadog/api/v1/validate", Scope: rest.Write, Serve: validate}}
+	for _, path := range []string{"api/v1/check_run", "api/v1/metadata", "api/v2/host_metadata", "intake/"} {
+		routes = append(routes, rest.Route{Pattern: "POST /datadog/" + path, Scope: rest.Write, Serve: discard})
+	}
+	return routes
+}
+
+func discard(w http.ResponseWriter, r *http.Request, _ string) {
+	conntrack.MarkSeen(r.Context())
+	_, _ = io.CopyN(io.Discard, r.Body, decode.MaxBodyBytes) // Nothing depends on it.
+	rest.JSON(w, http.StatusAccepted, object{"status": "ok"})
+}

@@ -1,0 +1,39 @@
+package heartbeat
+
+import (
+	"net"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// Most senders repeat the request that has failed, so each failure renews the hold on their oldest points. Datadog's
+// Agent tries its newest request instead. The older ones wait unseen, and their holds would run out.
+
+// NewestFirst reports that the request's sender is of that kind.
+func (r Request) NewestFirst() {
+	if r.sender == nil {
+		return
+	}
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.newestFirst = true
+}
+
+// queue returns an unread request that stands for all that waits in f's sender. It is the same at each of the sender's
+// failures, so the partitions take each for a retry of the first. No stored request passes for it.
+func (f *activeRequest) queue() *activeRequest {
+	return &activeRequest{
+		terms: f.terms, partitions: f.partitions, sender: f.sender, identity: f.identity, arrived: f.arrived,
+		upload: watermark.Upload{Key: hostKey(f.sender), Length: 1, Prefix: 1},
+	}
+}
+
+// hostKey leaves out the port, since a retry comes from another.
+func hostKey(address string) uint64 {
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		address = host
+	}
+	return xxh3.HashString(address)
+}
