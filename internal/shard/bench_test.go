@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
@@ -26,6 +27,8 @@ var (
 	benchScale   = flag.Float64("scale", 1.0/16, "the part of the stand-in that BenchmarkNode's cluster takes; at 1 the node has 2.5 million series")
 	benchTenants = flag.Int("tenants", 0, "how many tenants share it, if not the stand-in's number")
 	benchHistory = flag.Duration("history", 70*time.Minute, "how long the node has run")
+
+	benchIrregular = flag.Bool("irregular", false, "give BenchmarkNode the irregular fleet, whose relays split and shuffle scrapes")
 )
 
 const (
@@ -59,7 +62,8 @@ type nodeHost struct {
 	*fleet.Host
 	generation int64
 	ids        [fleet.SeriesPerHost]model.SeriesID
-	slots      []uint8 // those of this node, by partition
+	requests   [fleet.SeriesPerHost]uint16 // is the same for the slots that are sent together
+	slots      []uint8                     // those of this node, by request
 }
 
 func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.FS) *node {
@@ -116,9 +120,30 @@ func (n *node) eachShard(f func(p int, sh *nodeShard)) {
 	inParallel((len(n.shards)+1)/2, func(i int) { f(2*i, n.shards[2*i]) })
 }
 
-func (n *node) route(h *nodeHost, slot uint8) model.Partition {
-	layout := n.layouts[h.Tenant.Index]
-	return layout[h.ids[slot].Hi%uint64(len(layout))]
+// route spreads a target over two of its tenant's partitions, as tenant.Layout does.
+func (n *node) route(t *fleet.Tenant, id model.SeriesID) model.Partition {
+	layout := n.layouts[t.Index]
+	return layout[(int(id.TargetHash())*len(layout)>>16+int(id.Hi>>32%2))%len(layout)]
+}
+
+// queueOf stands for the relays of an irregular fleet: a quarter of its hosts have their series dealt out to as many as
+// eight queues.
+func (h *nodeHost) queueOf(slot uint8) int {
+	if !*benchIrregular || h.Index%4 != 0 {
+		return 0
+	}
+	return int(slot) % (1 + h.Index/4%8)
+}
+
+// arrange puts a host's slots in the order in which they are sent. Another quarter of an irregular fleet shuffles them.
+func (n *node) arrange(h *nodeHost, isNew bool) {
+	shuffles := *benchIrregular && h.Index%4 == 1
+	if shuffles {
+		rand.Shuffle(len(h.slots), func(i, j int) { h.slots[i], h.slots[j] = h.slots[j], h.slots[i] })
+	}
+	if shuffles || isNew {
+		slices.SortStableFunc(h.slots, func(a, b uint8) int { return int(h.requests[a]) - int(h.requests[b]) })
+	}
 }
 
 // A request is the part of one scrape that goes to one partition.
@@ -137,23 +162,25 @@ func (n *node) scrape(hosts []nodeHost, send func(request)) {
 		h := &hosts[i]
 		for s := range h.Scrapes(n.now.Load(), n.now.Load()+scrapeInterval) {
 			var all [fleet.SeriesPerHost]model.Labels
-			if s.Generation() != h.generation {
+			isNew := s.Generation() != h.generation
+			if isNew {
 				h.generation, h.slots = s.Generation(), h.slots[:0]
 				for slot := range uint8(fleet.SeriesPerHost) {
 					all[slot] = model.FromPrometheus(s.Series(fleet.Slot(slot)))
 					h.ids[slot] = idOf(h.Tenant.ID, all[slot])
-					if n.route(h, slot)%2 == 0 {
+					if p := n.route(h.Tenant, h.ids[slot]); p%2 == 0 {
+						h.requests[slot] = uint16(int(p)*8 + h.queueOf(slot))
 						h.slots = append(h.slots, slot)
 					}
 				}
-				slices.SortStableFunc(h.slots, func(a, b uint8) int { return int(n.route(h, a)) - int(n.route(h, b)) })
 			}
+			n.arrange(h, isNew)
 			s.Values(&values)
 			for j, slot := range h.slots {
 				points[j] = model.Point{T: s.T, V: values[slot]}
 				batch = append(batch, model.Series{ID: h.ids[slot], Labels: all[slot], Points: points[j : j+1]})
-				if p := n.route(h, slot); j+1 == len(h.slots) || n.route(h, h.slots[j+1]) != p {
-					send(request{n.shards[p], h.Tenant.ID, batch})
+				if j+1 == len(h.slots) || h.requests[h.slots[j+1]] != h.requests[slot] {
+					send(request{n.shards[n.route(h.Tenant, h.ids[slot])], h.Tenant.ID, batch})
 					batch = batch[:0]
 				}
 			}
@@ -229,8 +256,10 @@ func residentBytes() float64 {
 func BenchmarkNode(b *testing.B) {
 	world := fleet.StandIn(*benchScale)
 	world.Tenants = max(world.Tenants, *benchTenants)
+	world.Irregular = *benchIrregular
 	n := newNode(b, Config{}, fleet.New(world), int(512**benchScale), unsynced{vfs.OS(b.TempDir())})
 	empty := residentBytes()
+	creating := n.create()
 	n.run(*benchHistory)
 	b.Run("queries", n.benchmarkQueries)
 	b.Run("size", func(b *testing.B) {
@@ -242,6 +271,8 @@ func BenchmarkNode(b *testing.B) {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
 		b.ReportMetric(float64(st.PointBytes+st.LabelBytes+st.BlockBytes)/float64(st.DiskPoints), "disk-B/point")
+		b.ReportMetric(float64(st.BlockBytes)/float64(max(1, n.sealedPoints())), "block-B/point")
+		b.ReportMetric(creating, "create-cpu-ns/series")
 		b.ReportMetric(n.snapshotting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
 		b.ReportMetric(n.compacting/float64(st.DiskPoints), "leader-cpu-ns/point")
 	})
@@ -249,30 +280,82 @@ func BenchmarkNode(b *testing.B) {
 	b.Run("restart", n.benchmarkRestart)
 }
 
-func (n *node) benchmarkAppend(b *testing.B) {
-	points, cpu := 0, 0.0
-	for b.Loop() {
-		b.StopTimer()
-		var requests []request
-		n.scrape(n.hosts, func(r request) {
-			r.batch = slices.Clone(r.batch)
-			for i := range r.batch {
-				r.batch[i].Points = slices.Clone(r.batch[i].Points)
+func (n *node) sealedPoints() (points uint64) {
+	for p := 0; p < len(n.shards); p += 2 {
+		for _, b := range n.shards[p].served.Blocks {
+			for _, share := range b.Tenants {
+				points += share.Points
 			}
-			requests, points = append(requests, r), points+len(r.batch)
-		})
-		runtime.GC()
-		b.StartTimer()
-		began := cpuTime()
-		for _, r := range requests {
-			n.append(r)
 		}
-		cpu += cpuTime() - began
-		b.StopTimer()
-		n.endRound()
-		b.StartTimer()
 	}
-	b.ReportMetric(cpu/float64(points), "cpu-ns/point")
+	return points
+}
+
+// benchmarkAppend takes encoded batches through the leader's lookup, and then applies them. Each step has a whole round of
+// scrapes to itself, so that it finds the caches as cold as a follower does.
+func (n *node) benchmarkAppend(b *testing.B) {
+	type encoded struct {
+		to   *nodeShard
+		data []byte
+	}
+	var decoded batch.Batch
+	var serials []uint64
+	var byID, bySerial []byte
+	var points int
+	var identifying, applying float64
+	for b.Loop() {
+		var requests []encoded
+		byID, bySerial = byID[:0], bySerial[:0]
+		n.scrape(n.hosts, func(r request) {
+			from := len(byID)
+			byID = batch.Append(byID, r.tenant, 8, 0, r.batch)
+			requests, points = append(requests, encoded{r.to, byID[from:]}), points+len(r.batch)
+		})
+		bySerial = slices.Grow(bySerial, len(byID))
+		runtime.GC()
+		began := cpuTime()
+		for i, r := range requests {
+			_ = decoded.Decode(r.data)
+			var unknown []int
+			serials, unknown = r.to.Identify(decoded.Tenant, decoded.Series, serials[:0])
+			if from := len(bySerial); decoded.Labelled+len(unknown) == 0 {
+				bySerial = decoded.AppendBySerial(bySerial, serials)
+				requests[i].data = bySerial[from:]
+			}
+		}
+		identified := cpuTime()
+		for _, r := range requests {
+			_ = decoded.Decode(r.data)
+			from := Origin{Via: 1, At: n.now.Load(), Lasting: true}
+			if unknown, _ := r.to.AppendBySerial(decoded.Tenant, from, decoded.Series, decoded.Serials); unknown != nil {
+				b.Fatal("a shard forgot an active series")
+			}
+		}
+		identifying, applying = identifying+identified-began, applying+cpuTime()-identified
+		n.endRound()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(identifying/float64(points), "identify-cpu-ns/point")
+	b.ReportMetric(applying/float64(points), "apply-cpu-ns/point")
+}
+
+// create writes the first scrape of every host, and returns the CPU nanoseconds that a series took.
+func (n *node) create() float64 {
+	defer n.endRound()
+	var requests []request
+	n.scrape(n.hosts, func(r request) {
+		r.batch = slices.Clone(r.batch)
+		for i := range r.batch {
+			r.batch[i].Points = slices.Clone(r.batch[i].Points)
+		}
+		requests = append(requests, r)
+	})
+	runtime.GC()
+	began := cpuTime()
+	for _, r := range requests {
+		n.append(r)
+	}
+	return (cpuTime() - began) / float64(n.store.Stats().Series)
 }
 
 func (n *node) benchmarkRestart(b *testing.B) {

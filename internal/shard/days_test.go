@@ -54,7 +54,7 @@ func (n *node) requireHistory(t *testing.T, h *fleet.Host) {
 	for s := range h.Scrapes(max(sel.MinT, start), sel.MaxT+1) {
 		slot := fleet.Slots("node_load1")[0]
 		l := model.FromPrometheus(s.Series(slot))
-		if layout := n.layouts[h.Tenant.Index]; layout[idOf(h.Tenant.ID, l).Hi%uint64(len(layout))]%2 == 1 {
+		if n.route(h.Tenant, idOf(h.Tenant.ID, l))%2 == 1 {
 			continue
 		}
 		if want[l.String()] == nil {
