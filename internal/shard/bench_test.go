@@ -342,20 +342,24 @@ func (n *node) benchmarkAppend(b *testing.B) {
 // create writes the first scrape of every host, and returns the CPU nanoseconds that a series took.
 func (n *node) create() float64 {
 	defer n.endRound()
-	var requests []request
-	n.scrape(n.hosts, func(r request) {
-		r.batch = slices.Clone(r.batch)
-		for i := range r.batch {
-			r.batch[i].Points = slices.Clone(r.batch[i].Points)
+	var cpu float64
+	for hosts := range slices.Chunk(n.hosts, 256) {
+		var requests []request
+		n.scrape(hosts, func(r request) {
+			r.batch = slices.Clone(r.batch)
+			for i := range r.batch {
+				r.batch[i].Points = slices.Clone(r.batch[i].Points)
+			}
+			requests = append(requests, r)
+		})
+		runtime.GC()
+		began := cpuTime()
+		for _, r := range requests {
+			n.append(r)
 		}
-		requests = append(requests, r)
-	})
-	runtime.GC()
-	began := cpuTime()
-	for _, r := range requests {
-		n.append(r)
+		cpu += cpuTime() - began
 	}
-	return (cpuTime() - began) / float64(n.store.Stats().Series)
+	return cpu / float64(n.store.Stats().Series)
 }
 
 func (n *node) benchmarkRestart(b *testing.B) {

@@ -20,12 +20,11 @@ import (
 // compare them, since it must not wait for the disk. But nearly every point is newer than all that its series has, and
 // so meets none. Append names the series for which it cannot be sure of that, and the leader reads just those back.
 
-// mayOverlap reports whether a point of s may have the time of another, before s is appended to a slot.
-func (sh *Shard) mayOverlap(t *tenant, slot uint32, s *model.Series) bool {
+// mayOverlap reports whether a point of s may have the time of another, given a time that none of its earlier points is after.
+func mayOverlap(s *model.Series, newest int64) bool {
 	if len(s.Points) > 0 && len(s.Histograms) > 0 {
 		return true
 	}
-	newest := max(sh.table.Newest(slot), t.forgottenMaxT, sh.evictedMaxT.Load())
 	for _, p := range s.Points {
 		if p.T <= newest {
 			return true

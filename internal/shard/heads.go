@@ -38,9 +38,9 @@ func (c *snapshot) writeChunkFiles(captured []*capturedSeries, heads []*periodHe
 				prefetchStreams(heads, captured[i:min(i+PrefetchBatch, len(captured))])
 			}
 			c.writingFor = c.tenants[m.Tenant].name
-			stream = heads[0].Stream(stream[:0], m.slot)
-			for _, g := range heads[1:] {
-				stream = g.Stream(head.Restart(stream), m.slot)
+			stream = stream[:0]
+			for _, g := range heads {
+				stream = g.Stream(stream, m.slot)
 			}
 			s := streamToWrite{chunkfile.KeyOf(m.Tenant, m.Key), head.NewDecoder(stream)}
 			s.writeWhileInOrder(w, &points)
@@ -103,8 +103,8 @@ func prefetchStreams(heads []*periodHead, series []*capturedSeries) {
 func (r *reader) decodeHeads(ctx context.Context) error {
 	// The streams are accounted for unless they are too short to matter. A histogram is copied out of them.
 	const shortStreams = 16 << 10
-	if len(r.streams) > shortStreams {
-		if err := r.meter.Add(head.Count(r.streams), 2*len(r.streams)); err != nil {
+	if points := head.Count(r.streams); max(points, len(r.streams)) > shortStreams {
+		if err := r.meter.Add(points, 2*len(r.streams)); err != nil {
 			return err
 		}
 	}

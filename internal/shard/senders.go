@@ -28,7 +28,7 @@ type Origin struct {
 }
 
 // noteOn updates what a series' record says of its sender, given a write with points from minT to maxT.
-func (from Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT int64) {
+func (from *Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT int64) {
 	at := seconds(from.At)
 	switch {
 	case minT > maxT: // It has no points.

@@ -96,7 +96,9 @@ func TestOnlyPointsThatASnapshotWouldFreeForLongAreUnsaved(t *testing.T) {
 	write(sh, "a", "up", 0, 100, start)
 	require.Zero(t, sh.Unsaved())
 	for i := range int64(500) {
-		write(sh, "a", "up", 0, 100, start+i*i)
+		for id := range 100 { // Each change takes a byte.
+			sh.Append("a", Origin{At: start}, []model.Series{point("a", start+1+i, float64(i), "__name__", "up", "id", fmt.Sprint(id))})
+		}
 	}
 	require.InEpsilon(t, 100*500, sh.Unsaved(), 0.5)
 	sh.Capture()

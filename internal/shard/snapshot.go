@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +24,12 @@ type snapshot struct {
 	clock   int64
 	serial  uint64
 	tenants []tenant
-	series  []capturedSeries
-	heads   []*periodHead
-	period  period
-	logged  *block.List
+	// frozen is the series table, until it has been copied to series, in order of tenant and then of serial number.
+	frozen *seriestable.Frozen
+	series []capturedSeries
+	heads  []*periodHead
+	period period
+	logged *block.List
 	lineage
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
 	served     *history
@@ -48,7 +49,7 @@ type capturedSeries struct {
 	evicting bool // it goes to an index file in this snapshot
 }
 
-// Capture begins a snapshot: it starts a new head and copies the series table. The
+// Capture begins a snapshot: it starts a new head and freezes the series table. The
 // function that it returns does the rest, beside further appends, and gives the
 // state to Open with and the files that go with it. If it fails it may be called again,
 // until the next Capture.
@@ -63,6 +64,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	c.served = sh.acquire(sh.served.List)
 	superseded := sh.captured
 	sh.captured = c.served
+	c.frozen = sh.table.Freeze()
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
 		sh.newHead()
@@ -80,10 +82,6 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	for i, t := range sh.tenantsByNumber {
 		c.tenants[i] = *t
 	}
-	c.series = make([]capturedSeries, 0, sh.table.Len())
-	for slot, rec := range sh.table.All() {
-		c.series = append(c.series, capturedSeries{Record: *rec, slot: slot})
-	}
 	return c.write
 }
 
@@ -96,6 +94,7 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 		return nil, nil, errors.New("a later snapshot has been written")
 	}
 	sh.lastWritten = c.number
+	c.copySeries()
 	if !c.begin() {
 		return nil, nil, notOpen(sh.partition)
 	}
@@ -121,13 +120,46 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 	return state, names, nil
 }
 
+// copySeries fills c.series, unless an earlier attempt has. It leaves out the series that another write has evicted since
+// the capture.
+func (c *snapshot) copySeries() {
+	sh, frozen := c.sh, c.frozen
+	if frozen == nil {
+		return
+	}
+	each := func(visit func(slot uint32, rec *seriestable.Record)) {
+		for walk := frozen.Walk(); walk.More(); {
+			sh.reading(func() {
+				walk.Step(recordsPerLock, func(slot uint32, rec *seriestable.Record) {
+					if !rec.Forgotten || sh.table.HasKey(slot, rec.Key) {
+						visit(slot, rec)
+					}
+				})
+			})
+		}
+	}
+	next := make([]int, len(c.tenants)+1)
+	each(func(_ uint32, rec *seriestable.Record) { next[rec.Tenant+1]++ })
+	for t := range c.tenants {
+		next[t+1] += next[t]
+	}
+	c.series = make([]capturedSeries, next[len(c.tenants)])
+	each(func(slot uint32, rec *seriestable.Record) {
+		c.series[next[rec.Tenant]] = capturedSeries{Record: *rec, slot: slot}
+		next[rec.Tenant]++
+	})
+	c.frozen = nil
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	frozen.Thaw()
+}
+
 // begin leaves out whatever another write has dealt with since the capture.
 func (c *snapshot) begin() bool {
 	sh := c.sh
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	c.heads = slices.DeleteFunc(c.heads, func(g *periodHead) bool { return !slices.Contains(sh.heads, g) })
-	c.series = slices.DeleteFunc(c.series, func(m capturedSeries) bool { return m.Forgotten && !sh.table.HasKey(m.slot, m.Key) })
 	for kind, list := range sh.files {
 		c.next[kind] = slices.Clone(list)
 	}
@@ -147,7 +179,6 @@ func (c *snapshot) guard(ctx context.Context, kind string, do func(context.Conte
 }
 
 func (c *snapshot) writeFiles(ctx context.Context) error {
-	c.sortBySerial()
 	c.dropSealedFiles()
 	c.chooseEvictions()
 	if err := c.writeLabels(); err != nil {
@@ -199,29 +230,6 @@ func (c *snapshot) keepBlocks() (names []string, err error) {
 		}
 	}
 	return names, nil
-}
-
-// sortBySerial orders the captured series by tenant and then by serial number. It deals them out to their tenants
-// first, since slots are mostly given in the order of serial numbers, and little is then left to sort.
-func (c *snapshot) sortBySerial() {
-	next := make([]int, len(c.tenants)+1)
-	for i := range c.series {
-		next[c.series[i].Tenant+1]++
-	}
-	for t := range c.tenants {
-		next[t+1] += next[t]
-	}
-	sorted := make([]capturedSeries, len(c.series))
-	for _, s := range c.series {
-		sorted[next[s.Tenant]] = s
-		next[s.Tenant]++
-	}
-	start := 0
-	for _, end := range next[:len(c.tenants)] {
-		slices.SortFunc(sorted[start:end], func(a, b capturedSeries) int { return cmp.Compare(a.Key.Serial(), b.Key.Serial()) })
-		start = end
-	}
-	c.series = sorted
 }
 
 // byKey returns the captured series in the order of chunk files and index files.

@@ -13,7 +13,7 @@
 // If it is written again it becomes a new incarnation, with a new key. Keys and tenants'
 // numbers follow from the log, so they mean the same in every replica's files and in blocks.
 //
-// Writes are in shard.go. A read finds the matching incarnations (find.go), groups them into
+// Writes are in append.go. A read finds the matching incarnations (find.go), groups them into
 // series (select.go), and gathers each series' points from blocks, files and heads (read.go).
 // A snapshot (snapshot.go) writes a chunk file, a label file (labelfile.go), an index file of
 // the series that it evicts (evict.go) and its state (state.go). The log is cut into periods

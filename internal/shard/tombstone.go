@@ -212,7 +212,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 	}
 	sh.deleted.Store(new(append(slices.Clip(sh.tombstones()), stone)))
 	sh.cut(d.ID + uint64(t.number))
-	for _, rec := range sh.table.All() {
+	for slot, rec := range sh.table.All() {
 		if rec.Tenant != t.number || !stone.spans(rec.Lifetime) || !matches(rec.Key) {
 			continue
 		}
@@ -220,6 +220,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 			t.known--
 		}
 		// No search finds a series without a lifetime, and the next snapshot evicts one that was never written.
+		rec = sh.table.Edit(slot)
 		rec.Forgotten = true
 		rec.Lifetime = seriestable.EmptyLifetime()
 		rec.At = 0

@@ -6,7 +6,7 @@ import "github.com/harborlight/tidemark/internal/shard/seriestable"
 func (sh *Shard) ForgetRoaming() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	for _, rec := range sh.table.All() {
-		rec.Habits = seriestable.NewHabits(rec.Habits.Sender(), 0)
+	for slot, rec := range sh.table.All() {
+		sh.table.Edit(slot).Habits = seriestable.NewHabits(rec.Habits.Sender(), 0)
 	}
 }

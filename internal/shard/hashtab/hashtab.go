@@ -2,8 +2,8 @@
 // the keys themselves.
 //
 // It is extendible hashing: the top bits of a hash choose a one-page bucket, and
-// the low bits a place in it. A full bucket splits alone, so no insertion ever
-// moves more than a page, however large the table. Hashes must be well mixed.
+// the low bits a place in it. A full bucket splits alone, and two sparse ones merge, so no
+// change ever moves more than a few pages, however large the table. Hashes must be well mixed.
 package hashtab
 
 import "github.com/harborlight/tidemark/internal/shard/slab"
@@ -12,7 +12,7 @@ const bucketSize = 512
 
 // A Table is not safe for concurrent writes. The zero Table is empty.
 type Table struct {
-	entries   []entry // bucket after bucket; a lone bucket may be short
+	entries   slab.List[entry] // bucket after bucket; a lone bucket may be short
 	buckets   []bucket
 	directory []uint32 // the top depth bits of a hash → bucket
 	depth     uint8
@@ -25,13 +25,21 @@ type entry struct {
 }
 
 type bucket struct {
+	hash  uint32 // any that belongs in it
 	count uint16
 	depth uint8 // how many top bits its hashes share
 }
 
 func (t *Table) locate(hash uint32) (*bucket, []entry) {
-	b := int(t.directory[uint64(hash)>>(32-t.depth)])
-	return &t.buckets[b], t.entries[b*bucketSize : min((b+1)*bucketSize, len(t.entries))]
+	b := t.numberOf(hash)
+	return &t.buckets[b], t.places(b)
+}
+
+func (t *Table) numberOf(hash uint32) uint32 { return t.directory[uint64(hash)<<(t.depth&63)>>32] }
+
+func (t *Table) places(bucket uint32) []entry {
+	places := t.entries.From(bucket * bucketSize)
+	return places[:min(bucketSize, len(places))]
 }
 
 // Find returns the first value with this hash that is accepted.
@@ -39,7 +47,7 @@ func (t *Table) Find(hash uint32, accept func(value uint32) bool) (uint32, bool)
 	if t.count == 0 {
 		return 0, false
 	}
-	_, places := t.locate(hash)
+	places := t.places(t.numberOf(hash))
 	mask := uint32(len(places) - 1)
 	for i := hash & mask; places[i].value != 0; i = (i + 1) & mask {
 		if e := places[i]; e.hash == hash && accept(e.value-1) {
@@ -49,19 +57,17 @@ func (t *Table) Find(hash uint32, accept func(value uint32) bool) (uint32, bool)
 	return 0, false
 }
 
-// Touch reads the place where a search for the hash begins. What it returns means nothing.
-func (t *Table) Touch(hash uint32) uint32 {
-	if t.count == 0 {
-		return 0
+// Prefetch begins to fetch the place where a search for the hash begins.
+func (t *Table) Prefetch(hash uint32) {
+	if t.count > 0 {
+		t.entries.Prefetch(t.numberOf(hash)*bucketSize + hash&(min(t.entries.Len(), bucketSize)-1))
 	}
-	_, places := t.locate(hash)
-	return places[hash&uint32(len(places)-1)].value
 }
 
 // Insert adds a value. No more than a few hundred may share one hash.
 func (t *Table) Insert(pool *slab.Pool, hash, value uint32) {
-	if t.entries == nil {
-		t.entries = slab.Grow(pool, t.entries, 8)
+	if t.buckets == nil {
+		t.entries.Grow(pool, 8)
 		t.buckets = []bucket{{}}
 		t.directory = []uint32{0}
 	}
@@ -94,9 +100,10 @@ func (t *Table) makeRoom(pool *slab.Pool, hash uint32) {
 	clear(places)
 	b.count = 0
 	if len(places) < bucketSize {
-		t.entries = slab.Grow(pool, t.entries, 2*len(places))
+		t.entries.Grow(pool, 2*uint32(len(places)))
 	} else {
 		b.depth++
+		b.hash = hash &^ (1 << (32 - b.depth))
 		t.split(pool, hash, b.depth)
 	}
 	for _, e := range moving[:len(places)] {
@@ -116,17 +123,23 @@ func (t *Table) split(pool *slab.Pool, hash uint32, depth uint8) {
 		t.directory = doubled
 		t.depth = depth
 	}
-	width := 1 << (t.depth - depth)
-	start := int(hash>>(32-depth)|1) * width
+	t.buckets = append(t.buckets, bucket{hash: hash | 1<<(32-depth), depth: depth})
+	t.entries.Grow(pool, uint32(len(t.buckets))*bucketSize)
+	t.direct(uint32(len(t.buckets) - 1))
+}
+
+// direct points the directory to a bucket, for all the hashes that belong in it.
+func (t *Table) direct(number uint32) {
+	b := t.buckets[number]
+	width := 1 << (t.depth - b.depth)
+	start := int(uint64(b.hash)>>(32-b.depth)) * width
 	for i := range width {
-		t.directory[start+i] = uint32(len(t.buckets))
+		t.directory[start+i] = number
 	}
-	t.buckets = append(t.buckets, bucket{depth: depth})
-	t.entries = slab.Grow(pool, t.entries, len(t.buckets)*bucketSize)
 }
 
 // Delete removes a value, if it is there.
-func (t *Table) Delete(hash, value uint32) {
+func (t *Table) Delete(pool *slab.Pool, hash, value uint32) {
 	if t.count == 0 {
 		return
 	}
@@ -148,28 +161,46 @@ func (t *Table) Delete(hash, value uint32) {
 	places[hole] = entry{}
 	b.count--
 	t.count--
+	if t.count == 0 {
+		t.Free(pool)
+	}
+	for len(t.buckets) > 1 && t.merge(pool, hash) {
+	}
 }
 
-// Shrink rebuilds a table that deletions have left mostly empty.
-func (t *Table) Shrink(pool *slab.Pool) {
-	if t.count > len(t.entries)/8 {
-		return
+// merge undoes the split that made a hash's bucket, if that leaves it at most half full.
+func (t *Table) merge(pool *slab.Pool, hash uint32) bool {
+	own := t.numberOf(hash)
+	depth := t.buckets[own].depth
+	other := t.numberOf(hash ^ 1<<(32-depth))
+	if t.buckets[other].depth != depth || t.buckets[own].count+t.buckets[other].count > bucketSize/2 {
+		return false
 	}
-	old := *t
-	*t = Table{}
-	for _, e := range old.entries {
+	t.buckets[own].depth--
+	t.direct(own)
+	for _, e := range t.places(other) {
 		if e.value != 0 {
-			t.Insert(pool, e.hash, e.value-1)
+			t.put(e)
 		}
 	}
-	old.Free(pool)
+	// The last bucket fills the gap.
+	last := uint32(len(t.buckets) - 1)
+	if other != last {
+		copy(t.places(other), t.places(last))
+		t.buckets[other] = t.buckets[last]
+		t.direct(other)
+	}
+	clear(t.places(last))
+	t.buckets = t.buckets[:last]
+	t.entries.Truncate(pool, last*bucketSize)
+	return true
 }
 
 // Bytes is the table's memory.
-func (t *Table) Bytes() int64 { return slab.Bytes(t.entries) }
+func (t *Table) Bytes() int64 { return t.entries.Bytes() }
 
 // Free empties the table.
 func (t *Table) Free(pool *slab.Pool) {
-	slab.Free(pool, t.entries)
+	t.entries.Free(pool)
 	*t = Table{}
 }

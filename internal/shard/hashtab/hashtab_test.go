@@ -25,13 +25,12 @@ func TestAgreesWithAMapWhileItGrowsAndShrinks(t *testing.T) {
 		for _, i := range rng.Perm(len(hashes)) {
 			v, wanted := uint32(i), rng.IntN(100) < percent
 			if !wanted {
-				table.Delete(hashes[v], v)
+				table.Delete(&pool, hashes[v], v)
 			} else if !present[v] {
 				table.Insert(&pool, hashes[v], v)
 			}
 			present[v] = wanted
 		}
-		table.Shrink(&pool)
 		for v, wanted := range present {
 			if _, ok := table.Find(hashes[v], func(found uint32) bool { return found == v }); ok != wanted {
 				t.Fatalf("value %d: found is %v", v, ok)

@@ -3,6 +3,7 @@ package head
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,8 +21,118 @@ func TestARegularPointTakesTwoBytes(t *testing.T) {
 		h.Append(3, point, nil)
 		h.Append(3, point, nil)
 	}
-	require.Less(t, len(h.Stream(nil, 3)), 220)
+	require.Less(t, len(h.Stream(nil, 3)), 220+segmentHeader+padding)
 	require.Empty(t, h.Stream(nil, 4))
+}
+
+func TestATargetsSeriesShareTheirTimes(t *testing.T) {
+	const targets, seriesEach, scrapes = 20, 30, 20
+	rng := rand.New(rand.NewPCG(1, 1))
+	h := New(&slab.Pool{})
+	defer h.Free()
+	timeOf := func(slot int, scrape int64) int64 {
+		target := int64(slot / seriesEach)
+		return 1_800_000_000_000 + 15_000*scrape + 700*target + (scrape*scrape+target)%41
+	}
+	for scrape := range int64(scrapes + 3) {
+		// They come in any order, and through four queues that are up to three scrapes apart.
+		for _, slot := range rng.Perm(targets * seriesEach) {
+			if own := scrape - int64(slot%4); own >= 0 && own < scrapes {
+				h.Append(uint32(slot), []model.Point{{T: timeOf(slot, own), V: 1}}, nil)
+			}
+		}
+	}
+	require.Less(t, h.PointBytes(), int64(targets*seriesEach*scrapes/4))
+}
+
+// A sender gives its series the same times, but for mishaps. Its values are of one kind for a while.
+type sender struct {
+	rng     *rand.Rand
+	t       int64
+	mishaps int // one in so many
+}
+
+func (s *sender) times() (times []int64) {
+	for range []int{1, 1, 1, 1, 1, 2, 3, 300}[s.rng.IntN(8)] {
+		s.t += 15_000
+		if s.rng.IntN(s.mishaps) == 0 {
+			s.t += []int64{-15_000, 3, -60_000, 1 << 45, s.rng.Int64()}[s.rng.IntN(5)]
+		}
+		times = append(times, s.t)
+	}
+	return times
+}
+
+func (s *sender) value(last float64, style int) float64 {
+	if s.rng.IntN(s.mishaps) == 0 {
+		style = s.rng.IntN(8)
+	}
+	return []float64{
+		last, last, math.Float64frombits(s.rng.Uint64()), float64(s.rng.Int64() >> s.rng.IntN(64)), float64(s.rng.IntN(3)),
+		float64(s.rng.IntN(1e5)-5e4) / 100, []float64{math.NaN(), math.Copysign(0, -1), 0, math.Pi, -1 << 61}[s.rng.IntN(5)], last + 1,
+	}[style%8]
+}
+
+func requireSamePoints(t *testing.T, want *chunk.Points, stream []byte) {
+	var got chunk.Points
+	for d := NewDecoder(stream); d.More(); {
+		d.Next(&got)
+	}
+	require.Equal(t, got.Len(), Count(stream))
+	want.Normalize()
+	got.Normalize()
+	require.Equal(t, want.T, got.T)
+	require.Equal(t, want.H, got.H)
+	for i, v := range want.V {
+		if math.Float64bits(v) != math.Float64bits(got.V[i]) {
+			t.Fatalf("point %d is %v, not %v", i, got.V[i], v)
+		}
+	}
+}
+
+func TestSeriesThatPartWaysAgreeWithPlainLists(t *testing.T) {
+	const seriesEach = 8
+	for seed := range uint64(12) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		var pool slab.Pool
+		earlier, h := New(&pool), New(&pool)
+		senders := []*sender{{rng: rng, mishaps: 3}, {rng: rng, mishaps: 40}, {rng: rng, mishaps: 1000}}
+		want := make([]chunk.Points, len(senders)*seriesEach)
+		last := make([]float64, len(want))
+		for range 10 + 10*seed {
+			n := rng.IntN(len(senders))
+			s := senders[n]
+			times := s.times()
+			for _, style := range rng.Perm(seriesEach) {
+				i := n*seriesEach + style
+				for _, at := range times {
+					switch rng.IntN(4 * s.mishaps) {
+					case 0:
+					case 1:
+						data := make([]byte, []int{0, 9, 9, 9, 300, 300, 9000, 90_000}[rng.IntN(6+n)])
+						_, _ = rand.NewChaCha8([32]byte{byte(at)}).Read(data)
+						h.Append(uint32(i*50), nil, []model.Histogram{{T: at, Data: data}})
+						want[i].AddHistogram(at, data)
+					default:
+						last[i] = s.value(last[i], style)
+						h.Append(uint32(i*50), []model.Point{{T: at, V: last[i]}}, nil)
+						want[i].AddFloat(at, last[i])
+					}
+				}
+			}
+			if rng.IntN(40) == 0 {
+				earlier.Absorb(h)
+				h.Free()
+			}
+		}
+		for i := range want {
+			h.PrefetchStreams([]uint32{uint32(i * 50), 1, math.MaxUint32})
+			requireSamePoints(t, &want[i], h.Stream(earlier.Stream(nil, uint32(i*50)), uint32(i*50)))
+		}
+		earlier.Free()
+		h.Free()
+		require.Zero(t, pool.Lent())
+	}
 }
 
 // Each nine bytes are one point: a byte that says how to read the word after it.
@@ -30,7 +141,7 @@ func FuzzStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h := New(&slab.Pool{})
 		defer h.Free()
-		var want, got chunk.Points
+		var want chunk.Points
 		for at := int64(0); len(data) >= 9; data = data[9:] {
 			how, word := data[0], binary.LittleEndian.Uint64(data[1:])
 			v := math.Float64frombits(word)
@@ -49,15 +160,6 @@ func FuzzStream(f *testing.F) {
 				want.AddFloat(at, v)
 			}
 		}
-		for d := NewDecoder(h.Stream(nil, 0)); d.More(); {
-			d.Next(&got)
-		}
-		want.Normalize()
-		got.Normalize()
-		require.Equal(t, want.T, got.T)
-		require.Equal(t, want.H, got.H)
-		for i, v := range want.V {
-			require.Equal(t, math.Float64bits(v), math.Float64bits(got.V[i]))
-		}
+		requireSamePoints(t, &want, h.Stream(nil, 0))
 	})
 }

@@ -7,12 +7,12 @@ const slotsPerGroup = 64
 
 // Extend makes a series' lifetime cover two timestamps. It is the only way in which a record's may grow.
 func (r *Table) Extend(slot uint32, minT, maxT int64) {
-	rec, l := &r.records[slot], Between(minT, maxT)
+	rec, newest, l := r.Edit(slot), r.newest.At(slot), Between(minT, maxT)
 	if l.Last > rec.Lifetime.Last {
 		r.noteEnd(slot, l.Last)
-		r.newest[slot] = uint16(maxT)
+		*newest = uint16(maxT)
 	} else if l.Last == rec.Lifetime.Last {
-		r.newest[slot] = max(r.newest[slot], uint16(maxT))
+		*newest = max(*newest, uint16(maxT))
 	}
 	rec.Lifetime = rec.Lifetime.Union(l)
 }
@@ -20,17 +20,17 @@ func (r *Table) Extend(slot uint32, minT, maxT int64) {
 // Newest returns a timestamp that no point of a series is after. It is exact once the series has been extended beyond
 // the lifetime with which it was added.
 func (r *Table) Newest(slot uint32) int64 {
-	last := r.records[slot].Lifetime.Last
+	last := r.records.At(slot).Lifetime.Last
 	if last == math.MaxInt32 {
 		return math.MaxInt64
 	}
-	return int64(last)<<tickBits | int64(r.newest[slot])
+	return int64(last)<<tickBits | int64(*r.newest.At(slot))
 }
 
 // LimitNewest says that no point of a series is after t.
 func (r *Table) LimitNewest(slot uint32, t int64) {
-	if tick(t) == r.records[slot].Lifetime.Last {
-		r.newest[slot] = min(r.newest[slot], uint16(t))
+	if tick(t) == r.records.At(slot).Lifetime.Last {
+		*r.newest.At(slot) = min(*r.newest.At(slot), uint16(t))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 )
 
 // A run is some series with consecutive serial numbers in consecutive slots. Until series are evicted, or the table is
@@ -12,9 +11,8 @@ import (
 type run struct {
 	serial      uint64
 	slot, count uint32
+	left        uint32 // how many of them have not been removed
 }
-
-const runBytes = 16
 
 // NoSlot is beyond the end of every table.
 const NoSlot = math.MaxUint32
@@ -24,18 +22,15 @@ func (r *Table) noteSerial(serial uint64, slot uint32) {
 	if n := len(r.runs); n > 0 {
 		if last := &r.runs[n-1]; last.serial+uint64(last.count) == serial && last.slot+last.count == slot {
 			last.count++
+			last.left++
 			return
 		}
 	}
-	r.runs = append(r.runs, run{serial, slot, 1})
+	r.runs = append(r.runs, run{serial, slot, 1, 1})
 }
 
 // IndexSerials must be called after series have been added in another order than that of their serial numbers.
 func (r *Table) IndexSerials() {
-	r.runs = nil
-	for slot, rec := range r.All() {
-		r.noteSerial(rec.Key.Serial(), slot)
-	}
 	slices.SortFunc(r.runs, func(a, b run) int { return cmp.Compare(a.serial, b.serial) })
 }
 
@@ -56,18 +51,23 @@ func (r *Table) SlotsOf(slots []uint32, serials []uint64) {
 
 // runFrom returns the last run that begins at or before a serial number, or an empty one.
 func (r *Table) runFrom(serial uint64) run {
-	after := sort.Search(len(r.runs), func(i int) bool { return r.runs[i].serial > serial })
-	if after == 0 {
-		return run{}
+	if n := r.runsUpTo(serial); n > 0 {
+		return r.runs[n-1]
 	}
-	return r.runs[after-1]
+	return run{}
+}
+
+// runsUpTo counts the runs that begin at or before a serial number.
+func (r *Table) runsUpTo(serial uint64) int {
+	n, _ := slices.BinarySearchFunc(r.runs, serial+1, func(in run, serial uint64) int { return cmp.Compare(in.serial, serial) })
+	return n
 }
 
 // Holds reports whether a slot has a tenant's known series with this serial number.
 func (r *Table) Holds(slot, tenant uint32, serial uint64) bool {
-	if uint64(slot) >= uint64(len(r.records)) {
+	if slot >= r.records.Len() {
 		return false
 	}
-	rec := &r.records[slot]
+	rec := r.records.At(slot)
 	return rec.Key != 0 && rec.Key.Serial() == serial && rec.Tenant == tenant && !rec.Forgotten
 }

@@ -1,6 +1,9 @@
 package seriestable
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +22,7 @@ func TestOneSeriesMayHaveAnyNumberOfIncarnations(t *testing.T) {
 	var bytesForOne int64
 	for serial := range uint64(incarnations) {
 		if serial > 0 {
-			table.Get(slots[serial-1]).Forgotten = true
+			table.Edit(slots[serial-1]).Forgotten = true
 		}
 		slots = append(slots, table.Add(Record{ID: id, Key: NewKey(nil, serial+1)}))
 		if serial == 0 {
@@ -35,5 +38,74 @@ func TestOneSeriesMayHaveAnyNumberOfIncarnations(t *testing.T) {
 		found, ok := table.Find(0, id, slot)
 		require.True(t, ok)
 		require.Equal(t, slots[incarnations-1], found)
+	}
+}
+
+func TestAFrozenTableStaysAsItWasWhileTheTableChanges(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var pool slab.Pool
+	table := New(&pool)
+	records := map[uint32]Record{}
+	var serial uint64
+	change := func() {
+		from := rng.Uint32N(table.End() + 1)
+		to, percent := from+rng.Uint32N(1500), []int{5, 50, 100}[rng.IntN(3)]
+		remove := rng.IntN(2) == 0
+		for _, slot := range slices.Sorted(maps.Keys(records)) {
+			if chosen := slot >= from && slot < to && rng.IntN(100) < percent; chosen && remove {
+				table.Remove(slot)
+				delete(records, slot)
+			} else if chosen {
+				table.Extend(slot, 0, int64(serial)<<tickBits)
+				records[slot] = *table.Get(slot)
+			}
+		}
+		table.Shrink()
+		for range rng.IntN(2) * rng.IntN(400) {
+			serial++
+			rec := Record{ID: model.SeriesID{Hi: serial}, Key: NewKey(nil, serial)}
+			records[table.Add(rec)] = rec
+		}
+	}
+	requireAsItWas := func(frozen *Frozen, want map[uint32]Record) {
+		got := map[uint32]Record{}
+		var serials []uint64
+		for walk := frozen.Walk(); walk.More(); change() {
+			walk.Step(500, func(slot uint32, rec *Record) { got[slot], serials = *rec, append(serials, rec.Key.Serial()) })
+		}
+		frozen.Thaw()
+		require.Equal(t, want, got)
+		require.True(t, slices.IsSorted(serials) && len(serials) == len(want))
+	}
+	for range 20 {
+		first, atFirst := table.Freeze(), maps.Clone(records)
+		change()
+		second, atSecond := table.Freeze(), maps.Clone(records)
+		change()
+		requireAsItWas(first, atFirst)
+		requireAsItWas(second, atSecond)
+		requireFound(t, rng, table, records)
+	}
+	table.Free()
+	require.Zero(t, pool.Lent())
+}
+
+// requireFound looks up the series of neighbouring slots, in order or not. Those of free slots are unknown.
+func requireFound(t *testing.T, rng *rand.Rand, table *Table, records map[uint32]Record) {
+	for first := uint32(0); first < table.End(); first += LookupBatch {
+		var batch [LookupBatch]model.Series
+		var want, got [LookupBatch]uint32
+		order := rng.Perm(LookupBatch)
+		slices.Sort(order[:rng.IntN(3)*LookupBatch/2])
+		for i, offset := range order {
+			batch[i].ID, want[i] = model.SeriesID{Lo: 1}, NoSlot
+			if rec, ok := records[first+uint32(offset)]; ok {
+				batch[i].ID, want[i] = rec.ID, first+uint32(offset)
+			}
+		}
+		table.FindAll(got[:], 0, batch[:], first)
+		require.Equal(t, want, got)
+		table.FindAll(got[:], 1, batch[:], first)
+		require.Equal(t, uint32(NoSlot), slices.Min(got[:]), "another tenant's series were found")
 	}
 }

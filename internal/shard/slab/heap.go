@@ -13,3 +13,4 @@ const (
 func pageSize() int           { return heapLimit }
 func reserve(size int) []byte { return make([]byte, size) }
 func discard(b []byte)        { clear(b) }
+func adviseHuge([]byte, bool) {}

@@ -22,9 +22,16 @@ func reserve(size int) []byte {
 		panic(fmt.Sprintf("cannot reserve %d bytes of address space (is ulimit -v or vm.overcommit_memory=2 set?): %v",
 			size, err))
 	}
-	// A huge page would make the untouched end of a slice cost memory. Kernels without them refuse the advice.
-	_ = syscall.Madvise(b, syscall.MADV_NOHUGEPAGE)
+	adviseHuge(b, false) // A huge page would make the untouched end of a slice cost memory.
 	return b
+}
+
+func adviseHuge(b []byte, huge bool) {
+	advice := syscall.MADV_NOHUGEPAGE
+	if huge {
+		advice = syscall.MADV_HUGEPAGE
+	}
+	_ = syscall.Madvise(b, advice) // Kernels without huge pages refuse it.
 }
 
 // discard leaves b zero.

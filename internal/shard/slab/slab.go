@@ -4,6 +4,7 @@
 // A slice is grown only with Grow and given up only with Free. Capacities rise
 // steeply, so growth rarely copies; the unused part is address space that was
 // never touched, and costs no memory. Slices of up to a page stay on the heap.
+// What every write touches is kept in a List instead.
 //
 // Elements must hold no pointers, and those past a slice's length must be zero.
 package slab
@@ -26,6 +27,10 @@ type Pool struct {
 	region []byte
 	spare  map[int][][]byte
 	lent   int
+
+	pages pages
+	// vacant stands in for the pages that Lists have vacated, and is never written.
+	vacant [PageBytes / 8]uint64
 }
 
 // Grow returns s with a length of at least n. New elements are zero. As with
@@ -60,7 +65,7 @@ func move[T any](p *Pool, s []T, n int) []T {
 	for from, step := 0, max(1, copyAtOnce/size); from < len(s); from += step {
 		to := from + copy(moved[from:], s[from:min(from+step, len(s))])
 		if to < len(s) {
-			Release(s, from, to)
+			release(s, from, to)
 		}
 	}
 	Free(p, s)
@@ -77,27 +82,31 @@ func Free[T any](p *Pool, s []T) {
 	}
 }
 
-// Release gives back the whole pages within s[from:to], which are zero from then on.
-// They may be written again.
-func Release[T any](s []T, from, to int) {
+// release gives back the whole pages within s[from:to].
+func release[T any](s []T, from, to int) {
 	if b := mapped(s); b != nil {
-		page := pageSize()
-		lo := (from*sizeOf[T]() + page - 1) / page * page
-		hi := to * sizeOf[T]() / page * page
-		if lo < hi {
-			discard(b[lo:hi])
-		}
+		discardWithin(b, from*sizeOf[T](), to*sizeOf[T]())
+	}
+}
+
+// discardWithin discards those of the system's pages that lie wholly within b[from:to]. One of them begins at b[0].
+func discardWithin(b []byte, from, to int) {
+	page := pageSize()
+	if lo, hi := (from+page-1)/page*page, to/page*page; lo < hi {
+		discard(b[lo:hi])
 	}
 }
 
 // Bytes is the memory that the elements of s take.
 func Bytes[T any](s []T) int64 { return int64(len(s) * sizeOf[T]()) }
 
-// Lent counts the slices outside the heap that have not been freed.
+// Lent counts the pages, and the slices outside the heap, that have not been freed.
 func (p *Pool) Lent() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lent
+	p.pages.mu.Lock()
+	defer p.pages.mu.Unlock()
+	return p.lent + p.pages.used
 }
 
 func sizeOf[T any]() int {

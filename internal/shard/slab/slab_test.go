@@ -40,6 +40,6 @@ func TestReleaseSparesItsNeighbours(t *testing.T) {
 	var pool Pool
 	s := Grow[odd](&pool, nil, 20_000)
 	s[999].c, s[15_000].a = 1, 2
-	Release(s, 1000, 15_000)
+	release(s, 1000, 15_000)
 	require.Equal(t, []uint32{1, 2}, []uint32{s[999].c, s[15_000].a})
 }

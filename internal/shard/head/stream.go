@@ -1,0 +1,254 @@
+package head
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"runtime"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec/decimal"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// A stream is a copy of a series' segments, which can be decoded without the shard's lock. Streams may be joined. Each segment
+// is a header, its values, its times, and padding that lets any record be loaded as a word. The header has two bytes for the
+// count of points, two for the size of the times, and four for the size of the values.
+const (
+	segmentHeader = 8
+	padding       = 8
+)
+
+func pad(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, 0) }
+
+func parseSegment(stream []byte) (count, valueBytes, timeBytes int, rest []byte) {
+	header := binary.LittleEndian.Uint64(stream)
+	count, timeBytes, valueBytes = int(uint16(header)), int(uint16(header>>16)), int(header>>32)
+	return count, valueBytes, timeBytes, stream[segmentHeader+valueBytes+timeBytes+padding:]
+}
+
+// Stream appends a slot's stream to dst, for a Decoder.
+func (h *Head) Stream(dst []byte, slot uint32) []byte {
+	if slot >= h.series.Len() {
+		return dst
+	}
+	s := h.series.At(slot)
+	pieces := h.piecesOf(make([]uint32, 0, fewPieces), &s.values)
+	if len(pieces) > fewPieces {
+		dst = slices.Grow(dst, h.streamBytes(s, pieces)) // Growing it by steps would leave several times its size in garbage.
+	}
+	start := len(dst)
+	dst = pad(dst)
+	for _, at := range slices.Backward(pieces) {
+		if piece := h.pieces.From(at); !endsSegment(piece) {
+			dst = append(dst, bytesOf(piece)...)
+		} else {
+			number, count := positionIn(piece)
+			dst = h.completeSegment(dst, start, number, count)
+			start = len(dst)
+			dst = pad(dst)
+		}
+	}
+	if s.count == 0 {
+		return dst[:start]
+	}
+	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count)
+}
+
+// completeSegment takes a stream that ends with the values of a segment, which begins at start.
+func (h *Head) completeSegment(dst []byte, start int, timeline uint32, count uint16) []byte {
+	valuesEnd := len(dst)
+	dst = h.appendColumn(dst, &h.timelines.At(timeline).steps)
+	binary.LittleEndian.PutUint64(dst[start:], uint64(count)|uint64(len(dst)-valuesEnd)<<16|uint64(valuesEnd-start-segmentHeader)<<32)
+	return pad(dst)
+}
+
+// fewPieces is as many as are listed without allocating.
+const fewPieces = 32
+
+func endsSegment(piece []byte) bool { return piece[pieceHeader-1] == 0 }
+func bytesOf(piece []byte) []byte   { return piece[pieceHeader:][:piece[pieceHeader-1]] }
+
+func positionIn(piece []byte) (timeline uint32, count uint16) {
+	return binary.LittleEndian.Uint32(piece[pieceHeader:]), binary.LittleEndian.Uint16(piece[pieceHeader+4:])
+}
+
+// piecesOf appends the offsets of a column's pieces, the last first.
+func (h *Head) piecesOf(dst []uint32, c *column) []uint32 {
+	for at := c.piece; at != 0; at = binary.LittleEndian.Uint32(h.pieces.From(at)) {
+		dst = append(dst, at)
+	}
+	return dst
+}
+
+// appendColumn is for the column of a timeline, which has one segment.
+func (h *Head) appendColumn(dst []byte, c *column) []byte {
+	return append(h.appendPieces(dst, c.piece), c.latest[:c.size]...)
+}
+
+func (h *Head) appendPieces(dst []byte, last uint32) []byte {
+	if last == 0 {
+		return dst
+	}
+	piece := h.pieces.From(last)
+	return append(h.appendPieces(dst, binary.LittleEndian.Uint32(piece)), bytesOf(piece)...)
+}
+
+// streamBytes bounds the size of a series' stream.
+func (h *Head) streamBytes(s *series, pieces []uint32) int {
+	var times []byte
+	segment := func(timeline uint32) int {
+		times = h.appendColumn(times[:0], &h.timelines.At(timeline).steps)
+		return segmentHeader + len(times) + padding
+	}
+	size := int(s.values.size) + segment(s.timeline)
+	for _, at := range pieces {
+		if piece := h.pieces.From(at); endsSegment(piece) {
+			timeline, _ := positionIn(piece)
+			size += segment(timeline)
+		} else {
+			size += len(bytesOf(piece))
+		}
+	}
+	return size
+}
+
+// PrefetchStreams makes Stream quicker for a few slots. It follows their pieces side by side, so that the cache misses overlap.
+func (h *Head) PrefetchStreams(slots []uint32) {
+	h.PrefetchAppend(slots)
+	pieces := make([]uint32, 0, 64)
+	var read uint16
+	for _, slot := range slots {
+		if slot < h.series.Len() {
+			if s := h.series.At(slot); s.count > 0 {
+				tl := h.timelines.At(s.timeline)
+				pieces, read = append(pieces, s.values.piece, tl.steps.piece), read+tl.count
+			}
+		}
+	}
+	runtime.KeepAlive(read)
+	for depth := 0; depth < fewPieces && len(pieces) > 0; depth++ {
+		earlier := pieces[:0]
+		for _, at := range pieces {
+			if at != 0 {
+				earlier = append(earlier, binary.LittleEndian.Uint32(h.pieces.From(at)))
+			}
+		}
+		pieces = earlier
+	}
+}
+
+// Count returns the number of points in a stream, without decoding them.
+func Count(stream []byte) (points int) {
+	for len(stream) > 0 {
+		count, _, _, rest := parseSegment(stream)
+		points, stream = points+count, rest
+	}
+	return points
+}
+
+// A Decoder stops at the end of a segment once it has decoded so many bytes or points. A point may take nothing in a stream,
+// and sixteen bytes or more once decoded.
+const decodedAtOnce = 256 << 10
+
+// A Decoder reads one stream, a part at a time. A copy of it goes on from the same place. It trusts the stream, which never
+// left memory.
+type Decoder struct{ rest []byte }
+
+// NewDecoder returns a Decoder that keeps the stream.
+func NewDecoder(stream []byte) Decoder { return Decoder{stream} }
+
+// More reports whether any of the stream is left.
+func (d *Decoder) More() bool { return len(d.rest) > 0 }
+
+// Next appends the points of the next part to p, in the order that they came.
+func (d *Decoder) Next(p *chunk.Points) {
+	for done := 0; done < decodedAtOnce && d.More(); {
+		count, valueBytes, timeBytes, rest := parseSegment(d.rest)
+		at := p.Len()
+		p.T, p.V = slices.Grow(p.T, count)[:at+count], slices.Grow(p.V, count)[:at+count]
+		if len(p.H) > 0 {
+			p.H = append(p.H, make([][]byte, count)...)
+		}
+		decodeValues(p, at, d.rest[segmentHeader:], valueBytes)
+		decodeTimes(p.T[at:], d.rest[segmentHeader+valueBytes:], timeBytes)
+		done += max(count, valueBytes)
+		d.rest = rest
+	}
+}
+
+// changeIn returns the change in a word that begins with a usual record, and that record's size.
+func changeIn(word uint64) (change int64, size int) {
+	size = bits.TrailingZeros64(word) + 1
+	u := word << (uint(64-8*size) & 63) >> (uint(64-7*size) & 63)
+	return int64(u>>1) ^ -int64(u&1), size
+}
+
+// decodeTimes fills times from the first size bytes of data, which may have more of them.
+func decodeTimes(times []int64, data []byte, size int) {
+	var t, step int64
+	n := 0
+	for i := 0; i < size && n < len(times); n++ {
+		if word := binary.LittleEndian.Uint64(data[i:]); word&escapeMask != 0 {
+			change, length := changeIn(word)
+			step, i = step+change, i+length
+		} else if byte(word) == setInteger {
+			whole, length := binary.Varint(data[i+2:])
+			step, i = whole, i+2+length
+		} else {
+			for end := min(n+int(data[i+1]), len(times)) - 1; n < end; n++ {
+				t += step
+				times[n] = t
+			}
+			i += 2
+		}
+		t += step
+		times[n] = t
+	}
+	for ; n < len(times); n++ {
+		t += step
+		times[n] = t
+	}
+}
+
+// decodeValues fills the values of p from n on, from the first size bytes of data.
+func decodeValues(p *chunk.Points, n int, data []byte, size int) {
+	values := p.V
+	var integer int64
+	v, unit := 0.0, 1.0
+	for i := 0; i < size; n++ {
+		word := binary.LittleEndian.Uint64(data[i:])
+		switch {
+		case word&escapeMask != 0:
+			change, length := changeIn(word)
+			integer, i = integer+change, i+length
+			v = float64(integer) / unit
+		case byte(word) == setInteger:
+			whole, length := binary.Varint(data[i+2:])
+			integer, unit, i = whole, decimal.Scale(data[i+1]).Unit(), i+2+length
+			v = float64(integer) / unit
+		case byte(word) == rawFloat:
+			v, i = math.Float64frombits(binary.LittleEndian.Uint64(data[i+1:])), i+9
+		case byte(word) == repeat:
+			for end := n + int(data[i+1]) - 1; n < end; n++ {
+				values[n] = v
+			}
+			i += 2
+		default:
+			i += 1 + decodeHistogram(p, n, data[i+1:])
+			continue
+		}
+		values[n] = v
+	}
+	for ; n < len(values); n++ {
+		values[n] = v
+	}
+}
+
+// decodeHistogram makes point n a histogram, and returns how much of data that took.
+func decodeHistogram(p *chunk.Points, n int, data []byte) int {
+	size, length := binary.Uvarint(data)
+	p.H = append(p.H, make([][]byte, p.Len()-len(p.H))...)
+	p.V[n], p.H[n] = 0, slices.Clone(data[length:][:size])
+	return length + int(size)
+}

@@ -1,0 +1,128 @@
+package seriestable
+
+import (
+	"math"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// A Record is all that is kept about a series but its labels and points.
+type Record struct {
+	ID       model.SeriesID
+	Key      Key // zero in a free slot
+	Lifetime Lifetime
+	Tenant   uint32
+	Via      uint32 // the intake that last wrote it, or Ended
+	At       uint32 // when, in Unix seconds
+	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
+	Forgotten bool
+	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
+	Lag    uint8
+	Habits Habits
+}
+
+// Ended takes the place of the intake in a series whose last point is a stale marker, since nobody need wait for it.
+const Ended = math.MaxUint32
+
+// Habits are a sender's tag and a roaming score, packed so that a Record stays at 48 bytes.
+type Habits uint16
+
+// MaxRoaming bounds the roaming score.
+const MaxRoaming = 1<<(16-model.SenderTagBits) - 1
+
+const roamingStep = 4
+
+// NewHabits packs them.
+func NewHabits(sender model.SenderTag, roaming int) Habits {
+	return Habits(sender)*(MaxRoaming+1) + Habits(roaming)
+}
+
+// Sender is what the series' writes have had in common.
+func (h Habits) Sender() model.SenderTag { return model.SenderTag(h / (MaxRoaming + 1)) }
+
+// Roaming starts at four, rises by four with each write through another intake than the last, and falls by one with any other.
+func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
+
+// Note records a write through an intake.
+func (rec *Record) Note(via, at uint32) {
+	roaming := max(rec.Habits.Roaming()-1, 0)
+	switch {
+	case via == 0 || via == rec.Via || rec.Via == Ended:
+	case rec.Via != 0:
+		roaming = min(rec.Habits.Roaming()+roamingStep, MaxRoaming)
+	default: // Its first few writes may all come through one intake by chance.
+		roaming = max(roaming, roamingStep)
+	}
+	rec.Habits = NewHabits(rec.Habits.Sender(), roaming)
+	rec.Via, rec.At = via, at
+}
+
+// NoteSender takes the tag of a write through an intake. It must come before that write's Note.
+func (rec *Record) NoteSender(sender model.SenderTag) {
+	if rec.Via != 0 {
+		sender = sender.Common(rec.Habits.Sender())
+	}
+	rec.Habits = NewHabits(sender, rec.Habits.Roaming())
+}
+
+// NoteLag takes the age of a write's oldest point. It must come before that write's Note.
+func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
+	left := int64(rec.Lag) - (int64(at) - int64(rec.At))
+	rec.Lag = uint8(min(max(left, ageSeconds, 0), math.MaxUint8))
+}
+
+// Roams reports whether the series' sender goes from intake to intake as a habit. It
+// takes more than one change, since a sender with one address sees one whenever it is pointed at another node.
+func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
+
+// MayRoam is the first sign of that habit: a change within the series' first four writes, or two within any four.
+func (rec *Record) MayRoam() bool { return rec.Habits.Roaming() > roamingStep }
+
+// Running reports whether the series was last written through an intake, and has not ended.
+func (rec *Record) Running() bool { return rec.Via != 0 && rec.Via != Ended }
+
+// A Tally counts one tenant's series that were last written through one intake.
+type Tally struct {
+	Through int
+	// Oldest is the earliest At among them.
+	Oldest uint32
+	// Of those, notRoaming lack the habit of changing intakes, and unmoved have not changed lately at all.
+	notRoaming, unmoved int
+	// all and roaming count the tenant's series through any intake.
+	all, roaming int
+}
+
+// Add counts a series of the tenant, which may be one of those that came through the intake.
+func (t *Tally) Add(rec *Record, through bool) {
+	if rec.Via != 0 {
+		t.all++
+		if rec.Roams() {
+			t.roaming++
+		}
+	}
+	if !through {
+		return
+	}
+	if t.Through == 0 || rec.At < t.Oldest {
+		t.Oldest = rec.At
+	}
+	t.Through++
+	if !rec.Roams() {
+		t.notRoaming++
+	}
+	if rec.Habits.Roaming() == 0 {
+		t.unmoved++
+	}
+}
+
+// Sticky returns the number of series whose senders seem to know no other intake. Where most series roam there
+// is a load balancer, and one recent change is taken as proof, since a young series may by chance have had no more.
+func (t *Tally) Sticky() int { return t.StickyAmong(t) }
+
+// StickyAmong is Sticky, where another tally has been given all of the tenant's series.
+func (t *Tally) StickyAmong(whole *Tally) int {
+	if 2*whole.roaming > whole.all {
+		return t.unmoved
+	}
+	return t.notRoaming
+}
