@@ -156,7 +156,7 @@ func (p *Batch) Decode(data []byte) error {
 	p.histograms = p.histograms[:0]
 	p.MaxT = math.MinInt64
 	base := p.MinT
-	for i := range p.Series {
+	for i := p.readRow(r, 0, base); i < len(p.Series); i = p.readRow(r, i+1, base) {
 		s := &p.Series[i]
 		head := r.Uvarint()
 		s.Points = p.readPoints(r, head, base)
@@ -187,10 +187,10 @@ func (p *Batch) readSeries(r *codec.Reader, version byte) {
 		return
 	}
 	ids := r.Take(r.Count(idSize) * idSize)
-	p.Series = slices.Grow(p.Series, len(ids)/idSize)
-	for ; len(ids) >= idSize; ids = ids[idSize:] {
-		id := model.SeriesID{Hi: binary.LittleEndian.Uint64(ids), Lo: binary.LittleEndian.Uint64(ids[8:])}
-		p.Series = append(p.Series, model.Series{ID: id})
+	p.makeSeries(len(ids) / idSize)
+	for i := range p.Series {
+		id := ids[i*idSize:][:idSize]
+		p.Series[i].ID = model.SeriesID{Hi: binary.LittleEndian.Uint64(id), Lo: binary.LittleEndian.Uint64(id[8:])}
 	}
 	p.Labelled = r.Count(2)
 	for range p.Labelled {
@@ -202,6 +202,11 @@ func (p *Batch) readSeries(r *codec.Reader, version byte) {
 		}
 		p.Series[i].Labels = labels
 	}
+}
+
+func (p *Batch) makeSeries(count int) {
+	p.Series = slices.Grow(p.Series[:0], count)[:count]
+	clear(p.Series)
 }
 
 // intern spares an allocation for each batch of a tenant seen before.

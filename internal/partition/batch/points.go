@@ -2,6 +2,8 @@ package batch
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -54,6 +56,44 @@ func appendCoded(dst []byte, points []model.Point, c decimal.Scale, base int64) 
 		last = n
 	}
 	return dst, -1
+}
+
+// readRow is a quick way through most of a scrape. From series i on, it reads those that have just one float, at time t. It
+// returns the first that it has left for readPoints.
+func (p *Batch) readRow(r *codec.Reader, i int, t int64) (next int) {
+	const opening, longest = 1 << countShift, 2 + 8
+	data := p.encodedPoints[len(p.encodedPoints)-r.Len():]
+	series, points := p.Series, p.points
+	for ; i < len(series) && len(data) >= longest && binary.LittleEndian.Uint16(data)&^codingMask == opening; i++ {
+		word := binary.LittleEndian.Uint64(data[2:])
+		v, size := math.Float64frombits(word), 8
+		if c := decimal.Scale(data[0] & codingMask); c != raw {
+			var n int64
+			if n, size = varintIn(word); size > 8 {
+				break
+			}
+			v = c.Value(n)
+		}
+		points = append(points, model.Point{T: t, V: v})
+		series[i].Points = slices.Clip(points[len(points)-1:])
+		data = data[2+size:]
+	}
+	if len(points) > len(p.points) {
+		p.points, p.MaxT = points, max(p.MaxT, t)
+		r.Take(r.Len() - len(data))
+	}
+	return i
+}
+
+// varintIn decodes the varint with which a word begins, without the branches that its length would cost. The size is 9 if
+// it does not end there.
+func varintIn(word uint64) (n int64, size int) {
+	ends := ^word & 0x8080808080808080
+	u := word & (ends ^ (ends - 1))
+	u = u&0x007f007f007f007f | u&0x7f007f007f007f00>>1
+	u = u&0x00003fff00003fff | u&0x3fff00003fff0000>>2
+	u = u&0x000000000fffffff | u&0x0fffffff00000000>>4
+	return int64(u>>1) ^ -int64(u&1), bits.TrailingZeros64(ends)/8 + 1
 }
 
 func (p *Batch) readPoints(r *codec.Reader, head uint64, t int64) []model.Point {

@@ -2,7 +2,6 @@ package batch
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 )
@@ -45,6 +44,5 @@ func (p *Batch) readSerials(r *codec.Reader) {
 			next++
 		}
 	}
-	p.Series = slices.Grow(p.Series, len(p.Serials))[:len(p.Serials)]
-	clear(p.Series)
+	p.makeSeries(len(p.Serials))
 }
