@@ -148,7 +148,7 @@ func TestAGraphThatNeedsTheEngineAgreesWithItsRules(t *testing.T) {
 		model.Series{Labels: model.FromStrings(model.MetricName, "huge"), Points: []model.Point{{T: last, V: 1e300}}})
 
 	for _, op := range []string{"sum", "avg", "stddev", "stdvar"} {
-		for _, form := range []string{"%s(mixed)", "%s(huge)", `%s without (host) (mixed{host!~"[12]."})`, "sort(%s by (zone) (mixed))"} {
+		for _, form := range []string{"%s(mixed)", "%s(huge)", `%s without (host) (mixed{host!~"[12]."})`, "+sort(%s by (zone) (mixed))"} {
 			graph := question{expr: fmt.Sprintf(form, op), start: time.UnixMilli(epoch), end: time.UnixMilli(last), step: step}
 			got, path := graph.askCluster(t, cluster.Nodes[0], "t")
 			require.NoError(t, got.Err)

@@ -74,7 +74,7 @@ func (w world) ask(expr string) *query.Answer {
 
 // requireSum checks a complete answer by each path.
 func (w world) requireSum(want float64) {
-	for _, expr := range []string{"sum(up)", "sum(up) or vector(0)", "sum(up @ end())"} {
+	for _, expr := range []string{"sum(up)", "sum(up) or vector(0)", "sum(up @ end())", "+sort(sum(up))", "sum(sort(up))"} {
 		a := w.ask(expr)
 		require.True(w, a.Complete, expr)
 		require.Empty(w, a.Missing)
@@ -354,7 +354,7 @@ func TestABatchAnswersTheQueriesThatItCan(t *testing.T) {
 		w.Write("t", model.Series{Labels: model.FromStrings("__name__", "native"), Histograms: []model.Histogram{{T: epoch, Data: native}}})
 		w.ask("up")
 		var group []*query.Prepared
-		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sort(sum(up) or up)", "absent(down)"} {
+		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "+sort(sum(up) or up)", "absent(down)"} {
 			p, err := query.Prepare(expr)
 			require.NoError(w, err)
 			group = append(group, p)
@@ -431,6 +431,7 @@ func TestAReshardingThatThisNodeHasNotHeardOf(t *testing.T) {
 		require.EqualValues(w, 4*hosts, sumOf(a))
 		require.Equal(w, query.Gathered, a.Stats.Path)
 		require.EqualValues(w, 4*hosts, sumOf(w.ask("sum(idelta(up[1m] @ end()))")))
+		require.EqualValues(w, 4*hosts, sumOf(w.ask("sum(sort(idelta(up[1m] @ end())))")))
 
 		list, err := w.Nodes[0].Series(w.Context(), "t", everything, query.Options{})
 		require.NoError(w, err)

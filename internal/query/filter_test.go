@@ -58,7 +58,7 @@ func TestAFilteredQueryIsAnsweredAsIfNoOtherSeriesExisted(t *testing.T) {
 				func(s promql.Series) bool { return !matchesAll(selector, s.Metric) })
 		})
 		for _, expr := range []string{
-			`sum(n)`, `n[1m]`, `topk(2, n{b!="1"})`, `n / on (a) group_left sum by (a) (n)`, `count_values("v", n)`,
+			`sum(n)`, `n[1m]`, `topk(2, n{b!="1"})`, `n / on (a) group_left sum by (a) (n)`, `count_values("v", n)`, `count(sort(n))`,
 			`absent(n{a="1"})`,
 		} {
 			q := question{expr: expr, start: time.UnixMilli(epoch)}

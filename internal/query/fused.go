@@ -3,10 +3,12 @@ package query
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model/regex"
@@ -58,10 +60,17 @@ func (r *read) setAnswer(ctx context.Context, s span, out plan.Output, a *Answer
 	if out.Gathered || r.split {
 		a.Stats.Path = Gathered
 	}
-	if s.step == 0 {
-		a.Value, err = vector(ctx, out.Rows, g)
-	} else {
+	if out.SortedAt != nil && !s.start.Equal(s.end) {
+		a.Warnings = maps.Clone(a.Warnings) // The cache may have them too.
+		a.Warnings.Add(annotations.NewSortInRangeQueryWarning(*out.SortedAt))
+	}
+	switch {
+	case s.step != 0:
 		a.Value, err = r.matrix(ctx, out.Rows, g)
+	case out.IsScalar:
+		a.Value = promql.Scalar{T: g.Start, V: out.Rows[0].Values[0]}
+	default:
+		a.Value, err = vector(ctx, out.Rows, g)
 	}
 	return err
 }

@@ -70,6 +70,7 @@ func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 			`sum(load) or vector(0)`:               late,
 			`sum({__name__=~"lo.+"})`:              late,
 			`load{host!~"l.*"} or vector(0)`:       {},
+			`sum(sort(load)) or vector(0)`:         late,
 			`load{host="whole"}`:                   {},
 			`sum(count_over_time(load[2h]))`:       {"late": late["late"], "gone": held},
 		} {

@@ -144,7 +144,8 @@ func TestQueriesThatMakeTheirOwnDataRunOutOfMemory(t *testing.T) {
 	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
 		for _, expr := range []string{
 			relabel,
-			"sort(" + relabel + ")",
+			"+sort(" + relabel + ")",
+			`count(` + strings.Repeat("label_join(", 8) + "up" + strings.Repeat(`, "host", "-"`+strings.Repeat(`, "host"`, 10)+")", 8) + ")",
 			strings.ReplaceAll(relabel, "(up,", "(vector(1) * on () group_right count_values(\"host\", up),"),
 			"max_over_time(vector(1)[1y:1ms])",
 		} {

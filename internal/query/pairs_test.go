@@ -39,7 +39,7 @@ func endedAt(at int64, s model.Series) model.Series {
 // requireValue checks an expression at some seconds after the epoch, on the nodes and by Prometheus's engine.
 func (w world) requireValue(expr string, at int64, want, within float64) {
 	w.Helper()
-	for _, expr := range []string{expr, "sort_by_label(" + expr + `, "host")`} {
+	for _, expr := range []string{expr, "+sort_by_label(" + expr + `, "host")`} {
 		a, err := w.Nodes[0].Instant(w.Context(), "t", expr, time.UnixMilli(epoch+at*1000), query.Options{})
 		require.NoError(w, err)
 		require.Len(w, a.Value, 1, "%s at %d", expr, at)
@@ -242,7 +242,7 @@ func BenchmarkPairs(b *testing.B) {
 		for name, q := range map[string]question{
 			"graph":  {"sum(rate(n[5m]))", end.Add(-time.Hour), end, 15 * time.Second},
 			"gauge":  {"sum(n)", end.Add(-time.Hour), end, 15 * time.Second},
-			"engine": {`count(label_join(n, "a", "", "host"))`, end, end, 0},
+			"engine": {`count(sort(n))`, end, end, 0},
 			"rule":   {"sum(rate(n[5m]))", end, end, 0},
 		} {
 			b.Run(name+"/"+id, func(b *testing.B) {

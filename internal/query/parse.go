@@ -233,6 +233,8 @@ type Prepared struct {
 	plan *plan.Plan // nil if the expression needs the engine
 	// hasCounterSubquery says that it must be rewritten if it meets deltas.
 	hasCounterSubquery bool
+	// isAtStartOrEnd says that it can be planned only once the query's times are known.
+	isAtStartOrEnd bool
 	// points is how many it read when it was last evaluated by itself.
 	points atomic.Int64
 	// wasQuick says that its last evaluation succeeded within scan.FastLaneLimit.
@@ -250,7 +252,9 @@ func Prepare(expr string) (*Prepared, error) {
 
 // PrepareParsed is Prepare for a caller that has what Parse gave for the text. It does not change that.
 func PrepareParsed(text string, parsed parser.Expr) *Prepared {
-	return &Prepared{text: text, plan: plan.New(parsed), hasCounterSubquery: len(counterSubqueries(parsed)) > 0}
+	p := &Prepared{text: text, plan: plan.New(parsed), hasCounterSubquery: len(counterSubqueries(parsed)) > 0}
+	p.isAtStartOrEnd = p.plan == nil && len(atStartOrEnd(parsed)) > 0
+	return p
 }
 
 // String returns the expression as it was given.

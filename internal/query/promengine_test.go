@@ -34,11 +34,11 @@ func BenchmarkEngine(b *testing.B) {
 		graph      bool
 	}{
 		{"constant", "vector(1)", false},
-		{"rule", "sort(max_over_time(rate(few[5m])[30m:1m] @ end()) > 1)", false},
-		{"table", "sort_desc(rate(many[5m]))", false},
-		{"graph", "rate(few[5m]) / scalar(sum(rate(few[5m])))", true},
-		{"join", `label_join(rate(few[5m]), "id", "-", "job", "host")`, true},
-		{"large", "sum(sgn(rate(many[5m])))", true},
+		{"rule", "+sort(max_over_time(rate(few[5m])[30m:1m] @ end()) > 1)", false},
+		{"table", "+sort_desc(rate(many[5m]))", false},
+		{"graph", "sort(rate(few[5m])) / scalar(sum(rate(few[5m])))", true},
+		{"join", `label_join(sort(rate(few[5m])), "id", "-", "job", "host")`, true},
+		{"large", "sum(sort(rate(many[5m])))", true},
 	} {
 		for i, where := range []string{"chosen", "sandbox"} {
 			b.Run(q.name+"/"+where, func(b *testing.B) {

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
@@ -100,9 +103,17 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 				return err
 			}
 		}
-		if p.plan != nil && p.plan.Fits(s.grid()) {
+		if p.isAtStartOrEnd {
+			if p, err = r.fixingTimes(ctx, p, s); err != nil {
+				return err
+			}
+		}
+		switch {
+		case p.plan != nil && p.plan.Fits(s.grid()) && (!r.writesV8 || p.plan.RunsOnV8()):
 			err = r.evaluatePlan(ctx, p, s, a)
-		} else {
+		case r.writesV8:
+			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.V8Plans)
+		default:
 			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
 		}
 		if errors.Is(err, kernel.ErrNeedsEngine) {
@@ -115,4 +126,35 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	a.refine(hold)
 	return a, nil
+}
+
+// atStartOrEnd returns the selectors that have @ start() or @ end().
+func atStartOrEnd(expr parser.Expr) (found []*parser.VectorSelector) {
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		if selector, ok := n.(*parser.VectorSelector); ok && selector.StartOrEnd != 0 {
+			found = append(found, selector)
+		}
+		return nil
+	})
+	return found
+}
+
+// fixingTimes plans an expression for one span, whose times take the places of @ start() and @ end().
+func (r *read) fixingTimes(ctx context.Context, p *Prepared, s span) (*Prepared, error) {
+	r.options.NoCache = true // The same text means something else at the next refresh.
+	fixed := &Prepared{text: p.text}
+	return fixed, r.reparsing(ctx, p.text, func(context.Context) error {
+		expr, err := promQL.ParseExpr(p.text)
+		if err != nil {
+			return failure{ErrBadQuery, err}
+		}
+		for _, selector := range atStartOrEnd(expr) {
+			selector.Timestamp = new(s.end.UnixMilli())
+			if selector.StartOrEnd == parser.START {
+				selector.Timestamp = new(s.start.UnixMilli())
+			}
+		}
+		fixed.plan = plan.New(expr)
+		return nil
+	})
 }

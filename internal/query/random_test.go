@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -78,6 +79,32 @@ func TestReplacedLabelsMatchPrometheus(t *testing.T) {
 	}
 }
 
+func TestScalarsAndRarerFunctionsMatchPrometheus(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		answered := compareRandomly(t, seed, 3, 4, int(seed%2)*8, 300, func(d dice) question {
+			q := d.question()
+			q.expr = fmt.Sprintf(d.of("%s", "%s", "count by (Zone, v) (%s)", "count_over_time((%s)[4m:1m])", "scalar(%s)", "sort(%s)", "odd or %s"), d.rarer())
+			return q
+		})
+		require.Greater(t, answered[query.Fused]+answered[query.Gathered], 2*(answered[query.Mixed]+answered[query.Raw]))
+	}
+}
+
+func TestNoNewPlanReachesTheNodesDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 4, DeferAbove: 2, Version: release.V8})
+	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
+	compareOn(t, cluster, dice{rand.New(rand.NewPCG(1, 0))}, 150, func(d dice) question {
+		q := d.question()
+		q.expr = d.rarer()
+		rule, err := query.Prepare(q.expr)
+		require.NoError(t, err)
+		cluster.Nodes[0].EvaluateBatch(t.Context(), "t", []query.Request{{Expr: rule, Start: q.start, End: q.start}}, asRule)
+		return q
+	})
+}
+
 func FuzzQueriesMatchPrometheus(f *testing.F) {
 	f.Add(uint64(100), uint8(4), uint8(9), uint8(1))
 	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions, more uint8) {
@@ -87,12 +114,15 @@ func FuzzQueriesMatchPrometheus(f *testing.F) {
 
 // compareRandomly counts the answers that were not empty, by their path.
 func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int, next func(dice) question) map[query.Path]int {
-	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded), DeferAbove: int(1-seed%2) * 2})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
 	if resharded > 0 {
 		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: resharded})
 	}
+	return compareOn(t, cluster, dice{rand.New(rand.NewPCG(seed, 0))}, queries, next)
+}
+
+func compareOn(t *testing.T, cluster *querytest.Cluster, d dice, queries int, next func(dice) question) map[query.Path]int {
 	reference := teststorage.New(t)
 	appender := reference.Appender(t.Context())
 	for _, s := range d.fleet() {
@@ -116,7 +146,7 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, qu
 	for i := range queries {
 		q := next(d)
 		want := q.askPrometheus(t.Context(), engine, reference)
-		got, path := q.askCluster(t, cluster.Nodes[i%nodes], "t")
+		got, path := q.askCluster(t, cluster.Nodes[i%len(cluster.Nodes)], "t")
 		require.Empty(t, difference(want, got), "%v, by the %s path", q, path)
 		if got.Err == nil && len(flatten(got)) > 0 {
 			answered[path]++
@@ -280,6 +310,37 @@ func (d dice) vector(depth int) string {
 			d.of(`"x", "$1"`, `"A", "a$1"`, `"code", ""`, `"host", "all"`, `"__name__", "n$1"`, `"", "$1"`), d.of(`"h(.)"`, `"h([12])"`, `"h"`, `"("`))
 	}
 	return fmt.Sprintf(d.of("timestamp(%s)", "timestamp(%s)", "(%s) + scalar(sum(cpu.load @ start()))"), inner)
+}
+
+func (d dice) scalar() string {
+	one := func() string {
+		return d.of("5", "NaN", "pi()", "time() % 17", "-time()", `scalar(odd{host="h1"})`, "scalar(max(cpu.load @ end()))", "scalar("+d.selector()+")", "scalar(minute())")
+	}
+	return d.of(one(), fmt.Sprintf("(%s %s %s)", one(), d.of("-", "/", "^", "< bool", "== bool"), one()))
+}
+
+// rarer has no sum, and so nothing that is rounded in another order.
+func (d dice) rarer() string {
+	exact := d.of(d.selector(), d.selector(), "rate(requests_total[5m])", "max by (Zone) (odd)", "odd @ start()", "(odd > 3)")
+	grouping := d.of("", "by (Zone)", "by (__name__, v)", "without (host)", "without (v)")
+	op := d.of("-", "/", "%", "atan2", ">", "<=", "!=", "> bool")
+	switch d.IntN(9) {
+	case 0:
+		return d.of("sgn", "deg", "rad", "sin", "cos", "tan", "asin", "acos", "atan", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh") + "(" + exact + d.of("", " / 10") + ")"
+	case 1:
+		return d.of("year", "month", "hour", "minute", "day_of_year", "day_of_month", "day_of_week", "days_in_month") + d.of("("+exact+" * 1e7)", "() and on () odd")
+	case 2:
+		return fmt.Sprintf("(%s %s (%s))", exact, op, d.scalar())
+	case 3:
+		return fmt.Sprintf("((%s) %s %s)", d.scalar(), op, exact)
+	case 4:
+		return fmt.Sprintf("(%s %s vector(%s))", exact, d.of("or", "or on ()", "* on () group_left ()", "unless on ()"), d.scalar())
+	case 5, 6:
+		return fmt.Sprintf("count_values %s (%q, %s)", grouping, d.of("v", "v", "v", "host", "Zone", "__name__", ""), d.of(exact, "round("+exact+" / 10)", "ceil(odd / 20)"))
+	case 7:
+		return fmt.Sprintf(`label_join(%s, %s)`, exact, d.of(`"v", "-", "host", "none", "Zone"`, `"host", "", "Zone"`, `"code", "-", "none"`, `"__name__", "_", "host", "__name__"`, `"v", "-"`, `"v", "-", ""`))
+	}
+	return fmt.Sprintf(d.of("limit_ratio %s (0.4, %s)", "limit_ratio %s (-0.6, %s)", "limit_ratio %s (2, %s)", "count(limitk %s (2, %s))", "limitk %s (99, %s)"), grouping, exact)
 }
 
 // join has partners that are unique, that are not, and that take turns with different labels.

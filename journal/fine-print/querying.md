@@ -28,7 +28,7 @@ A route that cannot honour one of the three answers 400, as those of alerts and 
 - An answer is incomplete in three rarer cases too. A majority may answer while none of them can serve the read, which takes ten seconds to find out. A partition's only replica may meet a damaged file.
   Or the node may not know the tenant, and be unable to ask the cluster; then no partitions are named.
 - After `tidemark recover`, answers that reach back to it are [marked](../../docs/backup.md#what-a-recovery-marks) until an administrator accepts the loss.
-  While some of a tenant's data is late, a query of up to 2,000 series may get the watermark of just those series, which can be later than the tenant's.
+  While some of a tenant's data is late, a query of up to 2,000 series that reaches beyond it may get the watermark of just those series, which can be later than the tenant's.
   It does if it has one selector that names an `instance`, `host` or `pod`, or if a sender is being turned away.
 
 A late point or a deletion shows in the very next answer, also if that [reuses steps](../../docs/querying.md#refreshed-panels).
@@ -49,21 +49,22 @@ was asked, combines only groups. This covers any nesting of
 - selectors, with `offset` and `@`; `rate`, `increase`, `delta`, `irate`, `idelta`, `changes`, `resets`, `deriv`,
   `predict_linear`, `timestamp` and the `*_over_time` functions, also over subqueries;
 - arithmetic and comparisons with a number or `time()`; `abs`, `ceil`, `floor`, `round`, `sqrt`, `exp`, the logarithms and the `clamp`s;
-- `label_replace`, unless it sets `__name__` or its patterns are very large;
+- `label_replace` and `label_join`, unless they set `__name__` or their patterns are very large;
+- operators with a `scalar`, which are joins with one row;
 - joins, `and` and `unless` between many series and a side that is small or seldom changes, such as `kube_pod_info`. That side is fetched first and sent to
   the nodes. Put the large side on the left of `and` and `unless`, and on the side that `group_left` or `group_right` names;
-- `sum`, `avg`, `count`, `group`, `min`, `max`, `stddev`, `stdvar`, `topk`, `bottomk`, `absent`.
+- `sum`, `avg`, `count`, `group`, `min`, `max`, `stddev`, `stdvar`, `topk`, `bottomk`, `limitk`, `absent`, and `count_values` of up to a few thousand values in a graph of 240 steps.
 
 Anything below is `fused` too if it is applied to the result of an aggregation. It then runs on the coordinator, and costs by the number of groups.
 
 **`gathered`**: single series travel to the coordinator and are combined there, so the query is bounded by that node's memory and link. It takes eight bytes for each series and step.
 
-- `a / b` and other operators between two large sides, `or`, `quantile`, and aggregations of these use all of the coordinator's cores. Joins of a few series take this path too, since it needs only one round of calls.
+- `a / b` and other operators between two large sides, `or`, `quantile`, `limit_ratio`, and aggregations of these use all of the coordinator's cores. Joins of a few series take this path too, since it needs only one round of calls.
 - `histogram_quantile` of classic buckets uses one core. Aggregate first where you can.
 - So does merging the nodes' results. A query for which they send over 10,000 rows or groups is therefore `gathered` too.
 - While a range includes a [resharding](../../docs/operating.md#resharding-a-tenant), the points of the windows that span it are joined on all of the coordinator's cores, in slices of the series that fit its memory. Those points are always raw. A refreshed panel pays for that once.
 
-**`mixed`**: Prometheus's engine does the rest (`label_join`, `sort`, `scalar`, `@ end()`, subqueries with `@` or with millions of points in their windows...), and is
+**`mixed`**: Prometheus's engine does the rest (`info`, `fill`, a `sort` that is not outermost, subqueries with `@` or with millions of points in their windows...), and is
 handed the other parts ready made. A `sum` of the `rate` or `increase` of one metric's native histograms is such a part, so the usual
 `histogram_quantile(0.99, sum by (job) (rate(latency[5m])))` is computed on the nodes, and the engine sees only its groups.
 

@@ -46,15 +46,15 @@ func (g Grouping) Picks(name []byte) bool {
 type Aggregation struct {
 	Op string // as PromQL writes it
 	Grouping
-	K int // of topk and bottomk
+	K int // of topk, bottomk and limitk
 }
 
 // Valid reports whether there is an Aggregator for f.
 func (f Aggregation) Valid() bool {
-	return f.Op == "" || (f.ranks() && f.K > 0) || reducerFor(f.Op) != nil
+	return f.Op == "" || (f.ranks() && f.K > 0) || (f.Op == CountValues && len(f.Labels) > 0) || reducerFor(f.Op) != nil
 }
 
-func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
+func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" || f.Op == "limitk" }
 
 // An Aggregator applies an Aggregation to rows. A row has the value of one series at each step of the query, or
 // [Absent] where it has none. Each node aggregates the series that it stores, and the query merges their states.
@@ -82,6 +82,8 @@ func NewAggregator(f Aggregation, steps int) Aggregator {
 	switch {
 	case f.Op == "":
 		return &list{steps: steps}
+	case f.Op == CountValues:
+		return newValueCounts(f, steps)
 	case f.ranks():
 		return newTopK(f, steps)
 	}

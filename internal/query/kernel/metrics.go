@@ -27,6 +27,23 @@ func SplitMetric(l, metric, rest model.Labels) (_, _ model.Labels) {
 	}
 }
 
+// AppendWith appends a copy of l in which a label has the given value. An empty value removes it.
+func AppendWith(dst, l model.Labels, name string, value []byte) model.Labels {
+	for n, v := range l.All() {
+		if string(n) >= name && len(value) > 0 {
+			dst = model.AppendLabel(dst, []byte(name), value)
+			value = nil
+		}
+		if string(n) != name {
+			dst = model.AppendLabel(dst, n, v)
+		}
+	}
+	if len(value) > 0 {
+		dst = model.AppendLabel(dst, []byte(name), value)
+	}
+	return dst
+}
+
 // HasMetric reports whether any of the labels describes a metric.
 func HasMetric(l model.Labels) bool {
 	for name := range l.All() {

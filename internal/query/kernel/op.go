@@ -43,7 +43,11 @@ func (o Op) Apply(ctx context.Context, g Grid, row []float64) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		for i := from; i < min(from+stepsPerCheck, len(row)); i++ {
+		to := min(from+stepsPerCheck, len(row))
+		if o.applyQuickly(row[from:to]) {
+			continue
+		}
+		for i := from; i < to; i++ {
 			v := row[i]
 			if !Present(v) {
 				continue
@@ -59,6 +63,31 @@ func (o Op) Apply(ctx context.Context, g Grid, row []float64) error {
 		}
 	}
 	return nil
+}
+
+// applyQuickly is Apply for the commonest ops, without a call for each step. It is false for any other.
+func (o Op) applyQuickly(row []float64) bool {
+	switch {
+	case o.Time:
+		return false
+	case o.Func == Exists:
+		for i, v := range row {
+			if Present(v) {
+				row[i] = 1
+			}
+		}
+	case o.Func == "*":
+		for i, v := range row {
+			row[i] = paired(v*o.Arg, v, v)
+		}
+	case o.Func == "/" && !o.Swap:
+		for i, v := range row {
+			row[i] = paired(v/o.Arg, v, v)
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 // Pair combines two rows into dst, which may be either of them. It fails if the context ends.
@@ -84,10 +113,18 @@ func (o Op) Pair(ctx context.Context, dst, left, right []float64) error {
 	return nil
 }
 
-// pairQuickly is Pair for the two operators that most joins use, without a call for each step. It is false for any other.
+// pairQuickly is Pair for the operators that most joins use, without a call for each step. It is false for any other.
 func pairQuickly(operator string, dst, left, right []float64) bool {
 	left, right = left[:len(dst)], right[:len(dst)]
 	switch operator {
+	case "+":
+		for i, a := range left {
+			dst[i] = paired(a+right[i], a, right[i])
+		}
+	case "-":
+		for i, a := range left {
+			dst[i] = paired(a-right[i], a, right[i])
+		}
 	case "*":
 		for i, a := range left {
 			dst[i] = paired(a*right[i], a, right[i])
@@ -159,32 +196,8 @@ func arithmetic(name string) func(a, b float64) float64 {
 	case "round":
 		return func(a, nearest float64) float64 { return math.Floor(a*(1/nearest)+0.5) / (1 / nearest) }
 	}
-	if f := unary(name); f != nil {
+	if f := unary[name]; f != nil {
 		return func(a, _ float64) float64 { return f(a) }
-	}
-	return nil
-}
-
-func unary(name string) func(float64) float64 {
-	switch name {
-	case Negate:
-		return func(a float64) float64 { return -a }
-	case "abs":
-		return math.Abs
-	case "ceil":
-		return math.Ceil
-	case "floor":
-		return math.Floor
-	case "sqrt":
-		return math.Sqrt
-	case "exp":
-		return math.Exp
-	case "ln":
-		return math.Log
-	case "log2":
-		return math.Log2
-	case "log10":
-		return math.Log10
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ type topK struct {
 	Grouping
 	k, steps int
 	sign     float64
+	// anyWillDo makes it limitk, for which all values tie.
+	anyWillDo bool
 
 	// A group is in one of these two. It needs no heaps until it has more than k series, and many never have,
 	// such as those of the common topk by (pod) (1, kube_pod_info).
@@ -42,15 +44,23 @@ type candidate struct {
 
 func newTopK(f Aggregation, steps int) *topK {
 	t := &topK{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, unranked: map[string][]Row{}, heaps: map[string][][]candidate{}}
+	t.anyWillDo = f.Op == "limitk"
 	if f.Op == "bottomk" {
 		t.sign = -1
 	}
 	return t
 }
 
+func (t *topK) compareScores(a, b candidate) int {
+	if t.anyWillDo {
+		return 0
+	}
+	return cmp.Compare(a.score, b.score)
+}
+
 // compare is negative if a is the worse. NaN is worst of all.
 func (t *topK) compare(a, b candidate) int {
-	if c := cmp.Compare(a.score, b.score); c != 0 {
+	if c := t.compareScores(a, b); c != 0 {
 		return c
 	}
 	return t.labels[b.series].Compare(t.labels[a.series])
@@ -99,7 +109,7 @@ func (t *topK) rank(heaps [][]candidate, l model.Labels, row []float64) {
 			t.size += bytesPerCandidate
 			continue
 		}
-		c := cmp.Compare(p.score, heap[0].score)
+		c := t.compareScores(p, heap[0])
 		if c == 0 && heap[0].series != rival {
 			rival, losesTie = heap[0].series, t.compare(p, heap[0]) < 0
 		}

@@ -1,7 +1,10 @@
 package pipeline
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -13,10 +16,12 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
-// Relabel is label_replace. If it gives two series the same labels at one step, the result is kernel.ErrNeedsEngine,
+// Relabel is label_replace or label_join. If it gives two series the same labels at one step, the result is kernel.ErrNeedsEngine,
 // so that Prometheus's engine can say so.
 type Relabel struct {
 	Label, Replacement, Source, Pattern string
+	// Joined, unless it is empty, makes it label_join of these labels, with the Replacement between them.
+	Joined []string
 }
 
 // CanBeStage reports whether a pipeline can run r. Each worker compiles the pattern, so that must be small. And the
@@ -31,12 +36,14 @@ type Relabeler struct {
 	re         *regex.Regexp
 	template   []byte
 	references int
+	parts      [][]byte
 }
 
-// NewRelabeler fails with kernel.ErrNeedsEngine if the label or the pattern is not valid.
+// NewRelabeler fails with kernel.ErrNeedsEngine if a label or the pattern is not valid.
 func NewRelabeler(r *Relabel) (*Relabeler, error) {
 	re, err := regex.Compile(r.Pattern)
-	if err != nil || r.Label == "" || !utf8.ValidString(r.Label) {
+	isInvalid := func(name string) bool { return name == "" || !utf8.ValidString(name) }
+	if err != nil || isInvalid(r.Label) || slices.ContainsFunc(r.Joined, isInvalid) {
 		return nil, kernel.ErrNeedsEngine
 	}
 	return &Relabeler{Relabel: r, re: re, template: []byte(r.Replacement), references: strings.Count(r.Replacement, "$")}, nil
@@ -45,6 +52,9 @@ func NewRelabeler(r *Relabel) (*Relabeler, error) {
 // Apply returns l if the pattern does not match. Otherwise it tells room how many bytes the new labels may take,
 // and appends them to dst.
 func (r *Relabeler) Apply(ctx context.Context, dst, l model.Labels, room func(bytes int) error) (changed model.Labels, matched bool, _ error) {
+	if len(r.Joined) > 0 {
+		return r.join(dst, l, func(bytes int) error { return cmp.Or(ctx.Err(), room(bytes)) })
+	}
 	source := l.Get(r.Source)
 	found, err := r.re.Find(ctx, source)
 	if err != nil || found == nil {
@@ -54,24 +64,21 @@ func (r *Relabeler) Apply(ctx context.Context, dst, l model.Labels, room func(by
 	if err := room(len(l) + len(r.Label) + 2*(len(r.template)+r.references*len(source))); err != nil {
 		return nil, false, err
 	}
-	return appendWith(dst, l, r.Label, r.re.Expand(r.template, source, found)), true, nil
+	return kernel.AppendWith(dst, l, r.Label, r.re.Expand(r.template, source, found)), true, nil
 }
 
-// appendWith appends a copy of l in which a label has the given value. An empty value removes it.
-func appendWith(dst, l model.Labels, name string, value []byte) model.Labels {
-	for n, v := range l.All() {
-		if string(n) >= name && len(value) > 0 {
-			dst = model.AppendLabel(dst, []byte(name), value)
-			value = nil
-		}
-		if string(n) != name {
-			dst = model.AppendLabel(dst, n, v)
-		}
+func (r *Relabeler) join(dst, l model.Labels, room func(bytes int) error) (_ model.Labels, matched bool, _ error) {
+	r.parts = r.parts[:0]
+	size := 0
+	for _, name := range r.Joined {
+		part := l.Get(name)
+		r.parts = append(r.parts, part)
+		size += len(part) + len(r.template)
 	}
-	if len(value) > 0 {
-		dst = model.AppendLabel(dst, []byte(name), value)
+	if err := room(len(l) + len(r.Label) + 2*size); err != nil {
+		return nil, false, err
 	}
-	return dst
+	return kernel.AppendWith(dst, l, r.Label, bytes.Join(r.parts, r.template)), true, nil
 }
 
 func (r *Run) prepareRelabel(s *stageState, relabel *Relabel) (err error) {

@@ -17,6 +17,7 @@ const (
 	subqueryStage
 	joinStage
 	relabelStage
+	labelJoinStage
 )
 
 // Append appends what Read reads.
@@ -57,6 +58,9 @@ func appendStage(dst []byte, s Stage) []byte {
 		return binary.AppendVarint(appendWindow(append(dst, subqueryStage), s.Subquery.Window), s.Subquery.Step)
 	case s.Join != nil:
 		return appendJoin(append(dst, joinStage), s.Join)
+	case s.Relabel != nil && len(s.Relabel.Joined) > 0:
+		dst = codec.AppendString(codec.AppendString(append(dst, labelJoinStage), s.Relabel.Label), s.Relabel.Replacement)
+		return codec.AppendList(dst, s.Relabel.Joined, codec.AppendString)
 	case s.Relabel != nil:
 		dst = codec.AppendString(codec.AppendString(append(dst, relabelStage), s.Relabel.Label), s.Relabel.Replacement)
 		return codec.AppendString(codec.AppendString(dst, s.Relabel.Source), s.Relabel.Pattern)
@@ -78,6 +82,9 @@ func readStage(r *codec.Reader, steps int) (s Stage) {
 		valid = s.Join.Kind < joinKinds && (s.Join.filters() || s.Join.Op.Valid())
 	case relabelStage:
 		s.Relabel = &Relabel{Label: r.Text(), Replacement: r.Text(), Source: r.Text(), Pattern: r.Text()}
+		valid = s.Relabel.CanBeStage()
+	case labelJoinStage:
+		s.Relabel = &Relabel{Label: r.Text(), Replacement: r.Text(), Joined: codec.ReadList(r, (*codec.Reader).Text)}
 		valid = s.Relabel.CanBeStage()
 	}
 	if !valid {

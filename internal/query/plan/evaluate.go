@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -43,15 +44,22 @@ type Output struct {
 	Annotations annotations.Annotations
 	// Gathered says that single series or very many groups had to be sent to the coordinator and combined there.
 	Gathered bool
+	// IsScalar says that the one row is a scalar.
+	IsScalar bool
+	// SortedAt, if set, is the position of a function that has sorted the rows, unless they have several steps.
+	SortedAt *posrange.PositionRange
 }
 
 // Evaluate calls ctx.Err at least once for each row that a part of the plan takes, and stops at its first error.
 func (p *Plan) Evaluate(ctx context.Context, in Input) (_ Output, err error) {
-	e := &evaluation{Input: in, ctx: ctx, root: p.root}
+	e := &evaluation{Input: in, ctx: ctx, root: p.root, out: Output{IsScalar: p.isScalar, SortedAt: p.sortedAt}}
 	if err := e.grow(p.regexSize * regex.BytesPerStep); err != nil {
 		return Output{}, err
 	}
 	e.out.Rows, err = p.root.evaluate(e)
+	if err == nil && p.order != nil && in.Grid.Count == 1 {
+		err = p.order.sort(e, e.out.Rows)
+	}
 	return e.out, err
 }
 

@@ -18,9 +18,11 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -29,10 +31,14 @@ import (
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
-// Plan evaluates one expression whose value is a vector. It is immutable.
+// Plan evaluates one expression whose value is a vector or a scalar. It is immutable.
 type Plan struct {
-	root   node
-	leaves []*chain // those that start at a selector
+	root     node
+	leaves   []*chain // those that start at a selector
+	isScalar bool
+	// order is that of the rows, if the expression sorts them, and sortedAt is where it does.
+	order    *order
+	sortedAt *posrange.PositionRange
 	// regexSize is that of the patterns of label_replace, which each evaluation compiles.
 	regexSize int
 
@@ -45,8 +51,21 @@ type Plan struct {
 	planner *Planner
 }
 
-// New returns the plan of an expression, or nil if it has none.
-func New(expr parser.Expr) *Plan { return NewPlanner(context.Background()).Plan(expr) }
+// New returns the plan of a whole query, or nil if it has none.
+func New(expr parser.Expr) *Plan {
+	order, unsorted := splitOrder(expr)
+	p := NewPlanner(context.Background()).plan(unsorted)
+	if p == nil || order == nil {
+		return p
+	}
+	if !slices.ContainsFunc(p.leaves, func(c *chain) bool { return !c.fixed() }) {
+		return nil // The engine may then sort at one step only, and not warn that a graph cannot be sorted.
+	}
+	for _, either := range []*Plan{p, p.PushedDown()} {
+		either.order, either.sortedAt = order, new(unwrapParens(expr).PositionRange())
+	}
+	return p
+}
 
 // PushedDown returns the plan in which the nodes also run label_replace, where they can.
 func (p *Plan) PushedDown() *Plan { return cmp.Or(p.pushedDown, p) }
@@ -134,6 +153,8 @@ func (p *Plan) compileAfresh(expr parser.Expr) node {
 	switch e := unwrapParens(expr).(type) {
 	case *parser.VectorSelector:
 		return p.selector(e, kernel.Window{Func: kernel.Latest}, e)
+	case *parser.NumberLiteral:
+		return number(e.Val)
 	case *parser.UnaryExpr:
 		if e.Op == parser.ADD {
 			return p.compile(e.Expr)
@@ -226,7 +247,7 @@ func (p *Plan) subquery(e *parser.SubqueryExpr, w kernel.Window) node {
 	s := &pipeline.Subquery{Window: w, Step: cmp.Or(e.Step, SubqueryStep).Milliseconds()}
 	firstLeaf := len(p.leaves)
 	inner := p.compile(e.Expr)
-	if inner == nil {
+	if inner == nil || len(p.leaves) == firstLeaf { // Fits knows of a subquery only through its selectors.
 		return nil
 	}
 	c, ok := inner.(*chain)
@@ -243,7 +264,22 @@ func (p *Plan) subquery(e *parser.SubqueryExpr, w kernel.Window) node {
 }
 
 func (p *Plan) call(e *parser.Call) node {
+	if len(e.Args) == 0 {
+		return withoutArguments(e.Func.Name)
+	}
 	switch name := e.Func.Name; name {
+	case "vector":
+		return p.compile(e.Args[0])
+	case "scalar":
+		if vector := p.compile(e.Args[0]); vector != nil {
+			return scalarOf{vector}
+		}
+		return nil
+	case "label_join":
+		if r := (&pipeline.Relabel{Label: text(e.Args[1]), Replacement: text(e.Args[2]), Joined: texts(e.Args[3:])}); len(r.Joined) > 0 {
+			return p.relabel(p.compile(e.Args[0]), e, r)
+		}
+		return nil
 	case "absent":
 		return absence(p.compile(e.Args[0]), unwrapParens(e.Args[0]))
 	case "absent_over_time":
@@ -292,7 +328,7 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 		return nil
 	}
 	vector, scalar := e.LHS, e.RHS
-	op.Swap = vector.Type() == parser.ValueTypeScalar
+	op.Swap = vector.Type() == parser.ValueTypeScalar && scalar.Type() != parser.ValueTypeScalar
 	if op.Swap {
 		vector, scalar = scalar, vector
 	}
@@ -304,7 +340,7 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 	var ok bool
 	op.Arg, ok = constant(scalar)
 	if !ok && !op.Time {
-		return nil
+		return p.withScalar(vector, scalar, op)
 	}
 	return apply(p.compile(vector), op)
 }
@@ -347,7 +383,21 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 		}
 		return nil
 	}
-	if e.Param != nil {
+	if e.Op == parser.LIMIT_RATIO {
+		if ratio, ok := constant(e.Param); ok && ratio != 0 && math.Abs(ratio) <= 1 {
+			if of := p.compile(e.Expr); givesSeries(of) {
+				return &chain{source: &sample{ratio, of}, hasNames: true}
+			}
+		}
+		return nil
+	}
+	if e.Op == parser.COUNT_VALUES {
+		label := text(e.Param)
+		if label == "" || !utf8.ValidString(label) || (f.Without && !f.Picks([]byte(label))) {
+			return nil
+		}
+		f.Labels = append(slices.Clip(f.Labels), label)
+	} else if e.Param != nil {
 		if k, ok := constant(e.Param); ok && k >= 1 && k <= math.MaxInt32 {
 			f.K = int(k)
 		}
@@ -355,7 +405,12 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 	if !f.Valid() {
 		return nil
 	}
-	return aggregate(p.compile(e.Expr), f)
+	of := p.compile(e.Expr)
+	// Of rows that have been merged, limitk must keep the order, and count_values is better left to the engine.
+	if (e.Op == parser.LIMITK || e.Op == parser.COUNT_VALUES) && !givesSeries(of) {
+		return nil
+	}
+	return aggregate(of, f)
 }
 
 // absence labels its result with what the argument's matchers, if any, say for certain.
@@ -386,6 +441,8 @@ func constant(expr parser.Expr) (v float64, ok bool) {
 	switch e := unwrapParens(expr).(type) {
 	case *parser.NumberLiteral:
 		return e.Val, true
+	case *parser.Call:
+		return math.Pi, e.Func.Name == "pi"
 	case *parser.StepInvariantExpr:
 		return constant(e.Expr)
 	case *parser.UnaryExpr:
@@ -412,4 +469,11 @@ func text(expr parser.Expr) string {
 		return text(invariant.Expr)
 	}
 	return unwrapParens(expr).(*parser.StringLiteral).Val
+}
+
+func texts(exprs parser.Expressions) (all []string) {
+	for _, expr := range exprs {
+		all = append(all, text(expr))
+	}
+	return all
 }

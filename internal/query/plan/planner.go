@@ -29,8 +29,15 @@ func NewPlanner(ctx context.Context) *Planner {
 	return &Planner{ctx: ctx, hasNoPlan: map[parser.Expr]bool{}, patterns: map[*parser.Call]pattern{}}
 }
 
-// Plan returns the plan of an expression, or nil if it has none.
+// Plan returns the plan of an expression whose value is a vector, or nil if it has none.
 func (pl *Planner) Plan(expr parser.Expr) *Plan {
+	if p := pl.plan(expr); p != nil && !p.isScalar {
+		return p
+	}
+	return nil
+}
+
+func (pl *Planner) plan(expr parser.Expr) *Plan {
 	p := pl.compile(expr, false)
 	if p != nil && p.canRelabelOnNodes && p.regexSize <= regex.Small {
 		p.pushedDown = pl.compile(expr, true)
@@ -42,9 +49,10 @@ func (pl *Planner) compile(expr parser.Expr, relabelsOnNodes bool) *Plan {
 	p := &Plan{relabelsOnNodes: relabelsOnNodes, planner: pl}
 	p.root = p.compile(expr)
 	p.planner = nil
-	if p.root == nil {
+	if p.root == nil || len(p.leaves) == 0 {
 		return nil
 	}
+	p.isScalar = expr.Type() == parser.ValueTypeScalar
 	return p
 }
 

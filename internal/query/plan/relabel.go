@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
-// labelReplace is label_replace of rows that have been merged.
+// labelReplace is label_replace or label_join of rows that have been merged.
 type labelReplace struct {
 	*pipeline.Relabel
 	in node
@@ -34,7 +34,7 @@ func (r *labelReplace) evaluate(e *evaluation) ([]kernel.Row, error) {
 	return e.distinct(rows)
 }
 
-// relabel returns a node for label_replace of n, which may be nil.
+// relabel returns a node for label_replace or label_join of n, which may be nil.
 func (p *Plan) relabel(n node, call *parser.Call, r *pipeline.Relabel) node {
 	if n == nil {
 		return nil

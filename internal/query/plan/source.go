@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
@@ -65,4 +68,29 @@ func (u *union) encodedRows(e *evaluation) ([]kernel.EncodedRow, error) {
 	}
 	right, err = e.splitEntries([]pipeline.Result{result})
 	return append(left, right...), err
+}
+
+// sample is limit_ratio, which keeps series by Prometheus's hash of their labels.
+type sample struct {
+	ratio float64
+	of    node
+}
+
+func (s *sample) encodedRows(e *evaluation) ([]kernel.EncodedRow, error) {
+	e.out.Gathered = e.out.Gathered || givesSeries(s.of)
+	rows, err := e.encodedRows(s.of)
+	if err != nil {
+		return nil, err
+	}
+	var sampler promql.HashRatioSampler
+	kept := rows[:0]
+	for _, row := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if sampler.AddRatioSample(s.ratio, &promql.Sample{Metric: row.Labels.Prometheus()}) {
+			kept = append(kept, row)
+		}
+	}
+	return kept, ctxsort.Func(e.ctx, kept, func(a, b kernel.EncodedRow) int { return a.Labels.Compare(b.Labels) })
 }
