@@ -44,6 +44,9 @@ func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Wr
 	if err != nil {
 		counts.RefusedWrites = 1
 	}
+	if written.SkippedStrings > 0 && !in.writesV8() {
+		counts.SkippedStrings = uint64(written.SkippedStrings)
+	}
 	if dropped := written.Dropped.Points + written.Dropped.Histograms; dropped+written.Rejected > 0 && !in.writesV8() {
 		counts.DroppedPoints, counts.RejectedPoints = uint64(dropped), uint64(written.Rejected)
 	}

@@ -36,12 +36,15 @@ type Counts struct {
 	// DroppedPoints were taken out by metric_relabel_configs, and RejectedPoints were of new series that got 400.
 	DroppedPoints  uint64 `json:"dropped_points"`
 	RejectedPoints uint64 `json:"rejected_points"`
+	// SkippedStrings is the fields of line protocol that were left out for being strings.
+	SkippedStrings uint64 `json:"skipped_strings"`
 }
 
 func (c Counts) plus(other Counts) Counts {
 	return Counts{
 		c.Points + other.Points, c.Writes + other.Writes, c.RefusedWrites + other.RefusedWrites, c.Queries + other.Queries,
 		c.DroppedPoints + other.DroppedPoints, c.RejectedPoints + other.RejectedPoints,
+		c.SkippedStrings + other.SkippedStrings,
 	}
 }
 
@@ -49,14 +52,14 @@ func (c Counts) message(tenant string, generation uint64) *usagepb.Counts {
 	return &usagepb.Counts{
 		Tenant: tenant, Generation: generation,
 		Points: c.Points, Writes: c.Writes, RefusedWrites: c.RefusedWrites, Queries: c.Queries,
-		DroppedPoints: c.DroppedPoints, RejectedPoints: c.RejectedPoints,
+		DroppedPoints: c.DroppedPoints, RejectedPoints: c.RejectedPoints, SkippedStrings: c.SkippedStrings,
 	}
 }
 
 func countsOf(m *usagepb.Counts) Counts {
 	return Counts{
 		Points: m.Points, Writes: m.Writes, RefusedWrites: m.RefusedWrites, Queries: m.Queries,
-		DroppedPoints: m.DroppedPoints, RejectedPoints: m.RejectedPoints,
+		DroppedPoints: m.DroppedPoints, RejectedPoints: m.RejectedPoints, SkippedStrings: m.SkippedStrings,
 	}
 }
 
