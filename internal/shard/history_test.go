@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -41,6 +42,7 @@ type world struct {
 	expired   map[string]int64 // by tenant, the latest retention cutoff that it has had
 	reached   map[string]int
 	mono      atomic.Int64
+	version   release.Version
 }
 
 type member struct {
@@ -105,7 +107,7 @@ func (m *member) start() {
 	removeAllBut(m.t, m.dir(), m.snapshot.files)
 	m.store = New(Config{
 		Clock: m.world, Blocks: blocks, BlockDuration: simulatedBlockDuration,
-		ClusterVersion: versionFor(m.t), Leadership: m,
+		ClusterVersion: func() release.Version { return m.version }, Leadership: m,
 		Retention: func(tenant string) time.Duration { return m.retention[tenant] },
 		Damaged:   func(_ model.Partition, err error) { m.t.Error(err) },
 	})
@@ -373,7 +375,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	t.Cleanup(s.close)
 	w := &world{
 		simulation: s, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}, useBucket: seed%3 == 0,
-		retention: map[string]time.Duration{}, expired: map[string]int64{}, reached: map[string]int{},
+		retention: map[string]time.Duration{}, expired: map[string]int64{}, reached: map[string]int{}, version: versionFor(t)(),
 	}
 	for _, tenant := range simulatedTenants {
 		w.expired[tenant] = math.MinInt64
