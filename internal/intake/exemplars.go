@@ -28,6 +28,9 @@ func (in *Intake) storeWithExemplars(ctx context.Context, b *decode.Builder, r *
 	if len(b.Exemplars) == 0 {
 		return 0, storePoints()
 	}
+	// Calls follow that block, so the request is no part of a convoy.
+	r.Task.StepAside()
+	r.Task = nil
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Storing the points changes the request if its tenant is resharded.

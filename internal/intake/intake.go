@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -63,6 +64,8 @@ type Request struct {
 	Age func(context.Context) time.Duration
 	// FirstAge, if set, is Age for the part of a large request that had come before any of it was read.
 	FirstAge func(context.Context) time.Duration
+	// Task, unless nil, is the task in which Accept is called.
+	Task *convoy.Task
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown

@@ -24,6 +24,7 @@ package intake
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -101,6 +102,9 @@ func New(cfg Config) *Service {
 
 // Writer returns the node's Writer.
 func (s *Service) Writer() *Writer { return s.writer }
+
+// Pace is that of the node's forward.Forwarder.
+func (s *Service) Pace() (wait time.Duration, crowded bool) { return s.writer.forwarder.Pace() }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {

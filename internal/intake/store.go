@@ -122,6 +122,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 	// The job is pooled, and must not keep the request alive.
 	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
 	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
+	j.request.Task = r.Task
 	if !j.covered {
 		// A retry is known by its first series.
 		r.notePoints(&j.builder)

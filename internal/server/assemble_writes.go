@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -30,6 +32,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
+		n.tasks = append(n.tasks, func(ctx context.Context) error { return n.server.Sweep(ctx, service.Pace, n.listener.Hurry()) })
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
 		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter}
 	}

@@ -118,7 +118,9 @@ func TestALargeRequestThatHasFilledItsSocketKeepsItsAgeWhenItsHeadersAreRead(t *
 		post(2 << 20)
 		close(sent)
 	}()
-	require.Eventually(t, func() bool { return mayBeFull(paused.fd) && sinceLastData(paused.fd) > held }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return mayBeFull(paused.handle.Load().fd) && sinceLastData(paused.handle.Load().fd) > held
+	}, time.Minute, 10*time.Millisecond)
 	resume()
 	require.Greater(t, (<-requests).age, held/2)
 

@@ -16,10 +16,9 @@ import (
 // A conn is a client's connection. It records whether it has read bytes that may be an unseen request, and how much
 // memory its client has made it hold.
 type conn struct {
-	net.Conn
-	listener *Listener
-	raw      syscall.RawConn
-	fd       int32
+	socket
+	listener      *Listener
+	local, remote net.Addr
 	// address is the client's, without its port.
 	address string
 	secure  bool
@@ -51,13 +50,14 @@ type conn struct {
 	// charged is changed only under chargeMu, and stays zero once the connection is closed.
 	chargeMu sync.Mutex
 	charged  atomic.Int64
-	closed   bool
+	released bool
 
 	// The server reads from one goroutine at a time. These spare each read a closure.
 	attempt func(fd uintptr) bool
 	buffer  []byte
 	n       int
 	err     error
+	reach   Reach
 	// readInRound counts the bytes that it has read since countedRound began.
 	countedRound uint64
 	readInRound  int
@@ -66,8 +66,8 @@ type conn struct {
 }
 
 func newConn(in *Listener, tcp *net.TCPConn) *conn {
-	c := &conn{Conn: tcp, listener: in}
-	c.raw, c.fd = descriptor(tcp)
+	c := &conn{listener: in, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	c.handle.Store(polledHandle(tcp))
 	c.attempt = c.tryRead
 	c.address, _, _ = net.SplitHostPort(tcp.RemoteAddr().String())
 	c.since.Store(int64(in.now()))
@@ -75,17 +75,13 @@ func newConn(in *Listener, tcp *net.TCPConn) *conn {
 	return c
 }
 
-// descriptor cannot fail on a socket that has just been opened.
-func descriptor(socket syscall.Conn) (raw syscall.RawConn, fd int32) {
-	raw, _ = socket.SyscallConn()
-	_ = raw.Control(func(n uintptr) { fd = int32(n) })
-	return raw, fd
-}
+func (c *conn) LocalAddr() net.Addr  { return c.local }
+func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.endTurn()
 	c.buffer = p
-	err := c.raw.Read(c.attempt)
+	err := c.fill()
 	c.buffer = nil
 	switch {
 	case err != nil:
@@ -113,6 +109,30 @@ func (c *conn) Read(p []byte) (int, error) {
 	return c.n, nil
 }
 
+// fill reads into c.buffer, from as far as c.reach allows.
+func (c *conn) fill() error {
+	if c.reach == ToBuffers {
+		c.hasRead.Store(false)
+		c.justAnswered.Store(false)
+		return os.ErrDeadlineExceeded
+	}
+	h := c.handle.Load()
+	if h.set != nil || c.reach == ToKernel {
+		done := false
+		open := c.control(func(fd int32) { done = c.tryRead(uintptr(fd)) })
+		if done {
+			return nil
+		}
+		if open && c.reach == ToKernel {
+			return os.ErrDeadlineExceeded
+		}
+		if h = c.toWaitOn(); h == nil {
+			return net.ErrClosed
+		}
+	}
+	return h.raw.Read(c.attempt)
+}
+
 // pause waits for oversizedPause, and reports false as soon as the connection is being closed. Its headers are then no
 // longer charged, but stay in memory until its reader returns.
 func (c *conn) pause() bool {
@@ -137,19 +157,22 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.written.Store(true)
 	sent := 0
 	// Whatever fails here fails again below, where it is reported.
-	_ = c.raw.Write(func(fd uintptr) bool {
-		n, _ := syscall.Write(int(fd), p)
+	c.control(func(fd int32) {
+		n, _ := transmit(fd, p)
 		sent = max(n, 0)
-		return true
 	})
 	if sent == len(p) {
 		return sent, nil
+	}
+	h := c.toWaitOn()
+	if h == nil {
+		return sent, net.ErrClosed
 	}
 	cost := stalledBytes + int64(len(p))
 	c.stalled.Store(true)
 	c.charge(cost)
 	c.listener.makeRoom()
-	n, err := c.Conn.Write(p[sent:])
+	n, err := h.stream.Write(p[sent:])
 	c.charge(-cost)
 	c.stalled.Store(false)
 	return sent + n, err
@@ -158,7 +181,7 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) charge(bytes int64) {
 	c.chargeMu.Lock()
 	defer c.chargeMu.Unlock()
-	if !c.closed {
+	if !c.released {
 		c.charged.Add(bytes)
 		c.listener.charged.Add(bytes)
 	}
@@ -198,11 +221,11 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		c.cleared.Store(round)
 	}
 	// Even reading the headers can let the sender go on, and the kernel then forgets how long the request has waited.
-	if c.factor.Load() == headerFactor && c.filled.Load() == 0 && mayBeFull(c.fd) {
-		c.filled.Store(int64(c.listener.now() - sinceLastData(c.fd)))
+	if c.factor.Load() == headerFactor && c.filled.Load() == 0 && mayBeFull(int32(fd)) {
+		c.filled.Store(int64(c.listener.now() - sinceLastData(int32(fd))))
 	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
-		c.n, c.err = syscall.Read(int(fd), c.buffer)
+		c.n, c.err = receive(int32(fd), c.buffer, 0)
 	}
 	if c.err != syscall.EAGAIN {
 		c.readInRound += max(c.n, 0)
@@ -216,12 +239,12 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 
 // hungUp reports whether the next read would find that the client has closed or reset the connection.
 func (c *conn) hungUp() (gone bool) {
-	_ = c.raw.Control(func(fd uintptr) { // If this end is closed, its request has been cancelled.
+	c.control(func(fd int32) { // If this end is closed, its request has been cancelled.
 		var next [1]byte
-		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK)
+		n, err := receive(fd, next[:], syscall.MSG_PEEK)
 		gone = (n == 0 && err == nil) || err == syscall.ECONNRESET
 		if n > 0 && c.secure { // TLS sends a last message before it closes.
-			socket := []unix.PollFd{{Fd: c.fd, Events: pollHungUp}}
+			socket := []unix.PollFd{{Fd: fd, Events: pollHungUp}}
 			gone = poll(socket) && socket[0].Revents != 0
 		}
 	})
@@ -236,7 +259,9 @@ func (c *conn) caughtUp(round uint64) bool {
 func (c *conn) CloseWrite() error {
 	c.endTurn()
 	c.readDone.Store(true)
-	return c.Conn.(*net.TCPConn).CloseWrite()
+	err := net.ErrClosed
+	c.control(func(fd int32) { err = syscall.Shutdown(int(fd), syscall.SHUT_WR) })
+	return err
 }
 
 // evict cancels the connection's request first, so that a write that is under way counts as refused and holds its tenant's watermark.
@@ -252,12 +277,12 @@ func (c *conn) Close() error {
 	c.endTurn()
 	c.readDone.Store(true)
 	c.closing.Store(true)
-	err := c.Conn.Close()
+	err := c.socket.close()
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()
 	}
 	c.chargeMu.Lock()
-	c.closed = true
+	c.released = true
 	c.listener.charged.Add(-c.charged.Swap(0))
 	c.chargeMu.Unlock()
 

@@ -226,6 +226,8 @@ func (c *conn) carriesNoWrite() bool {
 // waitsForClient reports whether c has dealt with all that has reached the machine.
 // The kernel is asked first: bytes that have left it by then have marked their connection.
 func (c *conn) waitsForClient() bool {
-	socket := []unix.PollFd{{Fd: c.fd, Events: unix.POLLIN}}
-	return poll(socket) && socket[0].Revents == 0 && !c.hasRead.Load()
+	h := c.handle.Load()
+	socket := []unix.PollFd{{Fd: h.fd, Events: unix.POLLIN}}
+	polled := poll(socket) && c.handle.Load() == h
+	return polled && socket[0].Revents == 0 && !c.hasRead.Load()
 }

@@ -36,6 +36,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -57,6 +58,7 @@ type Listener struct {
 	fd      int32
 	limits  Limits
 	started time.Time
+	hurry   wakeup.Signal
 	// round counts the rounds of CatchUp, and drained is the last whose queued connections have all been accepted.
 	round, drained  atomic.Uint64
 	closing, closed atomic.Bool
@@ -99,7 +101,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		return nil, err
 	}
 	in := &Listener{
-		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
+		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(), hurry: wakeup.New(),
 		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
 		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2), limits.Handshakes),
@@ -202,9 +204,13 @@ func (in *Listener) Close() error {
 	return in.TCPListener.Close()
 }
 
+// Hurry is signalled when CatchUp begins. The owner of a QuietSet then looks at it at once, so as not to delay a heartbeat.
+func (in *Listener) Hurry() <-chan struct{} { return in.hurry }
+
 // CatchUp waits until every request whose headers had reached the machine at the
 // time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
+	in.hurry.Send()
 	if !in.secure.Load() || in.Missed == nil {
 		return in.catchUpWithAll(ctx)
 	}
@@ -218,7 +224,7 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 	}
 	in.reportFlood("TLS handshakes wait for processor time")
 	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
-	return awaitConns(ctx, established, in.round.Add(1))
+	return in.awaitConns(ctx, established, in.round.Add(1))
 }
 
 func (in *Listener) catchUpWithAll(ctx context.Context) bool {
@@ -266,7 +272,7 @@ func (in *Listener) readAll(ctx context.Context) bool {
 		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
 		return false
 	})
-	return accepted && awaitConns(ctx, in.openConns(), round)
+	return accepted && in.awaitConns(ctx, in.openConns(), round)
 }
 
 func (in *Listener) openConns() []*conn {
@@ -276,7 +282,7 @@ func (in *Listener) openConns() []*conn {
 }
 
 // awaitConns waits until none of the connections can have an unseen request from before a round.
-func awaitConns(ctx context.Context, conns []*conn, round uint64) bool {
+func (in *Listener) awaitConns(ctx context.Context, conns []*conn, round uint64) bool {
 	return pollUntil(ctx, func() bool {
 		conns = behind(conns, round)
 		return len(conns) == 0
@@ -298,16 +304,21 @@ func pollUntil(ctx context.Context, done func() bool) bool {
 func behind(conns []*conn, round uint64) []*conn {
 	kept := conns[:0]
 	fds := make([]unix.PollFd, 0, min(len(conns), pollAtOnce))
+	handles := make([]*handle, 0, cap(fds))
 	for some := range slices.Chunk(conns, pollAtOnce) {
-		fds = fds[:0]
+		fds, handles = fds[:0], handles[:0]
 		for _, c := range some {
-			fds = append(fds, unix.PollFd{Fd: c.fd, Events: unix.POLLIN | unix.POLLOUT})
+			h := c.handle.Load()
+			handles = append(handles, h)
+			fds = append(fds, unix.PollFd{Fd: h.fd, Events: unix.POLLIN | unix.POLLOUT})
 		}
 		polled := poll(fds)
 		for i, c := range some {
 			unread := fds[i].Revents&^unix.POLLOUT != 0
 			clogged := fds[i].Revents&unix.POLLOUT == 0
-			if (!polled || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round) {
+			// A descriptor that has been replaced meanwhile may have been closed, or be another file's.
+			unsure := !polled || c.handle.Load() != handles[i]
+			if (unsure || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round) {
 				kept = append(kept, c)
 			}
 		}

@@ -142,11 +142,11 @@ func Address(ctx context.Context) string {
 
 // Age returns how long ago the last bytes of the request whose context this is reached the machine. On a node that is short
 // of processor time, that may be seconds before its handler ran. It is 0 if there is no telling.
-func Age(ctx context.Context) time.Duration {
+func Age(ctx context.Context) (age time.Duration) {
 	if c, ok := ctx.Value(key{}).(*conn); ok {
-		return sinceLastData(c.fd)
+		c.control(func(fd int32) { age = sinceLastData(fd) })
 	}
-	return 0
+	return age
 }
 
 // FirstAge is Age for a large request whose body is yet to be read. If that had filled the socket, it counts from then.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/writeloop"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
@@ -122,7 +123,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
-		MayDrop: mayDrop(r),
+		MayDrop: mayDrop(r), Task: writeloop.TaskOf(r.Context()),
 	})
 }
 

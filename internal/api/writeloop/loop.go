@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/convoy"
 )
 
 // The states of a loop. Its conn is set once it has left the first.
@@ -16,6 +18,8 @@ const (
 	starting int32 = iota
 	serving
 	idle
+	// parked is idle, but left to the sweeper.
+	parked
 	closed
 )
 
@@ -25,17 +29,32 @@ type loop struct {
 	state   atomic.Int32
 	conn    net.Conn
 	buffers *bufio.ReadWriter
+	// accepted is conn as its listener gave it.
+	accepted net.Conn
+	ctx      context.Context
+	// writes counts the small writes in a row, and answered is when the last had its answer.
+	writes   int
+	answered time.Time
+
+	// While the connection is with the sweeper, its goroutine waits to hear from unparked whether it is still usable.
+	sweeper  *sweeper
+	unparked chan bool
+	// swept is the method value of serveSwept, and task is set while that runs.
+	swept func(*convoy.Task)
+	task  *convoy.Task
 
 	// These are used again for each request.
-	head   head
-	body   body
-	answer answer
+	request, blank *http.Request
+	head           head
+	body           body
+	answer         answer
 }
 
 // run takes over a connection, from which net/http has read the head of a request and no more. It returns once it has
 // closed the connection or given it back.
 func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request) {
 	l.conn, l.buffers = conn, buffers
+	l.accepted, l.unparked, l.swept = original(conn), make(chan bool, 1), l.serveSwept
 	l.state.Store(serving)
 	gaveBack := false
 	defer func() {
@@ -47,29 +66,34 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 	defer cancel()
 	l.body = body{from: buffers.Reader, broken: cancel}
 	l.answer.header = http.Header{}
-	blank := (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(ctx)
-	r := first.WithContext(ctx)
+	l.ctx = context.WithValue(ctx, loopKey{}, l)
+	l.blank = (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(l.ctx)
+	l.request = first.WithContext(l.ctx)
 	// net/http has no more use for the request, but keeps it until the loop ends, and its head may take megabytes.
 	*first = http.Request{}
-	for l.serve(r) {
-		*r = *blank
-		l.answer.reset()
-		if !l.awaitRequest() {
+	for l.serve() && l.stayParked() && l.awaitRequest() {
+		if !l.takeSmallWrite() {
+			gaveBack = l.giveBack()
 			return
 		}
-		buffered, _ := buffers.Peek(buffers.Reader.Buffered())
-		size, plain := l.head.parse(buffered, r)
-		if !plain || !l.server.isSmallWrite(r) {
-			gaveBack = l.giveBack(ctx, buffered)
-			return
-		}
-		_, _ = buffers.Discard(size)
-		l.server.ConnState(conn, http.StateActive)
 	}
 }
 
+// takeSmallWrite takes the next request's head from the buffer, or reports false and leaves it there.
+func (l *loop) takeSmallWrite() bool {
+	buffered, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
+	size, plain := l.head.parse(buffered, l.request)
+	if !plain || !l.server.isSmallWrite(l.request) {
+		return false
+	}
+	_, _ = l.buffers.Discard(size)
+	l.server.ConnState(l.conn, http.StateActive)
+	return true
+}
+
 // serve answers a request, and reports whether the connection may carry another.
-func (l *loop) serve(r *http.Request) bool {
+func (l *loop) serve() bool {
+	r := l.request
 	l.body.left = r.ContentLength
 	r.Body = &l.body
 	if int64(l.buffers.Reader.Buffered()) < r.ContentLength {
@@ -89,16 +113,22 @@ func (l *loop) serve(r *http.Request) bool {
 	if l.body.left > 0 {
 		_, _ = io.Copy(io.Discard, &l.body)
 	}
-	return l.body.err == nil && l.answer.header.Get("Connection") != "close"
+	if l.body.err != nil || l.answer.header.Get("Connection") == "close" {
+		return false
+	}
+	*r = *l.blank
+	l.answer.reset()
+	l.writes, l.answered = l.writes+1, now
+	l.server.ConnState(l.conn, http.StateIdle)
+	return true
 }
 
 // awaitRequest waits for the first bytes of the next request, and reports whether they have come.
 func (l *loop) awaitRequest() bool {
-	l.server.ConnState(l.conn, http.StateIdle)
 	if !l.state.CompareAndSwap(serving, idle) || l.server.stopping.Load() {
 		return false
 	}
-	_ = l.conn.SetReadDeadline(time.Now().Add(l.server.IdleTimeout))
+	_ = l.conn.SetReadDeadline(l.answered.Add(l.server.IdleTimeout))
 	// Some clients send an empty line after a body, which RFC 9112 says to ignore.
 	first, err := l.buffers.Peek(1)
 	for err == nil && (first[0] == '\r' || first[0] == '\n') {
@@ -109,8 +139,9 @@ func (l *loop) awaitRequest() bool {
 }
 
 // giveBack has net/http serve the connection from the unread bytes on. It reports false if the server has stopped.
-func (l *loop) giveBack(ctx context.Context, unread []byte) bool {
-	connCtx := ctx.Value(connContextKey{}).(*context.Context)
+func (l *loop) giveBack() bool {
+	unread, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
+	connCtx := l.ctx.Value(connContextKey{}).(*context.Context)
 	returned := &returnedConn{Conn: l.conn, unread: bytes.Clone(unread)}
 	returned.ctx = context.WithValue(*connCtx, connContextKey{}, connCtx)
 	// A connection that goes to and fro must not gain a layer each time.
@@ -128,6 +159,14 @@ type returnedConn struct {
 	net.Conn
 	ctx    context.Context
 	unread []byte
+}
+
+// original returns a connection as it was before it was ever given back.
+func original(c net.Conn) net.Conn {
+	if returned, ok := c.(*returnedConn); ok {
+		return returned.Conn
+	}
+	return c
 }
 
 func (c *returnedConn) Read(p []byte) (int, error) {

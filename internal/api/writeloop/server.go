@@ -5,7 +5,13 @@
 // it brings a small write, and serves that write and the next ones on the connection's own goroutine. As soon as
 // anything else arrives, it gives the connection back.
 //
+// On a crowded node even one wake-up for each request is most of its cost, and the request then only waits for the next
+// flush. There a connection is parked between its writes, in a conntrack.QuietSet. [Server.Sweep] looks at that every
+// few milliseconds, and serves all that has come as one convoy. The handler is the same either way.
+//
 // Invariants:
+//   - A connection is parked only while none of its next request has left the kernel, where conntrack's CatchUp sees it.
+//   - One party uses a loop at a time: its goroutine, the sweeper while it is parked, or the task that a sweep started.
 //   - Only net/http ever calls a request malformed. Whatever is not plainly a small write reaches it untouched.
 //   - The handler and the ConnState hook are called for each request, just as net/http would call them.
 //   - An idle connection keeps a few kilobytes of its requests' headers at most, since conntrack charges it a fixed amount.
@@ -30,6 +36,7 @@ type Server struct {
 	handler  http.Handler
 	isWrite  func(path string) bool
 	stopping atomic.Bool
+	sweeper  atomic.Pointer[sweeper]
 
 	mu    sync.Mutex
 	loops map[*loop]struct{}
@@ -52,12 +59,7 @@ func New(server *http.Server, isWrite func(path string) bool) *Server {
 		ctx = connContext(ctx, c)
 		return context.WithValue(ctx, connContextKey{}, &ctx)
 	}
-	server.ConnState = func(c net.Conn, state http.ConnState) {
-		if returned, ok := c.(*returnedConn); ok {
-			c = returned.Conn
-		}
-		connState(c, state)
-	}
+	server.ConnState = func(c net.Conn, state http.ConnState) { connState(original(c), state) }
 	return s
 }
 

@@ -54,8 +54,13 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, "%s %d %s%.10s", by, r.Context().Value(connNumber{}), r.Header.Get("X-Scope-OrgID"), body)
 }
 
+type stream interface {
+	net.Conn
+	CloseWrite() error
+}
+
 type client struct {
-	*net.TCPConn
+	stream
 	t       *testing.T
 	answers *bufio.Reader
 }

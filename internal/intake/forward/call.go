@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -108,6 +109,7 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 	}
 	if onTimer {
 		fw.policy.endFlush(leaders, now)
+		fw.crowdedUntil.Store(int64(fw.policy.crowdedUntil(now)))
 	}
 }
 
@@ -228,6 +230,8 @@ func (fw *Forwarder) finishCall(ctx context.Context, c *call, response []byte, e
 
 func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
 	fw.lastHeard[c.route] = fw.clock.Mono()
+	var woken convoy.Convoy
+	defer woken.Start()
 	for acks.Len() > 0 {
 		i, ack := readAck(acks)
 		if acks.Err() != nil || i >= len(c.items) || c.items[i] == nil {
@@ -245,14 +249,14 @@ func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
 		case unavailable:
 			fw.retry(item, ack.Detail)
 		default:
-			fw.complete(item, ack)
+			fw.complete(item, ack, &woken)
 		}
 	}
 }
 
 // complete hands an item's ack to its request. If the item was a probe, the partition works again, and the rest of its
 // queue is sent.
-func (fw *Forwarder) complete(item *Item, ack Ack) {
+func (fw *Forwarder) complete(item *Item, ack Ack, woken *convoy.Convoy) {
 	q := item.queue
 	s := item.request
 	if q.probe == item {
@@ -272,7 +276,7 @@ func (fw *Forwarder) complete(item *Item, ack Ack) {
 	}
 	s.outstanding--
 	if s.outstanding == 0 || ack.Outcome != Stored {
-		s.wake.Send()
+		s.rouse(woken)
 	}
 }
 

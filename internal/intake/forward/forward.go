@@ -26,12 +26,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -79,6 +81,8 @@ type Forwarder struct {
 	messages prometheus.Counter
 	retries  prometheus.Counter
 	wake     wakeup.Signal
+	// crowdedUntil is by the monotonic clock. See Pace.
+	crowdedUntil atomic.Int64
 
 	mu        sync.Mutex
 	open      int // requests
@@ -142,6 +146,8 @@ type Request struct {
 	GivenUp func() bool
 	// Reached, unless nil, is when the request reached this machine, by the monotonic clock.
 	Reached *time.Duration
+	// Task, unless nil, is the task that uses the request. It is read by Open.
+	Task *convoy.Task
 
 	forwarder *Forwarder
 	class     Class
@@ -149,6 +155,7 @@ type Request struct {
 	handed    []*Item
 
 	// Guarded by the Forwarder's lock.
+	task        *convoy.Task
 	outstanding int
 	sent        bool
 	immediate   bool
@@ -197,6 +204,7 @@ func (fw *Forwarder) Open(r *Request, class Class) {
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
 	fw.open++
+	r.task = r.Task
 }
 
 // Send queues items. A request's first items wait for the next flush, unless the batch policy says otherwise. Its
@@ -232,12 +240,38 @@ func (r *Request) Wait(ctx context.Context) ([]*Item, error) {
 		if len(r.handed) > 0 || out == 0 {
 			return r.handed, nil
 		}
-		select {
-		case <-r.wake:
-		case <-ctx.Done():
+		if !r.sleep(ctx) {
 			return nil, r.timeoutError()
 		}
 	}
+}
+
+// sleep waits until the request may have news, and reports false if ctx has ended.
+func (r *Request) sleep(ctx context.Context) bool {
+	if r.task != nil {
+		return r.task.Wait(ctx)
+	}
+	select {
+	case <-r.wake:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// rouse ends the request's sleep, at once or when woken is started. The caller holds the Forwarder's lock.
+func (r *Request) rouse(woken *convoy.Convoy) {
+	if r.task != nil {
+		r.task.Wake(woken)
+	} else {
+		r.wake.Send()
+	}
+}
+
+// Pace reports whether so many requests wait for each flush that reading them together pays. If so, it returns for how
+// long they may lie unread without missing one.
+func (fw *Forwarder) Pace() (wait time.Duration, crowded bool) {
+	return untilSweep(fw.clock.Now()), fw.clock.Mono() < time.Duration(fw.crowdedUntil.Load())
 }
 
 // Pause waits for one flush interval, which a caller does before it sends throttled items again. It reports false if
@@ -260,6 +294,7 @@ func (r *Request) Close() (reusable bool) {
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
 	fw.open--
+	r.task = nil
 	r.returned = r.returned[:0]
 	r.abandoned = r.outstanding > 0
 	return !r.abandoned

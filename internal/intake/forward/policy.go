@@ -15,6 +15,9 @@ const (
 	// flushLinger is the time within which all intakes' messages of one flush reach a leader.
 	flushLinger = 3 * time.Millisecond
 
+	// A crowded node reads its requests every sweepInterval, of which each flush interval is a multiple, and sweepLead early.
+	sweepInterval, sweepLead = flushInterval / 4, 2 * time.Millisecond
+
 	// A request that arrives in the first two thirds of a flush interval adds 1 to the score, and a later one
 	// subtracts lateCost. Requests that arrive at random times hardly ever reach eagerScore.
 	lateCost, eagerScore, maxScore = 6, 24, 32
@@ -151,6 +154,19 @@ func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Durati
 	}
 	interval := p.interval(mono)
 	return interval - time.Duration(wall.Nanosecond())%interval
+}
+
+// crowdedUntil returns until when requests are to be read in sweeps, unless a later flush says otherwise.
+func (p *batchPolicy) crowdedUntil(mono time.Duration) time.Duration {
+	if p.byRate <= flushInterval || mono < p.eagerUntil {
+		return 0
+	}
+	return mono + time.Second
+}
+
+// untilSweep returns the time from now to the next sweep.
+func untilSweep(wall time.Time) time.Duration {
+	return sweepInterval - (time.Duration(wall.Nanosecond())+sweepLead)%sweepInterval
 }
 
 // linger returns how long a leader should at most wait for other messages to share a group commit with one of this

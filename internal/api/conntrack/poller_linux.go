@@ -1,0 +1,58 @@
+package conntrack
+
+import (
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The calls that every request makes are raw, since none of them waits. An ordinary call wakes the runtime's monitor
+// thread, which then polls every 20 µs.
+
+// A poller is a level-triggered epoll instance that nobody waits on.
+type poller struct {
+	fd     int
+	events []unix.EpollEvent
+}
+
+func (p *poller) open() (err error) {
+	p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return err
+}
+
+func (p *poller) close() { _ = unix.Close(p.fd) }
+
+func (p *poller) add(fd int32) error {
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
+}
+
+// remove cannot fail for an open descriptor that has been added.
+func (p *poller) remove(fd int32) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, int(fd), nil) }
+
+func (p *poller) readable(most int, visit func(fd int32)) {
+	p.events = slices.Grow(p.events[:0], most)[:most]
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), uintptr(most), 0, 0, 0)
+	if errno != 0 {
+		return // It was interrupted, and the next call reports the same sockets.
+	}
+	for _, e := range p.events[:n] {
+		visit(e.Fd)
+	}
+}
+
+func receive(fd int32, p []byte, flags int) (int, error) {
+	return transfer(unix.SYS_RECVFROM, fd, p, flags)
+}
+
+func transmit(fd int32, p []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+}
+
+func transfer(call uintptr, fd int32, p []byte, flags int) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(flags), 0, 0)
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(n), nil
+}

@@ -1,0 +1,24 @@
+//go:build !linux
+
+package conntrack
+
+import (
+	"errors"
+	"syscall"
+)
+
+// A poller cannot be opened here, so its other methods are never called.
+type poller struct{}
+
+func (*poller) open() error                  { return errors.ErrUnsupported }
+func (*poller) close()                       {}
+func (*poller) add(int32) error              { return errors.ErrUnsupported }
+func (*poller) remove(int32)                 {}
+func (*poller) readable(int, func(fd int32)) {}
+
+func receive(fd int32, p []byte, flags int) (int, error) {
+	n, _, err := syscall.Recvfrom(int(fd), p, flags)
+	return n, err
+}
+
+func transmit(fd int32, p []byte) (int, error) { return syscall.Write(int(fd), p) }

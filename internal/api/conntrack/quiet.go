@@ -1,0 +1,89 @@
+package conntrack
+
+import (
+	"net"
+	"sync"
+)
+
+// A QuietSet holds connections whose requests wake no thread, and are found by asking. Its owner must ask every few
+// milliseconds and read them, since CatchUp waits for them as for any other. It is safe for concurrent use.
+type QuietSet struct {
+	mu      sync.Mutex
+	poller  poller
+	members map[int32]Member // by descriptor; nil once the set is closed
+}
+
+// A Member is what the owner of a QuietSet knows a connection by.
+type Member interface {
+	// BeforeWaiting is called when the connection leaves the set, by Remove or by a read or write that must wait.
+	BeforeWaiting()
+}
+
+// NewQuietSet returns an empty set. Its error is errors.ErrUnsupported on any system but Linux.
+func NewQuietSet() (*QuietSet, error) {
+	q := &QuietSet{members: map[int32]Member{}}
+	return q, q.poller.open()
+}
+
+// Add adds a connection of a Listener, unless it is in the set already. No read or write may be under way.
+func (q *QuietSet) Add(accepted net.Conn, m Member) error { return unwrap(accepted).quieten(q, m) }
+
+// Remove takes a connection out, if it is in the set.
+func (q *QuietSet) Remove(accepted net.Conn) { unwrap(accepted).toWaitOn() }
+
+// Readable appends to dst the members that have something to read, or whose clients have hung up. It does not wait.
+func (q *QuietSet) Readable(dst []Member) []Member {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.members) > 0 {
+		q.poller.readable(len(q.members), func(fd int32) { dst = append(dst, q.members[fd]) })
+	}
+	return dst
+}
+
+// Close ends the set. Its connections stay open.
+func (q *QuietSet) Close() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.members = nil
+	q.poller.close()
+}
+
+func (q *QuietSet) watch(h *handle) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.members == nil {
+		return net.ErrClosed
+	}
+	if err := q.poller.add(h.fd); err != nil {
+		return err
+	}
+	q.members[h.fd] = h.member
+	return nil
+}
+
+func (q *QuietSet) forget(h *handle) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.members != nil {
+		q.poller.remove(h.fd)
+		delete(q.members, h.fd)
+	}
+}
+
+// A Reach says how far a read goes for bytes. One that finds none there fails with os.ErrDeadlineExceeded, after which
+// TLS can go on.
+type Reach int
+
+const (
+	// ToClient waits for the client, as usual.
+	ToClient Reach = iota
+	// ToKernel takes what has arrived.
+	ToKernel
+	// ToBuffers takes nothing. A read that gets this far shows that the buffers above the connection, such as that of
+	// TLS, hold no request. So the caller must have dealt with all that it read before.
+	ToBuffers
+)
+
+// SetReach applies to the following reads of a connection of a Listener. Only its reader may call it.
+func SetReach(accepted net.Conn, r Reach) { unwrap(accepted).reach = r }

@@ -1,0 +1,151 @@
+package conntrack
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socket is the kernel's end of a connection. Go's poller normally watches it, and wakes a thread whenever bytes
+// arrive, even if no goroutine waits for them. A quiet socket is watched by a QuietSet instead, which wakes nobody.
+// It goes back to Go's poller as soon as anything must wait for it.
+type socket struct {
+	// handle is replaced under mu, and before the old one's descriptor is closed.
+	handle atomic.Pointer[handle]
+
+	// mu is never held while waiting for the client.
+	mu                          sync.Mutex
+	closed                      bool
+	readDeadline, writeDeadline time.Time
+}
+
+// A handle is one descriptor of a socket.
+type handle struct {
+	fd int32
+	// stream and raw are set if Go's poller watches it.
+	stream stream
+	raw    syscall.RawConn
+	// set and member are set otherwise.
+	set    *QuietSet
+	member Member
+}
+
+// A stream is a *net.TCPConn or an *os.File.
+type stream interface {
+	io.WriteCloser
+	syscall.Conn
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+func polledHandle(s stream) *handle {
+	h := &handle{stream: s}
+	h.raw, h.fd = descriptor(s)
+	return h
+}
+
+// descriptor cannot fail on a socket that has just been opened.
+func descriptor(socket syscall.Conn) (raw syscall.RawConn, fd int32) {
+	raw, _ = socket.SyscallConn()
+	_ = raw.Control(func(n uintptr) { fd = int32(n) })
+	return raw, fd
+}
+
+// control calls f, which must not wait, with the descriptor. It reports false instead if the socket is closed.
+func (s *socket) control(f func(fd int32)) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		f(s.handle.Load().fd)
+	}
+	return !s.closed
+}
+
+// quieten moves the socket into a set. Go's poller lets go only of a descriptor that is closed, so it takes a copy.
+func (s *socket) quieten(set *QuietSet, m Member) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.handle.Load()
+	switch {
+	case s.closed:
+		return net.ErrClosed
+	case old.set != nil:
+		return nil
+	}
+	fd, err := unix.FcntlInt(uintptr(old.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	h := &handle{fd: int32(fd), set: set, member: m}
+	if err := set.watch(h); err != nil {
+		_ = unix.Close(fd)
+		return err
+	}
+	s.handle.Store(h)
+	return old.stream.Close()
+}
+
+// toWaitOn returns a handle that Go's poller watches, or nil if the socket is closed.
+func (s *socket) toWaitOn() *handle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.handle.Load()
+	switch {
+	case s.closed:
+		return nil
+	case h.set == nil:
+		return h
+	}
+	h.set.forget(h)
+	h.member.BeforeWaiting()
+	h = polledHandle(os.NewFile(uintptr(h.fd), "tcp"))
+	// If the poller has refused the file, the wait says so.
+	_ = h.stream.SetReadDeadline(s.readDeadline)
+	_ = h.stream.SetWriteDeadline(s.writeDeadline)
+	s.handle.Store(h)
+	return h
+}
+
+func (s *socket) SetDeadline(t time.Time) error {
+	return cmp.Or(s.SetReadDeadline(t), s.SetWriteDeadline(t))
+}
+
+func (s *socket) SetReadDeadline(t time.Time) error {
+	return s.setDeadline(&s.readDeadline, stream.SetReadDeadline, t)
+}
+
+func (s *socket) SetWriteDeadline(t time.Time) error {
+	return s.setDeadline(&s.writeDeadline, stream.SetWriteDeadline, t)
+}
+
+func (s *socket) setDeadline(kept *time.Time, set func(stream, time.Time) error, t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	*kept = t
+	if h := s.handle.Load(); h.set == nil {
+		return set(h.stream, t)
+	}
+	return nil
+}
+
+func (s *socket) close() error {
+	s.mu.Lock()
+	h, wasClosed := s.handle.Load(), s.closed
+	s.closed = true
+	s.mu.Unlock()
+	switch {
+	case wasClosed:
+		return net.ErrClosed
+	case h.set == nil:
+		return h.stream.Close()
+	}
+	h.set.forget(h)
+	return unix.Close(int(h.fd))
+}
