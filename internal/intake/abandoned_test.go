@@ -35,7 +35,7 @@ func TestAWriteWhoseClientHungUpBehindAProxyBringsNoDeletedPointBack(t *testing.
 // deleteBehindAnAbandonedWrite has a client give up a repeated write that is held up on its way to the leader, and then
 // delete the point. proxy gives the context that the node sees for the client's own.
 func deleteBehindAnAbandonedWrite(t *testing.T, proxy func(client context.Context) context.Context) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.change(func() {
 			for p := range c.leaders {
 				c.leaders[p] = 2
@@ -86,7 +86,7 @@ func TestAWriteThatADeletionOvertakesIsRefusedOnlyIfThatNamesAPointOfIt(t *testi
 		"another, new series":       {metric: "noise", ago: 2 * hour, want: 204},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				c.leadAll(2)
 				now := time.Now()
 				c.post("team", hosts("load", 0, 1, now.Add(-time.Minute), 1), hosts("heat", 0, 1, now.Add(-time.Minute), 1)).is(t, 204, "")
@@ -113,7 +113,7 @@ func TestAWriteThatADeletionOvertakesIsRefusedOnlyIfThatNamesAPointOfIt(t *testi
 }
 
 func TestOnSoundLinksADeletionRefusesNoWriteThatOverlapsOrFollowsIt(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		for _, n := range c.nodes {
 			n.delay.Store(int64(10 * time.Millisecond))
 		}
@@ -138,7 +138,7 @@ func TestOnSoundLinksADeletionRefusesNoWriteThatOverlapsOrFollowsIt(t *testing.T
 }
 
 func TestAStreamOfDeletionsShutsOutNoFarWriteOfOtherSeries(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.leadAll(2)
 		c.nodes[1].delay.Store(int64(600 * time.Millisecond))
 		ctx, stop := context.WithCancel(t.Context())
@@ -235,7 +235,7 @@ func (c *cluster) postUntilTaken(t *testing.T, series []prompb.TimeSeries) {
 
 // writeDuringDeletions deletes a metric again and again, while writes take 600 ms to reach their leader.
 func writeDuringDeletions(t *testing.T, metric string, write func(*testing.T, *cluster)) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.leadAll(2)
 		c.nodes[1].delay.Store(int64(600 * time.Millisecond))
 		ctx, stop := context.WithCancel(t.Context())
@@ -261,7 +261,7 @@ func traced(metric string) []prompb.TimeSeries {
 func TestExemplarsThatADeletionOvertakesAreRefusedOnlyIfThatNamesThem(t *testing.T) {
 	for _, leader := range []rpc.NodeID{1, 2} {
 		t.Run(fmt.Sprint("leader ", leader), func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				c.leadAll(leader)
 				team := c.configure("team", func(*tenant.Settings) {})
 				c.keepExemplars()

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
@@ -124,7 +125,34 @@ func (c nodeCatalog) Tenant(id string) (*tenant.Tenant, bool) {
 }
 
 // simulate runs a test on a simulated clock, once the intake is ready.
-func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
+func simulate(t *testing.T, test func(t *testing.T, c *cluster)) { simulateOnce(t, false, test) }
+
+// simulateBothWays is for tests of how a request waits, which a task does differently.
+func simulateBothWays(t *testing.T, test func(t *testing.T, c *cluster)) {
+	t.Run("in goroutines", func(t *testing.T) { simulateOnce(t, false, test) })
+	t.Run("in tasks", func(t *testing.T) { simulateOnce(t, true, test) })
+}
+
+// A crowdedIntake serves each request in a task, as a sweep would.
+type crowdedIntake struct {
+	*intake.Intake
+	tasks convoy.Pool
+}
+
+func (in *crowdedIntake) Accept(ctx context.Context, r intake.Request) (written intake.Written, err error) {
+	var c convoy.Convoy
+	done := make(chan struct{})
+	in.tasks.Add(&c, func(task *convoy.Task) {
+		defer close(done)
+		r.Task = task
+		written, err = in.Intake.Accept(ctx, r)
+	})
+	c.Start()
+	<-done
+	return written, err
+}
+
+func simulateOnce(t *testing.T, inTasks bool, test func(t *testing.T, c *cluster)) {
 	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, machine: watchedMachine{Idle: 4}, tenants: map[string]*tenant.Tenant{}}
 		ctx, stop := context.WithCancel(t.Context())
@@ -144,6 +172,11 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 		})
 		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, &c.exemplars)
 		c.write = writeapi.Routes(c.intake)[0].Serve
+		if inTasks {
+			crowded := &crowdedIntake{Intake: c.intake}
+			defer crowded.tasks.Close()
+			c.write = writeapi.Routes(crowded)[0].Serve
+		}
 		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })
 		}

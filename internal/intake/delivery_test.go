@@ -39,7 +39,7 @@ func (c *cluster) crowd(count int, post func(i int) response) (answers []respons
 }
 
 func TestKnownSeriesTravelAsHashesAndALoneRequestAtOnce(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 600, time.Now(), math.Pi)).is(t, 204, "")
 		before := c.traffic()
 		r := c.post("team", hosts("up", 0, 600, time.Now(), math.E)).is(t, 204, "")
@@ -50,7 +50,7 @@ func TestKnownSeriesTravelAsHashesAndALoneRequestAtOnce(t *testing.T) {
 
 // Nodes that restart have the catalog that they last saved, in which a deleted tenant may still live.
 func TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		const deletedAt = 5
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		for p, leader := range c.leaders {
@@ -70,7 +70,7 @@ func TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted(t *test
 }
 
 func TestRequestsShareMessages(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		before := c.traffic()
 		for _, r := range c.crowd(400, func(int) response { return c.post("team", hosts("up", 0, 60, time.Now(), 1)) }) {
@@ -81,7 +81,7 @@ func TestRequestsShareMessages(t *testing.T) {
 }
 
 func TestOnABusyNodeLabelsShareMessagesToo(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		const requests, each = 1000, 8
 		c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
 		for _, n := range c.nodes {
@@ -96,7 +96,7 @@ func TestOnABusyNodeLabelsShareMessagesToo(t *testing.T) {
 }
 
 func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheFlushInterval(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		const senders, each = 8, 200
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		began := time.Now()
@@ -112,7 +112,7 @@ func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheFlushInterval(t *testi
 }
 
 func TestABusyNodeSendsFewerMessages(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }
 		messages := func(requests int) int64 {
 			before := c.traffic()
@@ -128,7 +128,7 @@ func TestABusyNodeSendsFewerMessages(t *testing.T) {
 }
 
 func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		const requests, each = 16, 3000
 		c.configure("burst", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
 		c.post("burst", hosts("first", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -154,7 +154,7 @@ func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
 }
 
 func TestASeriesForgottenOnTheWayIsNotAcknowledgedShort(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		forgot := map[model.Partition]bool{}
 		c.change(func() {
@@ -190,7 +190,7 @@ func TestAFailoverRefusesNoWrite(t *testing.T) {
 		"paused": func(n *node) { n.paused.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				began := time.Now()
 				fail(c.nodes[1])
 				time.AfterFunc(election, func() { c.elect(2, 3) })
@@ -210,7 +210,7 @@ func TestAFailoverRefusesNoWrite(t *testing.T) {
 
 // The first to be given up earns the node more patience, in case it is only far away. That is for later messages.
 func TestEveryMessageToAPausedNodeIsGivenUpAsSoonAsTheFirst(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		c.nodes[1].paused.Store(true)
 		c.elect(2, 3)
@@ -226,7 +226,7 @@ func TestEveryMessageToAPausedNodeIsGivenUpAsSoonAsTheFirst(t *testing.T) {
 }
 
 func TestADistantLeaderIsNotTakenForAPausedOneForGood(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		const delay = 1200 * time.Millisecond
 		c.nodes[1].delay.Store(int64(delay))
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -242,7 +242,7 @@ func TestADistantLeaderIsNotTakenForAPausedOneForGood(t *testing.T) {
 
 // If all were asked back in a second, a node that is short of processors would do nothing but refuse them again.
 func TestASaturatedNodeAsksRefusedSendersBackOneAfterAnother(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		stuck := c.configure("stuck", func(s *tenant.Settings) { s.Partitions = 1 }).Layout.Partitions()[0]
 		c.change(func() { c.stalled[stuck] = true })
 		c.machine.saturated.Store(true)
@@ -259,7 +259,7 @@ func TestASaturatedNodeAsksRefusedSendersBackOneAfterAnother(t *testing.T) {
 }
 
 func TestAStalledPartitionDelaysNoOther(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		narrow := func(s *tenant.Settings) { s.Partitions = 1 }
 		stuck := c.configure("stuck", narrow).Layout.Partitions()[0]
 		free := "free"

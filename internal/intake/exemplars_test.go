@@ -21,7 +21,7 @@ import (
 func TestARequestIsRefusedUnlessItsExemplarsAreStored(t *testing.T) {
 	for name, points := range map[string]int{"with a point": 1, "alone": 0} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				now := time.Now().UnixMilli()
 				body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
 					Labels:    []prompb.Label{{Name: "__name__", Value: "traced"}},
@@ -49,7 +49,7 @@ func TestARequestIsRefusedUnlessItsExemplarsAreStored(t *testing.T) {
 
 // Each request takes under 2 KiB on the wire, and a MiB once every exemplar has its own copy of the series' labels.
 func TestExemplarsThatWaitCountTowardsTheMemoryForWrites(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		long := strings.Repeat("a", 1900)
 		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "traced"}, {Name: "a", Value: long}, {Name: "b", Value: long}}}
 		for i := range 260 {
@@ -73,7 +73,7 @@ func TestExemplarsThatWaitCountTowardsTheMemoryForWrites(t *testing.T) {
 
 // There is time for one commit of 5 s in a request, and not for two in a row.
 func TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.exemplars.takes = 5 * time.Second
 		c.slowPoints.Store(int64(c.exemplars.takes))
 		series := hosts("traced", 0, 1, time.Now(), 1)
@@ -85,7 +85,7 @@ func TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo(t *testing.T) {
 }
 
 func TestARequestThatIsRefusedForItsPointsWaitsForNoExemplars(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 1 })
 		series := hosts("traced", 0, 2, time.Now(), 1)
 		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
@@ -103,7 +103,7 @@ func TestARequestThatIsRefusedForItsPointsWaitsForNoExemplars(t *testing.T) {
 }
 
 func TestARequestIsRefusedUnlessTheExemplarsBesideItsSlowPointsAreStored(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		series := hosts("traced", 0, 1, time.Now(), 1)
 		c.post("team", series).is(t, 204, "")
 		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
@@ -118,7 +118,7 @@ func TestARequestIsRefusedUnlessTheExemplarsBesideItsSlowPointsAreStored(t *test
 
 // The pool for writes has shrunk to its least. The request fits in a share of that, but not beside all of its messages.
 func TestTheMessagesOfExemplarsKeepNoRequestOutOfAFullNode(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 0 })
 		series := hosts("traced", 0, 12_000, time.Now(), 1)
 		c.post("team", series).is(t, 204, "")
@@ -136,7 +136,7 @@ func TestTheMessagesOfExemplarsKeepNoRequestOutOfAFullNode(t *testing.T) {
 
 // The intake and the new leader both have the old limit, which has room for four, until the leader hears from its voters.
 func TestANewLeaderThatMissedALargerLimitEvictsNoExemplars(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		c.keepExemplars()
 		send := func(from, to int) response {
 			series := hosts("traced", from, to, time.Now(), 1)

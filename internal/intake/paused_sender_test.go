@@ -28,7 +28,7 @@ func TestAPausedIntakeHoldsUpNoNewSeriesOfAnother(t *testing.T) {
 		"when they were sent":            {deleteSeries, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				c.leadAll(2)
 				time.Sleep(5 * time.Second)
 				c.post("team", hosts("old", 0, 100, time.Now(), 1)).is(t, 204, "")

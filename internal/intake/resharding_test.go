@@ -31,7 +31,7 @@ func TestTheSeriesOfAFullTenantGoOnAfterAResharding(t *testing.T) {
 		"a rejected metric": func(s *tenant.Settings) { s.RejectedMetrics = []string{"up"} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *cluster) {
+			simulateBothWays(t, func(t *testing.T, c *cluster) {
 				narrow := *c.configure("team", func(s *tenant.Settings) { s.Partitions, s.MaxSeries = 2, 60 })
 				c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 				adjust(&narrow.Settings)
@@ -51,7 +51,7 @@ func TestTheSeriesOfAFullTenantGoOnAfterAResharding(t *testing.T) {
 }
 
 func TestTheRecordedSeriesOfAFullTenantGoOnAfterAResharding(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		record := func(to *tenant.Tenant) {
 			var batch []model.Series
 			for i := range 60 {
@@ -69,7 +69,7 @@ func TestTheRecordedSeriesOfAFullTenantGoOnAfterAResharding(t *testing.T) {
 }
 
 func TestASeriesThatMayHaveMovedIsNotRejectedForGoodWhileItsFormerPartitionHasNoLeader(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
 		wide := c.widen(c.configure("team", func(s *tenant.Settings) { s.Partitions, s.MaxSeries, s.OverSeriesLimit = 2, 60, tenant.Reject }))
 		former := wide.Layout.Partitions()[:2]
 		moved := slices.DeleteFunc(hosts("up", 0, 20, time.Now(), 1), func(s prompb.TimeSeries) bool {

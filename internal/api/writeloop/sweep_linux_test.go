@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 )
@@ -58,7 +60,7 @@ func startCrowd(t *testing.T, secure bool, idleTimeout time.Duration, handler ht
 	if secure {
 		test.StartTLS()
 		c.secure = test.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
-		c.secure.ServerName = "127.0.0.1"
+		c.secure.ServerName, c.secure.DynamicRecordSizingDisabled = "127.0.0.1", true
 	} else {
 		test.Start()
 	}
@@ -203,15 +205,33 @@ func TestCatchUpWaitsForARequestThatNoSweepHasFound(t *testing.T) {
 	})
 }
 
-// A request has surely arrived once its handler runs, and so has one that was sent together with it. The first of two
-// fills the loop's buffer exactly, which leaves the second in the kernel or in the buffer of TLS.
+// segmentsFrom returns a function that counts the segments which the server's kernel has had from a client.
+func segmentsFrom(agent client) func() uint32 {
+	agent.send(query).answer()
+	for fd := range 1 << 16 {
+		peer, _ := unix.Getpeername(fd)
+		if address, ok := peer.(*unix.SockaddrInet4); ok && address.Port == agent.LocalAddr().(*net.TCPAddr).Port {
+			copied, err := unix.Dup(fd)
+			require.NoError(agent.t, err)
+			agent.t.Cleanup(func() { _ = unix.Close(copied) })
+			return func() uint32 {
+				info, err := unix.GetsockoptTCPInfo(copied, unix.IPPROTO_TCP, unix.TCP_INFO)
+				assert.NoError(agent.t, err)
+				return info.Data_segs_in
+			}
+		}
+	}
+	require.FailNow(agent.t, "the server has no such connection")
+	return nil
+}
+
+// The kernel is the oracle for which requests have reached the machine.
 func TestCatchUpPassesNoRequestWhileConnectionsComeAndGo(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, secure bool) {
 		const agents, requests = 8, 150
 		var arrived, seen [agents]atomic.Int64
 		c := startCrowd(t, secure, time.Hour, func(w http.ResponseWriter, r *http.Request) {
 			if n, err := strconv.Atoi(r.Header.Get("Agent")); err == nil {
-				arrived[n].Add(int64(len(r.Header.Get("Brings"))))
 				time.Sleep(rand.N(2 * time.Millisecond))
 				seen[n].Add(1)
 			}
@@ -220,16 +240,14 @@ func TestCatchUpPassesNoRequestWhileConnectionsComeAndGo(t *testing.T) {
 		var finished atomic.Int64
 		for n := range agents {
 			agent := c.dial()
+			segments := segmentsFrom(agent)
 			go func() {
 				defer finished.Add(1)
 				for i := range requests {
-					from := fmt.Sprint("Agent: ", n)
-					if i%2 == 0 {
-						first := from + "\r\nBrings: ii\r\nPadding: "
-						first += strings.Repeat("x", 4096-len(withHeader(first)))
-						agent.send(withHeader(first) + withHeader(from)).answer()
-					} else {
-						agent.send(withHeader(from + "\r\nBrings: i"))
+					before := segments()
+					agent.send(withHeader(fmt.Sprint("Agent: ", n)))
+					if segments() > before {
+						arrived[n].Store(int64(i + 1))
 					}
 					agent.answer()
 					if i%(n+3) == 0 {
@@ -248,6 +266,16 @@ func TestCatchUpPassesNoRequestWhileConnectionsComeAndGo(t *testing.T) {
 				assert.GreaterOrEqual(t, seen[n].Load(), before[n])
 			}
 		}
+	})
+}
+
+// The first request fills the loop's buffer exactly, which leaves the second in the kernel, or in the buffer of TLS.
+func TestARequestInABufferIsNotLeftBehind(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, secure bool) {
+		first := withHeader("Padding: " + strings.Repeat("x", 4096-len(withHeader("Padding: "))))
+		agent := startCrowd(t, secure, time.Hour, whoServes).parkedClient().send(first + writeOf("ho"))
+		require.Equal(t, "200 task hi", agent.answer())
+		require.Contains(t, agent.answer(), " ho")
 	})
 }
 
