@@ -71,11 +71,15 @@ type Request struct {
 	Length   int64 // of Body; negative if unknown
 	Encoding decode.Encoding
 	Decoder  decode.Decoder
+	// ReadPrefix, unless nil, reads what precedes Body, and returns what is to replace Length and Encoding.
+	ReadPrefix func() (int64, decode.Encoding, error)
 }
 
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
+	// SkippedStrings is as in decode.Builder.
+	SkippedStrings int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
 	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
@@ -197,6 +201,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
+	}
+	if err := r.readPrefix(); err != nil {
+		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)
 	if j != nil {

@@ -57,6 +57,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		return Written{}, limited
 	}
 	all.Dropped = j.builder.Dropped
+	all.SkippedStrings = j.builder.SkippedStrings
 	return all, final
 }
 
