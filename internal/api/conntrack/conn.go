@@ -172,7 +172,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.stalled.Store(true)
 	c.charge(cost)
 	c.listener.makeRoom()
-	n, err := h.stream.Write(p[sent:])
+	n, err := h.file.Write(p[sent:])
 	c.charge(-cost)
 	c.stalled.Store(false)
 	return sent + n, err

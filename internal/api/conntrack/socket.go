@@ -29,24 +29,24 @@ type socket struct {
 // A handle is one descriptor of a socket.
 type handle struct {
 	fd int32
-	// stream and raw are set if Go's poller watches it.
-	stream stream
-	raw    syscall.RawConn
+	// file and raw are set if Go's poller watches it.
+	file file
+	raw  syscall.RawConn
 	// set and member are set otherwise.
 	set    *QuietSet
 	member Member
 }
 
-// A stream is a *net.TCPConn or an *os.File.
-type stream interface {
+// A file is a *net.TCPConn or an *os.File.
+type file interface {
 	io.WriteCloser
 	syscall.Conn
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
 }
 
-func polledHandle(s stream) *handle {
-	h := &handle{stream: s}
+func polledHandle(s file) *handle {
+	h := &handle{file: s}
 	h.raw, h.fd = descriptor(s)
 	return h
 }
@@ -89,7 +89,7 @@ func (s *socket) quieten(set *QuietSet, m Member) error {
 		return err
 	}
 	s.handle.Store(h)
-	return old.stream.Close()
+	return old.file.Close()
 }
 
 // toWaitOn returns a handle that Go's poller watches, or nil if the socket is closed.
@@ -107,8 +107,8 @@ func (s *socket) toWaitOn() *handle {
 	h.member.BeforeWaiting()
 	h = polledHandle(os.NewFile(uintptr(h.fd), "tcp"))
 	// If the poller has refused the file, the wait says so.
-	_ = h.stream.SetReadDeadline(s.readDeadline)
-	_ = h.stream.SetWriteDeadline(s.writeDeadline)
+	_ = h.file.SetReadDeadline(s.readDeadline)
+	_ = h.file.SetWriteDeadline(s.writeDeadline)
 	s.handle.Store(h)
 	return h
 }
@@ -118,19 +118,19 @@ func (s *socket) SetDeadline(t time.Time) error {
 }
 
 func (s *socket) SetReadDeadline(t time.Time) error {
-	return s.setDeadline(&s.readDeadline, stream.SetReadDeadline, t)
+	return s.setDeadline(&s.readDeadline, file.SetReadDeadline, t)
 }
 
 func (s *socket) SetWriteDeadline(t time.Time) error {
-	return s.setDeadline(&s.writeDeadline, stream.SetWriteDeadline, t)
+	return s.setDeadline(&s.writeDeadline, file.SetWriteDeadline, t)
 }
 
-func (s *socket) setDeadline(kept *time.Time, set func(stream, time.Time) error, t time.Time) error {
+func (s *socket) setDeadline(kept *time.Time, set func(file, time.Time) error, t time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	*kept = t
 	if h := s.handle.Load(); h.set == nil {
-		return set(h.stream, t)
+		return set(h.file, t)
 	}
 	return nil
 }
@@ -144,7 +144,7 @@ func (s *socket) close() error {
 	case wasClosed:
 		return net.ErrClosed
 	case h.set == nil:
-		return h.stream.Close()
+		return h.file.Close()
 	}
 	h.set.forget(h)
 	return unix.Close(int(h.fd))
