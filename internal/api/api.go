@@ -69,6 +69,9 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 			conntrack.MarkSeen(r.Context())
 		}
 		caller, denial := authorizer.Authorize(r, route.Scope)
+		if denial == nil {
+			r, denial = access.Confine(r, caller, route)
+		}
 		if denial != nil {
 			if denial.Status == http.StatusUnauthorized {
 				w.Header().Set("WWW-Authenticate", challenge)
@@ -99,7 +102,7 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 
 // isAboutATenantsData reports whether the routes of a scope show or change what a tenant has stored.
 func isAboutATenantsData(scope rest.Scope) bool {
-	return slices.Contains([]rest.Scope{rest.Read, rest.Rules, rest.Dashboards, rest.Delete}, scope)
+	return slices.Contains([]rest.Scope{rest.Read, rest.Rules, rest.Dashboards, rest.Delete, rest.Manage}, scope)
 }
 
 // attributeConnection charges a request's connection to its tenant, so that the right client loses connections when

@@ -214,11 +214,23 @@ func (c *invocation) setTenant(args []string) error {
 	if err := c.checkTenantFlag(args[0]); err != nil {
 		return err
 	}
+	overrides, err := parseSettings(args[1:])
+	if err != nil {
+		return err
+	}
+	x, err := call[adminapi.Tenant](c, http.MethodPut, "/admin/tenants/"+url.PathEscape(args[0]), overrides)
+	if err != nil {
+		return err
+	}
+	return c.show(x, func(t table) { printSettings(t, x) })
+}
+
+func parseSettings(args []string) (map[string]any, error) {
 	overrides := map[string]any{}
-	for _, arg := range args[1:] {
+	for _, arg := range args {
 		switch name, value, ok := strings.Cut(arg, "="); {
 		case !ok:
-			return misuse("%q is not SETTING=VALUE, such as max_series=100000", arg)
+			return nil, misuse("%q is not SETTING=VALUE, such as max_series=100000", arg)
 		case json.Valid([]byte(value)):
 			overrides[name] = json.RawMessage(value)
 		case strings.HasSuffix(name, "_urls") || name == "rejected_metrics":
@@ -227,9 +239,5 @@ func (c *invocation) setTenant(args []string) error {
 			overrides[name] = value
 		}
 	}
-	x, err := call[adminapi.Tenant](c, http.MethodPut, "/admin/tenants/"+url.PathEscape(args[0]), overrides)
-	if err != nil {
-		return err
-	}
-	return c.show(x, func(t table) { printSettings(t, x) })
+	return overrides, nil
 }

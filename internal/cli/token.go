@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
@@ -20,9 +21,10 @@ func tokenCommand(c *invocation) *cobra.Command {
 		return c.createToken(grant)
 	})
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
-	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards and delete, with --tenant; or metrics, or admin")
+	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards, delete and manage, with --tenant; or metrics, or admin")
 	create.Flags().Var(&grant.ExpiresIn, "expires-in", "how long it is valid, such as 90d (default: for ever)")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")
+	create.Flags().StringVar(&grant.Selector, "selector", "", `the only series that it may read, such as '{job="shop"}'`)
 
 	cmd := action("token", "Create, list and revoke tokens", 0, 0, c.listTokens)
 	cmd.AddCommand(
@@ -34,9 +36,20 @@ func tokenCommand(c *invocation) *cobra.Command {
 	return cmd
 }
 
+// atTokens calls the administrator's endpoint or, if the caller is no administrator, that of its own tenant.
+func atTokens[Answer any](call func(path string) (Answer, error)) (Answer, error) {
+	answer, err := call("/admin/tokens")
+	if client.StatusOf(err) == http.StatusForbidden {
+		return call("/api/v1/tokens")
+	}
+	return answer, err
+}
+
 func (c *invocation) createToken(grant access.Grant) error {
 	grant.Tenant = c.cluster.Tenant
-	issued, err := call[access.Issued](c, http.MethodPost, "/admin/tokens", grant)
+	issued, err := atTokens(func(path string) (access.Issued, error) {
+		return call[access.Issued](c, http.MethodPost, path, grant)
+	})
 	if err != nil {
 		return err
 	}
@@ -45,10 +58,12 @@ func (c *invocation) createToken(grant access.Grant) error {
 
 // tokens returns all tokens, or with --tenant those of that tenant.
 func (c *invocation) tokens() ([]catalog.Token, error) {
-	if c.tenantFlag {
-		return getAll[catalog.Token](c, "/admin/tokens?tenant="+url.QueryEscape(c.cluster.Tenant))
-	}
-	return getAll[catalog.Token](c, "/admin/tokens")
+	return atTokens(func(path string) ([]catalog.Token, error) {
+		if c.tenantFlag {
+			path += "?tenant=" + url.QueryEscape(c.cluster.Tenant)
+		}
+		return getAll[catalog.Token](c, path)
+	})
 }
 
 func (c *invocation) listTokens([]string) error {
@@ -63,7 +78,8 @@ func (c *invocation) listTokens([]string) error {
 			if x.ExpiresAt != 0 {
 				expires = time.UnixMilli(x.ExpiresAt).Format(time.DateTime)
 			}
-			t.row(x.ID, x.Name, x.Tenant, strings.Join(x.Scopes, ","), time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires)
+			scopes := strings.TrimSpace(strings.Join(x.Scopes, ",") + " " + x.Selector)
+			t.row(x.ID, x.Name, x.Tenant, scopes, time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires)
 		}
 	})
 }
@@ -79,7 +95,8 @@ func (c *invocation) revokeToken(args []string) error {
 			return fmt.Errorf("tenant %s has no token %s", c.cluster.Tenant, id)
 		}
 	}
-	if _, err := c.send(http.MethodDelete, "/admin/tokens/"+url.PathEscape(id), nil); err != nil {
+	revoke := func(path string) ([]byte, error) { return c.send(http.MethodDelete, path+"/"+url.PathEscape(id), nil) }
+	if _, err := atTokens(revoke); err != nil {
 		return err
 	}
 	return c.show(map[string]string{"revoked": id}, func(t table) { t.printf("Token %s is revoked.", id) })

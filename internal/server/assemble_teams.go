@@ -1,8 +1,12 @@
 package server
 
 import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/containment"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/ruler/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -24,4 +28,9 @@ func (n *node) recordedMetrics(id string) map[string]bool {
 		}
 	}
 	return recorded
+}
+
+func (n *node) assembleUsageSeries(writer *intake.Writer) {
+	cfg := usageseries.Config{Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Writer: writer, Clock: n.time}
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return usageseries.Run(ctx, cfg) })
 }

@@ -98,6 +98,11 @@ type Settings struct {
 	ReceiversMayBePrivate bool `json:"receivers_may_be_private"`
 	// ExternalLabels are added to the alerts that lack them when they are sent, and are known to templates.
 	ExternalLabels map[string]string `json:"external_labels"`
+
+	// UsageSeries has the tenant's usage and limits written into it, as series.
+	UsageSeries bool `json:"usage_series"`
+	// OwnLimits are the limits that the team has set itself. See own.go.
+	OwnLimits Overrides `json:"own_limits"`
 }
 
 const defaultReplicaLabel = "__replica__"
@@ -131,6 +136,7 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+		OwnLimits:             Overrides{},
 	}
 }
 
@@ -207,7 +213,10 @@ func (s Settings) With(o Overrides) (Settings, error) {
 			return s, fmt.Errorf("%s must not be negative", name)
 		}
 	}
-	return s, s.check()
+	if err := s.check(); err != nil {
+		return s, err
+	}
+	return s.withOwnLimits()
 }
 
 // CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that

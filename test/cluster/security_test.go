@@ -42,7 +42,7 @@ func startGuarded(t *testing.T, nodes int) *localcluster.Cluster {
 func TestEveryRouteIsGuarded(t *testing.T) {
 	t.Parallel()
 	base := startGuarded(t, 1).Nodes[0].URL
-	only := map[string]string{"write": "", "read": "", "rules": "", "dashboards": "", "delete": ""}
+	only := map[string]string{"write": "", "read": "", "rules": "", "dashboards": "", "delete": "", "manage": ""}
 	for scope := range only {
 		only[scope] = issue(t, base, "a", scope).Token
 	}

@@ -23,6 +23,8 @@ import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
+import { ManagePage } from "./pages/manage";
+import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
 
@@ -35,8 +37,10 @@ const pages: Record<string, string> = {
 };
 
 /** The item of the navigation that this page belongs to. */
-const section = () =>
-  location.pathname in alertingPages || location.pathname === "/rule" ? "/alerts" : location.pathname;
+function section() {
+  if (location.pathname in tenantPages) return "/tenant";
+  return location.pathname in alertingPages || location.pathname === "/rule" ? "/alerts" : location.pathname;
+}
 
 function App() {
   const [, setAddress] = useState("");
@@ -102,6 +106,8 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <Cluster tenant={tenant.value} />;
     case "/tenant":
       return <TenantPage live={tenant} watermark={watermark.value} />;
+    case "/manage":
+      return <ManagePage />;
     default:
       return <Explore />;
   }

@@ -22,13 +22,15 @@ import (
 
 const idLength = 12
 
-// Grant is the body of POST /admin/tokens.
+// Grant is the body of POST /admin/tokens and /api/v1/tokens.
 type Grant struct {
 	Name   string   `json:"name"`
 	Tenant string   `json:"tenant"`
 	Scopes []string `json:"scopes"`
 	// ExpiresIn is a duration such as "90d". Without one, the token never expires.
 	ExpiresIn model.Duration `json:"expires_in,omitempty"`
+	// Selector is as in catalog.Token.
+	Selector string `json:"selector,omitempty"`
 }
 
 // Issued is its answer, and the only place where the token itself ever appears.
@@ -37,24 +39,32 @@ type Issued struct {
 	Secret string `json:"token"`
 }
 
-// Routes returns the endpoints under /admin/tokens.
+// Routes returns the endpoints under /admin/tokens and /api/v1/tokens.
 func (a *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: a.list},
 		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: a.issue},
 		{Pattern: "POST /admin/tokens/import", Scope: rest.Admin, Serve: a.adopt},
 		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: a.revoke},
+		{Pattern: "GET /api/v1/tokens", Scope: rest.Manage, Serve: a.listOf},
+		{Pattern: "POST /api/v1/tokens", Scope: rest.Manage, Serve: a.issueOwn},
+		{Pattern: "DELETE /api/v1/tokens/{id}", Scope: rest.Manage, Serve: a.revokeOf},
 	}
 }
 
 func (a *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
+	a.listOf(w, r, r.URL.Query().Get("tenant"))
+}
+
+// listOf lists the tokens of one tenant, or all if owner is empty.
+func (a *Authorizer) listOf(w http.ResponseWriter, r *http.Request, owner string) {
 	// Whoever looks for a leaked token must not be shown a list that lacks it.
 	if err := a.catalog.Sync(r.Context()); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
 	all := a.catalog.Tokens()
-	if owner := r.URL.Query().Get("tenant"); owner != "" {
+	if owner != "" {
 		all = slices.DeleteFunc(slices.Clone(all), func(t catalog.Token) bool { return t.Tenant != owner })
 	}
 	if page, ok := rest.Page(w, r, all, func(t catalog.Token) string { return t.ID }); ok {
@@ -76,22 +86,39 @@ func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
+	if issued := a.mint(r, grant); a.apply(w, r, catalog.Change{Grant: &issued.Token}) {
+		issued.Hash = nil
+		rest.JSON(w, http.StatusCreated, issued)
+	}
+}
+
+// mint makes a token, which is worth nothing until the catalog has it.
+func (a *Authorizer) mint(r *http.Request, grant Grant) Issued {
 	id := strings.ToLower(rand.Text()[:idLength])
 	secret := a.sign(prefix + id + "_" + rand.Text() + "_" + grant.Tenant)
 	token := catalog.Token{
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
-		CreatedAt: a.clock.Now().UnixMilli(),
+		CreatedAt: a.clock.Now().UnixMilli(), Selector: grant.Selector,
 	}
 	if grant.ExpiresIn > 0 {
 		token.ExpiresAt = token.CreatedAt + time.Duration(grant.ExpiresIn).Milliseconds()
 	}
 	rest.Describe(r, "token", id, "name", grant.Name, "tenant", grant.Tenant, "scopes", grant.Scopes, "expires_in", grant.ExpiresIn)
-	if err := a.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
-		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-		return
+	if grant.Selector != "" {
+		rest.Describe(r, "selector", grant.Selector)
 	}
-	token.Hash = nil
-	rest.JSON(w, http.StatusCreated, Issued{token, secret})
+	return Issued{token, secret}
+}
+
+// apply makes a change, or answers with the reason why it could not.
+func (a *Authorizer) apply(w http.ResponseWriter, r *http.Request, change catalog.Change) bool {
+	err := a.catalog.Apply(r.Context(), change)
+	if _, refused := errors.AsType[*catalog.Invalid](err); refused {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+	} else if err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	}
+	return err == nil
 }
 
 // adopt stores the record of a token that another cluster has issued, so that its holders need no new token.
@@ -114,8 +141,7 @@ func (a *Authorizer) adopt(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusConflict, "another token has the id %q; revoke it first", token.ID)
 		return
 	}
-	if err := a.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
-		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	if !a.apply(w, r, catalog.Change{Grant: &token}) {
 		return
 	}
 	token.Hash = nil
@@ -126,7 +152,7 @@ func checkRecord(token catalog.Token) error {
 	if len(token.ID) != idLength || len(token.Hash) != sha256.Size {
 		return fmt.Errorf("a token needs an id of %d characters, and its SHA-256 in base64 as hash", idLength)
 	}
-	return Grant{Tenant: token.Tenant, Scopes: token.Scopes}.check()
+	return Grant{Tenant: token.Tenant, Scopes: token.Scopes, Selector: token.Selector}.check()
 }
 
 // sign appends a signature that every node of the cluster can check by itself. The cluster's
@@ -149,6 +175,9 @@ func (a *Authorizer) verify(token string) (owner string, signed bool) {
 }
 
 func (g Grant) check() error {
+	if err := g.checkSelector(); err != nil {
+		return err
+	}
 	for _, scope := range []rest.Scope{rest.Admin, rest.Metrics} {
 		if !slices.Contains(g.Scopes, string(scope)) {
 			continue
@@ -159,27 +188,33 @@ func (g Grant) check() error {
 		return nil
 	}
 	if len(g.Scopes) == 0 {
-		return errors.New("give at least one scope: write, read, rules, dashboards, delete, metrics or admin")
+		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics or admin")
 	}
 	for _, scope := range g.Scopes {
-		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Dashboards, rest.Delete}, rest.Scope(scope)) {
-			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, metrics and admin", scope)
+		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Dashboards, rest.Delete, rest.Manage}, rest.Scope(scope)) {
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics and admin", scope)
 		}
 	}
 	return tenant.CheckID(g.Tenant)
 }
 
 func (a *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
+	a.revokeOf(w, r, "")
+}
+
+// revokeOf revokes a token of one tenant, or any if owner is empty.
+func (a *Authorizer) revokeOf(w http.ResponseWriter, r *http.Request, owner string) {
 	id := r.PathValue("id")
 	err := a.sync(r.Context())
 	token, known := a.catalog.Token(id)
+	known = known && (owner == "" || token.Tenant == owner)
 	rest.Describe(r, "name", token.Name, "tenant", token.Tenant)
 	if err != nil && !known {
 		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no token %q, and %v", id, err)
 		return
 	}
 	if !known {
-		rest.Fail(w, http.StatusNotFound, "there is no token %q; GET /admin/tokens lists them", id)
+		rest.Fail(w, http.StatusNotFound, "there is no token %q; tidemark token list shows them", id)
 		return
 	}
 	if err := a.catalog.Apply(r.Context(), catalog.Change{Revoke: id}); err != nil {

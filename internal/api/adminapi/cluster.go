@@ -48,6 +48,8 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkB
 		{Pattern: "DELETE /admin/tenants/{id}", Scope: rest.Admin, Serve: s.deleteTenant},
 		{Pattern: "GET /admin/usage", Scope: rest.Admin, Serve: s.usage},
 		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},
+		{Pattern: "GET /api/v1/settings", Scope: rest.Manage, Serve: s.ownSettings},
+		{Pattern: "PUT /api/v1/settings", Scope: rest.Manage, Serve: s.configureOwn},
 		{Pattern: "POST /api/v1/new_series/reject", Scope: rest.Rules, Serve: s.rejectSeries(false)},
 		{Pattern: "POST /api/v1/new_series/allow", Scope: rest.Rules, Serve: s.rejectSeries(true)},
 	}

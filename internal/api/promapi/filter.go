@@ -15,6 +15,11 @@ import (
 // have every extra_label, and match any of the extra_filters[]. The URL's and the body's must both hold, or a client
 // could add an alternative to those that a proxy has put in the URL.
 func (q *request) readFilter(engine Engine) error {
+	if selector, ok := rest.SelectorOf(q.Request); ok {
+		if err := q.narrow(engine, "selector", []string{selector}); err != nil {
+			return err
+		}
+	}
 	for _, label := range given(q.Form, rest.ExtraLabel) {
 		name, value, ok := strings.Cut(label, "=")
 		if !ok || name == "" {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -35,4 +36,17 @@ func CheckNarrowing(route Route, r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+type selectorKey struct{}
+
+// WithSelector returns a request that may read only the series which a selector matches.
+func WithSelector(r *http.Request, selector string) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), selectorKey{}, selector))
+}
+
+// SelectorOf returns the selector that binds a request, if one does.
+func SelectorOf(r *http.Request) (selector string, ok bool) {
+	selector, ok = r.Context().Value(selectorKey{}).(string)
+	return selector, ok
 }

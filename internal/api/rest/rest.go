@@ -26,6 +26,7 @@ const (
 	Rules      Scope = "rules"
 	Delete     Scope = "delete"
 	Dashboards Scope = "dashboards"
+	Manage     Scope = "manage"
 	Metrics    Scope = "metrics"
 	Admin      Scope = "admin"
 )
@@ -36,8 +37,8 @@ type Route struct {
 	Pattern string
 	Scope   Scope
 	Serve   func(w http.ResponseWriter, r *http.Request, tenant string)
-	// TakesFilters says that the route deals with all the parameters that narrow a request, and TakesMatch that it
-	// honours Match. See CheckNarrowing.
+	// TakesFilters says that the route deals with all the parameters that narrow a request, and with SelectorOf.
+	// TakesMatch says that it honours Match. See CheckNarrowing.
 	TakesFilters, TakesMatch bool
 }
 

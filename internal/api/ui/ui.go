@@ -56,7 +56,10 @@ func routes(files fs.FS) []rest.Route {
 
 	all := []rest.Route{{Pattern: "GET /assets/{name}", Scope: rest.Public, Serve: asset}}
 	// The pages are named one by one, so that a mistyped call of the API gets 404 and not HTML.
-	for _, path := range []string{"/{$}", "/graph", "/dashboards", "/alerts", "/rule", "/silences", "/receivers", "/cluster", "/tenant"} {
+	for _, path := range []string{
+		"/{$}", "/graph", "/dashboards", "/alerts", "/rule", "/silences", "/receivers", "/cluster", "/tenant",
+		"/manage",
+	} {
 		all = append(all, rest.Route{Pattern: "GET " + path, Scope: rest.Public, Serve: page})
 	}
 	return all

@@ -152,6 +152,8 @@ type Token struct {
 	CreatedAt int64    `json:"created_at"`
 	// ExpiresAt is 0 for a token that never expires.
 	ExpiresAt int64 `json:"expires_at,omitempty"`
+	// Selector, unless it is empty, matches the only series that the token may read.
+	Selector string `json:"selector,omitempty"`
 }
 
 // ExpiredAt reports whether the token is no longer valid at a time.

@@ -134,6 +134,8 @@ type Change struct {
 	KeepDeletion *RecentDeletion `json:"keep_deletion,omitempty"`
 	// DeletePager is the ID of a tenant.
 	DeletePager string `json:"delete_pager,omitempty"`
+	// GrantOwn is a Grant that a team makes itself.
+	GrantOwn *Token `json:"grant_own,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -171,6 +173,8 @@ type Configure struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 	// Restored says that the template comes from a backup, which confirms no retention.
 	Restored bool `json:"restored,omitempty"`
+	// ByTenant says that the team itself asks for the change. See tenant.OwnChanges.
+	ByTenant bool `json:"by_tenant,omitempty"`
 }
 
 // RejectSeries adds a metric to a tenant's rejected_metrics, or with Undo removes it. Without a Metric it sets
@@ -216,6 +220,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.setState(*c.SetState)
 	case c.Moves != nil:
 		s.move(c.Moves)
+	case c.Configure != nil && c.Configure.ByTenant:
+		err = s.configureOwn(*c.Configure)
 	case c.configuresTemplate():
 		err = s.configureTemplate(*c.Configure)
 	case c.Configure != nil:
@@ -252,6 +258,8 @@ func (s *state) apply(c Change) (err error) {
 		s.forgetDeletions(c.ForgetDeletions)
 	case c.Grant != nil:
 		s.Tokens[c.Grant.ID] = *c.Grant
+	case c.GrantOwn != nil:
+		err = s.grantOwn(*c.GrantOwn)
 	case c.Revoke != "":
 		s.revoke(c.Revoke)
 	case c.Lost != nil:

@@ -91,6 +91,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.RejectSeries.Tenant, 0
 	case c.NoteRejection != nil:
 		return c.NoteRejection.Tenant, 0
+	case c.Configure != nil && c.Configure.ByTenant:
+		return c.Configure.Tenant, s.ownGrowth(c.Configure)
 	case c.Configure != nil:
 		return c.Configure.Tenant, 0
 	case c.DeleteGroups != nil:

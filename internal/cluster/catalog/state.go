@@ -70,6 +70,8 @@ type TenantRecord struct {
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
 
 	Rejections tenant.Rejections `json:"rejections,omitempty"`
+	// TokensMade counts the tokens that the team has made itself.
+	TokensMade int `json:"tokens_made,omitempty"`
 	// KeepsSeriesNames says that the tenant is older than cluster version 9. See names.go.
 	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
 	// DroppedGaps are in the order in which they ended.

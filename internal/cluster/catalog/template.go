@@ -14,8 +14,12 @@ func (c Change) configuresTemplate() bool {
 // tenant, because a change that outlasts attemptTimeout is sent again, and would then be applied over and over.
 func (s *state) configureTemplate(c Configure) error {
 	template := s.Template.Merge(c.Overrides)
-	if _, err := tenant.Defaults().With(template); err != nil {
+	settings, err := tenant.Defaults().With(template)
+	if err != nil {
 		return invalid("%v", err)
+	}
+	if len(settings.OwnLimits) > 0 {
+		return invalid("own_limits are each team's own, and cannot be set on %s", tenant.Template)
 	}
 	s.Template = template
 	if c.Overrides["retention_days"] != nil && template["retention_days"] != nil && !c.Restored {
@@ -29,9 +33,13 @@ func (s *state) configureTemplate(c Configure) error {
 	var t tenant.Tenant
 	for id, old := range s.tenants {
 		t = *old
+		from := inherited[s.Tenants[id].KeepsSeriesNames]
+		if t.Settings.LowersAny(c.Overrides) {
+			from = from.WithLimitsOf(&t.Settings)
+		}
 		for name := range c.Overrides {
 			// The template's partitions are only for new tenants.
-			if name != "partitions" && t.Overrides[name] == nil && t.Settings.Copy(name, inherited[s.Tenants[id].KeepsSeriesNames]) {
+			if name != "partitions" && t.Overrides[name] == nil && t.Settings.Copy(name, from) {
 				t.Revision = s.Version
 			}
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -10,12 +11,16 @@ import (
 // settingsOfV9 are the tenant settings that the last release lacks. Its replicas would refuse a change that names one,
 // while those of this release made it.
 var settingsOfV9 = []string{
-	"max_series_per_metric", "metric_relabel_configs",
+	"max_series_per_metric", "metric_relabel_configs", "usage_series", "own_limits",
 	"alertmanager_wait_seconds", "patience_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label",
 }
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.
 func (c *Catalog) checkSettingsOfV8(change *Change) (err error) {
+	if change.isSelfService() && c.Versions().Current.WritesV8() {
+		return invalid("a team's own settings and tokens, the manage scope and a token's selector cannot be used " +
+			"until the upgrade is finalized; run `tidemark upgrade finalize`")
+	}
 	if change.Configure != nil && c.Versions().Current.WritesV8() {
 		change.Configure, err = change.Configure.withoutSettingsOfV9(c.Template())
 	}
@@ -37,4 +42,11 @@ func (c Configure) withoutSettingsOfV9(current tenant.Settings) (*Configure, err
 		delete(c.Overrides, name)
 	}
 	return &c, nil
+}
+
+func (c *Change) isSelfService() bool {
+	if c.Grant != nil {
+		return c.Grant.Selector != "" || slices.Contains(c.Grant.Scopes, "manage")
+	}
+	return c.GrantOwn != nil || (c.Configure != nil && c.Configure.ByTenant)
 }

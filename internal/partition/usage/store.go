@@ -102,6 +102,13 @@ func (s *Store) add(c *usagepb.Counts) {
 	s.totals[c.Tenant] = s.totals[c.Tenant].plus(countsOf(c))
 }
 
+// Of returns a tenant's totals.
+func (s *Store) Of(id string) Counts {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.totals[id]
+}
+
 // DeleteTenant drops a tenant's totals.
 func (s *Store) DeleteTenant(id string) {
 	s.mu.Lock()

@@ -99,7 +99,7 @@ func Remedy(t *tenant.Tenant, c watermark.Cause) string {
 		command += " " + Quote(metrics[0])
 	}
 	return "Have max_series raised. Or set max_series_per_metric, or drop series and get their room back with " +
-		"metric_relabel_configs, both by tidemark settings set. Or give up those series: " + command
+		"metric_relabel_configs, both by tidemark settings. Or give up those series: " + command
 }
 
 var plainWord = regexp.MustCompile(`^\w[\w.:-]*$`)

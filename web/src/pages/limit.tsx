@@ -1,3 +1,4 @@
+import { Link, page } from "../address";
 import { call, type Watermark } from "../api";
 import { sentence } from "../format";
 import { useAction } from "../live";
@@ -12,7 +13,8 @@ export function SeriesLimit({ watermark }: { watermark?: Watermark }) {
       {stuck && (
         <Notice tone="bad" title={`Sender ${stuck.sender} is stuck on the series limit.`}>
           There is no room for new series like <code>{stuck.series}</code>, and all its newer data waits behind them.
-          Have <code>max_series</code> raised, or give those series up.
+          Have <code>max_series</code> raised, <Link to={page("/manage")}>cap or drop series</Link>, or give those
+          series up.
           <span class="row actions">
             {stuck.metrics?.length === 1 && (
               <Change verb="reject" metric={stuck.metrics[0]} label={`Reject new series of ${stuck.metrics[0]}`} />

@@ -5,6 +5,7 @@ import { bytes, count, labelName, plural, selector } from "../format";
 import { useGet, useLive, type Live } from "../live";
 import { Await, Bar, Empty, Incomplete, Panel } from "../parts";
 import { SeriesLimit } from "./limit";
+import { TenantTabs } from "./tabs";
 import "./tenant.css";
 
 type Ranks = { name: string; value: number }[];
@@ -22,6 +23,7 @@ export function TenantPage({ live, watermark }: { live: Live<Tenant>; watermark?
     return (
       <Empty title={`There is no tenant “${tenantID() || "default"}” yet`}>
         <p>Its first write, rule or setting creates it. You can pick another above.</p>
+        <Link to={page("/manage")}>Settings and tokens</Link>
       </Empty>
     );
   }
@@ -29,6 +31,7 @@ export function TenantPage({ live, watermark }: { live: Live<Tenant>; watermark?
     <Await live={live}>
       {(tenant) => (
         <>
+          <TenantTabs />
           <SeriesLimit watermark={watermark} />
           <Overview tenant={tenant} at={live.at} />
         </>

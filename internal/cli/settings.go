@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const settingsPath = "/api/v1/settings"
+
+func settingsCommand(c *invocation) *cobra.Command {
+	cmd := action("settings", "Show and change your own tenant's settings", 0, 0, func([]string) error {
+		return c.callSettings(http.MethodGet, nil)
+	})
+	set := action("set SETTING=VALUE...", "Change settings; the value null undoes a change", 1, many, func(args []string) error {
+		changes, err := parseSettings(args)
+		if err != nil {
+			return err
+		}
+		return c.callSettings(http.MethodPut, changes)
+	})
+	set.Example = "  tidemark settings set max_series_per_metric=50000 lateness_seconds=75"
+	cmd.AddCommand(set, action("apply FILE", "Change the settings that a YAML or JSON file names", 1, 1, c.applySettings))
+	return cmd
+}
+
+func (c *invocation) applySettings(paths []string) error {
+	text, err := os.ReadFile(paths[0])
+	if err != nil {
+		return err
+	}
+	var changes map[string]any
+	if err := yaml.Unmarshal(text, &changes); err != nil {
+		return fmt.Errorf(`%s must name settings, as in "metric_relabel_configs: [...]": %w`, paths[0], err)
+	}
+	if len(changes) == 0 {
+		return fmt.Errorf("%s names no setting", paths[0])
+	}
+	return c.callSettings(http.MethodPut, changes)
+}
+
+func (c *invocation) callSettings(method string, changes any) error {
+	values, err := call[tenant.Overrides](c, method, settingsPath, changes)
+	if err != nil {
+		return err
+	}
+	var changeable []string
+	if err := json.Unmarshal(values["changeable"], &changeable); err != nil {
+		return fmt.Errorf("%s does not answer as Tidemark does: %w", c.cluster.URL, err)
+	}
+	return c.show(values, func(t table) {
+		t.row("SETTING", "CHANGED BY", "VALUE")
+		for _, name := range tenant.SettingNames() {
+			by := "an administrator"
+			if slices.Contains(changeable, name) {
+				by = "you"
+			}
+			if values[name] != nil {
+				t.row(name, by, string(values[name]))
+			}
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package tenant
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The oracle keeps the operator's value and the team's as two numbers, where 0 is none.
+func TestATeamsLimitIsNeverLooserThanTheOperators(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	overrides, operators, teams := Overrides{}, Defaults().MaxSeries, 0
+	for range 2000 {
+		limit := 10 * random.IntN(6)
+		text, _ := json.Marshal(limit)
+		asked := Overrides{"max_series": text}
+		changes, err := OwnChanges(overrides, asked)
+		switch {
+		case random.IntN(3) == 0:
+			overrides, operators = overrides.Merge(asked), limit
+		case operators > 0 && (limit == 0 || limit > operators):
+			require.ErrorContains(t, err, "max_series must be")
+		default:
+			require.NoError(t, err)
+			overrides, teams = overrides.Merge(changes), limit
+			if limit == operators {
+				teams = 0
+			}
+		}
+		want := max(operators, teams)
+		if operators > 0 && teams > 0 {
+			want = min(operators, teams)
+		}
+		s, err := Defaults().With(overrides)
+		require.NoError(t, err)
+		require.Equal(t, want, s.MaxSeries)
+	}
+}
+
+func TestWhatATeamMayNotChangeIsNamed(t *testing.T) {
+	for name, value := range map[string]string{
+		"own_limits": `{}`, "partitions": `64`, "retention_days": `null`, "receivers_may_be_private": `true`, "max_rules": `0`,
+		"alertmanager_urls": `[]`, "lateness_seconds": `3601`, "max_query_seconds": `"long"`, "max_series": `-1`, "max_serie": `1`,
+	} {
+		_, err := OwnChanges(nil, Overrides{name: json.RawMessage(value)})
+		require.ErrorContains(t, err, name)
+	}
+}
