@@ -121,6 +121,7 @@
 - [Scheduling 400,000 rules](scheduling-rules.md)
 - [Attacking the safety fixes afresh](second-attack.md)
 - [Telling a sender that its value was not kept](second-values.md)
+- [How does a team change its settings without raising its own limits?](self-service.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
