@@ -126,6 +126,7 @@
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
 - [One program, one Raft log for each partition](shape.md)
+- [Timelines in place of tiles](shared-timelines.md)
 - [A shorter CI](shorter-ci.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
