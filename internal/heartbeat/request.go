@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -63,12 +62,7 @@ func (r Request) Headers(address model.SenderTag, length int64) {
 	if length <= 0 {
 		return
 	}
-	// A retry comes from the same host, but another port.
-	host := r.active.sender
-	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
-		host = withoutPort
-	}
-	r.active.upload = watermark.Upload{Key: xxh3.HashString(host), Length: length}
+	r.active.upload = watermark.Upload{Key: hostKey(r.active.sender), Length: length}
 }
 
 // Received gives the start of the body, as PrefixOf cuts it. If the rest did not arrive, and these bytes

@@ -58,6 +58,8 @@ type activeRequest struct {
 	throttled bool
 	// undated says that the intake has given some of its points their time.
 	undated bool
+	// newestFirst says that its sender may keep older points back until this request is stored.
+	newestFirst bool
 
 	covered        bool // its timestamps are known
 	coveredAt      int64
@@ -210,6 +212,9 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 // other senders' alerts go on. The sender's series stop either at its oldest point, or at its newest if the series that
 // were known got stored. Those in its other requests stop soon after, once its queue is full.
 func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
+	if f.newestFirst {
+		tr.fail(f.queue(), reason, detail, now)
+	}
 	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: now + f.terms.Horizon, Reason: reason, Detail: clip(detail)}
 	h.NewSeries = f.newSeries
 	if !f.covered {
@@ -242,7 +247,7 @@ func (tr *tracker) roundUp(until int64, t watermark.Terms) int64 {
 
 // refuse is for a request that Tidemark could not take. It holds from the request's oldest point until now.
 func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
-	tr.holdTenant(f, reason, detail, f.covered, now, now+f.terms.Horizon)
+	tr.holdTenant(f, reason, detail, f.covered && !f.newestFirst, now, now+f.terms.Horizon)
 }
 
 // holdTenant makes the tenant's one hold for refusals last until at least the given time. It begins at the request's

@@ -124,6 +124,9 @@ func (in *Intake) beginAgain(r *request, b *decode.Builder) {
 // report says how a request ended, and returns the error for the client. A request that will be sent again is
 // reported as refused, which holds the watermark for its retry.
 func (r *request) report(ctx context.Context, err error) error {
+	if r.Pace.NewestFirst {
+		r.watch.NewestFirst()
+	}
 	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
 	case ctx.Err() != nil || errors.Is(err, decode.ErrInterrupted):

@@ -63,3 +63,33 @@ func awaitValue(t *testing.T, base, expr string, want float64) {
 	require.Len(t, result, 1, expr)
 	require.Equal(t, fmt.Sprint(want), result[0].Value[1], expr)
 }
+
+func TestDatadogsAgentWritesWithItsKeyAndGetsTheSettingsThatItNeeds(t *testing.T) {
+	t.Parallel()
+	base := startGuarded(t, 1).Nodes[0].URL
+	admin := bearer(adminToken)
+	key := issue(t, base, "a", "write", "read").Token
+	pace := func(tenant string) [2]any {
+		s := decode[struct{ Settings map[string]any }](t, call("GET", base+"/admin/tenants/"+tenant, "", admin...)).Settings
+		return [2]any{s["lateness_seconds"], s["retry_horizon_seconds"]}
+	}
+	now := time.Now().Unix()
+	counts := fmt.Sprintf(`{"series": [{"metric": "orders", "type": "count", "points": [[%d, 5], [%d, 5]]}]}`, now-2, now-1)
+	send := func(body string, headers ...string) int {
+		return postUntilFinal(t, base+"/datadog/api/v1/series", body, headers...).status
+	}
+	require.Equal(t, http.StatusUnauthorized, send(counts, "DD-API-KEY", "wrong"))
+	require.Equal(t, http.StatusBadRequest, send("{", "DD-API-KEY", key))
+	require.Equal(t, http.StatusBadRequest, send(counts, "DD-API-KEY", key, "Content-Encoding", "br"))
+	require.Equal(t, http.StatusAccepted, send(counts, "DD-API-KEY", key))
+	require.Equal(t, [2]any{15.0, 90.0}, pace("a"), "a library needs nothing")
+	require.Equal(t, http.StatusAccepted, send(counts, "DD-API-KEY", key, "User-Agent", "datadog-agent/7.87.0"))
+	require.Equal(t, [2]any{45.0, 180.0}, pace("a"))
+	awaitValue(t, strings.Replace(base, "//", "//anyone:"+key+"@", 1), "increase(orders[1h])", 10)
+	require.Equal(t, http.StatusOK, call("GET", base+"/datadog/api/v1/validate?api_key="+key, "").status)
+	require.Equal(t, http.StatusAccepted, call("POST", base+"/datadog/intake/", "{}", "DD-API-KEY", key).status)
+
+	decode[any](t, call("PUT", base+"/admin/tenants/b", `{"retry_horizon_seconds": 60}`, admin...))
+	require.Equal(t, http.StatusAccepted, send(counts, "DD-API-KEY", adminToken, "X-Scope-OrgID", "b", "DD-Agent-Version", "7.87.0"))
+	require.Equal(t, [2]any{45.0, 60.0}, pace("b"), "a setting of the tenant's own stays")
+}

@@ -49,7 +49,7 @@ func (s *datadogSketches) read(message []byte) error {
 		case 2<<3 | wireBytes:
 			s.addLabel(hostLabel, f.bytes)
 		case 3<<3 | wireBytes:
-			s.b.Reject("a sketch is in the format of Datadog's first releases; upgrade the Agent")
+			f.fail("it is no sketch, or one in a retired format")
 		case 4<<3 | wireBytes:
 			s.addTag(f.bytes)
 		default:

@@ -92,6 +92,15 @@ func TestFormats(t *testing.T) {
 				rules.Translation.PromotesSome = d.MaybeScanArgs(t, "promote", &rules.Translation.Promoted)
 				return strings.ReplaceAll(showBy(t, rules, OTLPJSON, body), strings.Repeat("é", 50), "<50>")
 			}
+			if d.Cmd == "datadog" {
+				var format, file string
+				d.ScanArgs(t, "as", &format)
+				rules := formatRules
+				if d.MaybeScanArgs(t, "file", &file) {
+					body, rules.MaxT = recorded(t, file), lastDate
+				}
+				return showBy(t, rules, datadogDecoders()[format], body)
+			}
 			var precision, bucket string
 			d.MaybeScanArgs(t, "precision", &precision)
 			d.MaybeScanArgs(t, "bucket", &bucket)

@@ -80,7 +80,7 @@ func (l *life) accept(r *request) {
 			old := watch
 			t, watch = now, l.sender.Begin(now, "the balancer")
 			watch.Headers(r.tag(), r.length())
-			watch.From(r.addressing)
+			r.introduce(watch)
 			watch.Received(r.prefix(), false)
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
 			old.Superseded()
@@ -142,7 +142,7 @@ func (l *life) acceptPart(r *request) {
 	t, _ := l.Tenant(r.id)
 	watch := l.sender.Begin(t, "the balancer")
 	watch.Headers(r.tag(), r.length())
-	watch.From(r.addressing)
+	r.introduce(watch)
 	l.after(w.UpTo(sec), func() {
 		if !w.bodiesLost {
 			watch.Received(r.prefix(), false)
@@ -248,4 +248,12 @@ func (g *log) someLeader() *replica {
 		return nil
 	}
 	return sim.Pick(g.w, leaders...)
+}
+
+// introduce tells the heartbeat sender what the request's headers say of its agent.
+func (r *request) introduce(watch heartbeat.Request) {
+	watch.From(r.addressing)
+	if r.breaker != nil {
+		watch.NewestFirst()
+	}
 }
