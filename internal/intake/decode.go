@@ -62,6 +62,7 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 	if err != nil {
 		return err
 	}
+	r.respelt = j.builder.Respelt
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.tenant, metadata)
 	}
@@ -101,7 +102,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
-		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(s),
+		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

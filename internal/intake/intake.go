@@ -130,6 +130,7 @@ type Intake struct {
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
+	spellings     decode.Spellings
 
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
@@ -143,6 +144,8 @@ type request struct {
 	watch  watch
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
+	// respelt is as in decode.Builder.
+	respelt string
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -165,8 +168,10 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
 		reached -= r.FirstAge(ctx)
 	}
-	written, err := in.accept(ctx, &request{Request: r, reached: reached})
+	served := &request{Request: r, reached: reached}
+	written, err := in.accept(ctx, served)
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
+	written.Warning = cmp.Or(written.Warning, served.respelt)
 	return written, err
 }
 

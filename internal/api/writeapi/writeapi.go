@@ -55,8 +55,8 @@ func Routes(in Intake) []rest.Route {
 		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
 		{Pattern: "POST /v1/metrics", Scope: rest.Write, Serve: h.otlp},
 		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx2},
-		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON1, decode.DatadogJSON1)},
-		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON2, decode.DatadogSeries)},
+		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogJSON)},
+		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogSeries)},
 		{Pattern: "POST /datadog/api/beta/sketches", Scope: rest.Write, Serve: h.datadog(decode.DatadogSketches, decode.DatadogSketches)},
 
 		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.

@@ -118,6 +118,8 @@ type findings struct {
 	Dropped Dropped
 	// SkippedStrings counts the fields of line protocol that were passed over for being strings.
 	SkippedStrings int
+	// Respelt, unless empty, warns of a series that an earlier request has sent with other names.
+	Respelt string
 
 	bad            int
 	firstBad       string

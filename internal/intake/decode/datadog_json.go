@@ -2,81 +2,180 @@ package decode
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
+
+	"github.com/mailru/easyjson/jlexer"
 )
 
-// datadogJSON is a series in JSON. The versions differ in their types and their points.
-type datadogJSON[Type, Point any] struct {
-	Metric, Unit, Host, Device string
-	Tags                       []string
-	Resources                  []struct{ Type, Name string }
-	Interval                   float64
-	Type                       Type
-	Points                     []Point
-}
+var deviceLabel = []byte("device")
 
-// DatadogJSON1 is the Decoder of Datadog's /api/v1/series.
-func DatadogJSON1(body []byte, b *Builder) error {
-	kindOf := func(name string) uint64 {
-		switch name {
-		case "count":
-			return datadogCount
-		case "rate":
-			return datadogRate
-		case "gauge", "":
-			return datadogGauge
-		}
-		return datadogGauge + 1
+// DatadogJSON is the Decoder of Datadog's series in JSON. Its two versions differ only in how they spell types and points.
+func DatadogJSON(body []byte, b *Builder) error {
+	// Strings point into the body, unless they have escapes.
+	if bytes.IndexByte(body, '\\') >= 0 {
+		b.scratch += len(body)
 	}
-	return readDatadogJSON(body, b, kindOf, func(p [2]*float64) (seconds, v *float64) { return p[0], p[1] })
-}
-
-// DatadogJSON2 is the Decoder of Datadog's /api/v2/series in JSON.
-func DatadogJSON2(body []byte, b *Builder) error {
-	type point struct{ Timestamp, Value *float64 }
-	kindOf := func(kind uint64) uint64 { return kind }
-	return readDatadogJSON(body, b, kindOf, func(p point) (seconds, v *float64) { return p.Timestamp, p.Value })
-}
-
-func readDatadogJSON[Type, Point any](body []byte, b *Builder, kindOf func(Type) uint64, split func(Point) (seconds, v *float64)) error {
-	// The request is built in memory, in slices that double. So the room is asked for first.
-	const objectBytes, elementBytes = 512, 64
-	b.scratch += 2*len(body) + objectBytes*bytes.Count(body, []byte("{")) + elementBytes*bytes.Count(body, []byte(","))
-	if b.scratch += objectBytes * bytes.Count(body, []byte("null")); !b.fits(0) {
+	if !b.fits(0) {
 		return b.err
 	}
-	var request struct{ Series *[]datadogJSON[Type, Point] }
-	if err := json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), &request); err != nil {
+	s := datadogJSON{datadogSeries: datadogSeries{b: b}, in: jsonReader{jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}}
+	hasSeries := false
+	s.in.object(func(key string) {
+		if key != "series" {
+			s.in.SkipRecursive()
+			return
+		}
+		hasSeries = true
+		s.in.list(s.read)
+	})
+	s.in.Consumed()
+	switch err := s.in.Error(); {
+	case b.err != nil:
+		return b.err
+	case errors.Is(err, io.EOF):
+		return errors.New("the body's JSON is cut short")
+	case err != nil:
 		return fmt.Errorf("the body is not Datadog's series in JSON: %.300v", err)
-	}
-	if request.Series == nil {
+	case !hasSeries:
 		return errors.New(`the body has no "series"`)
 	}
-	s := datadogSeries{b: b}
-	for _, sent := range *request.Series {
-		s.reset()
-		s.metric, s.unit, s.kind, s.interval = []byte(sent.Metric), []byte(sent.Unit), kindOf(sent.Type), int64(sent.Interval)
-		s.addLabel(hostLabel, []byte(sent.Host))
-		s.addLabel([]byte("device"), []byte(sent.Device))
-		for _, resource := range sent.Resources {
-			s.addLabel([]byte(resource.Type), []byte(resource.Name))
-		}
-		for _, tag := range sent.Tags {
-			s.addTag([]byte(tag))
-		}
-		s.beginPoints()
-		for _, p := range sent.Points {
-			if seconds, v := split(p); seconds != nil && v != nil {
-				s.point(*seconds, *v)
-			} else {
-				b.Reject("a point of %.120q lacks its timestamp or its value", sent.Metric)
-			}
-		}
-		if s.endPoints(); b.err != nil {
-			break
+	return nil
+}
+
+type datadogJSON struct {
+	datadogSeries
+	in jsonReader
+	// points wait for the end of their series, whose type may come last.
+	points []datadogPoint
+}
+
+// A datadogPoint has NaN for what it lacks.
+type datadogPoint struct{ seconds, value float64 }
+
+func (s *datadogJSON) read() {
+	s.reset()
+	s.points = s.points[:0]
+	s.in.object(s.readField)
+	s.beginPoints()
+	for _, p := range s.points {
+		if math.IsNaN(p.seconds) || math.IsNaN(p.value) {
+			s.b.Reject("a point of %.120q lacks its timestamp or its value", s.metric)
+		} else {
+			s.point(p.seconds, p.value)
 		}
 	}
-	return b.err
+	if s.endPoints(); s.b.err != nil {
+		s.in.AddError(s.b.err)
+	}
+}
+
+func (s *datadogJSON) readField(key string) {
+	switch in := &s.in; key {
+	case "metric":
+		s.metric = in.UnsafeBytes()
+	case "unit":
+		s.unit = in.UnsafeBytes()
+	case "host":
+		s.addLabel(hostLabel, in.UnsafeBytes())
+	case "device":
+		s.addLabel(deviceLabel, in.UnsafeBytes())
+	case "resources":
+		in.list(s.readResource)
+	case "tags":
+		in.list(func() { s.addTag(in.UnsafeBytes()) })
+	case "interval":
+		s.interval = int64(in.Float64())
+	case "type":
+		s.kind = datadogKind(in.Raw())
+	case "points":
+		in.list(s.readPoint)
+	default:
+		in.SkipRecursive()
+	}
+}
+
+func datadogKind(value []byte) uint64 {
+	switch string(value) {
+	case `"count"`, "1":
+		return datadogCount
+	case `"rate"`, "2":
+		return datadogRate
+	case `"gauge"`, "3", `""`, "0":
+		return datadogGauge
+	}
+	return math.MaxUint64
+}
+
+func (s *datadogJSON) readResource() {
+	var kind, name []byte
+	s.in.object(func(key string) {
+		switch key {
+		case "type":
+			kind = s.in.UnsafeBytes()
+		case "name":
+			name = s.in.UnsafeBytes()
+		default:
+			s.in.SkipRecursive()
+		}
+	})
+	s.addLabel(kind, name)
+}
+
+func (s *datadogJSON) readPoint() {
+	in, p := &s.in, datadogPoint{math.NaN(), math.NaN()}
+	read := func(key string) {
+		switch key {
+		case "timestamp":
+			p.seconds = in.Float64()
+		case "value":
+			p.value = in.Float64()
+		default:
+			in.SkipRecursive()
+		}
+	}
+	if key, next := "timestamp", "value"; in.IsDelim('[') {
+		in.list(func() {
+			in.unlessNull(key, read)
+			key, next = next, ""
+		})
+	} else {
+		in.object(read)
+	}
+	const bytesPerPoint = 2 * 16 // The slice doubles as it grows.
+	if len(s.points) == cap(s.points) && !s.b.fits(bytesPerPoint*len(s.points)) {
+		in.AddError(s.b.err)
+	}
+	s.points = append(s.points, p)
+}
+
+// A jsonReader walks JSON without copying it. After an error it reads nothing more.
+type jsonReader struct{ jlexer.Lexer }
+
+// list calls read for each element, which must consume it.
+func (in *jsonReader) list(read func()) {
+	for in.Delim('['); !in.IsDelim(']'); in.WantComma() {
+		read()
+	}
+	in.Delim(']')
+}
+
+// object calls read for each value that is not null, which must consume it.
+func (in *jsonReader) object(read func(key string)) {
+	for in.Delim('{'); !in.IsDelim('}'); in.WantComma() {
+		key := in.UnsafeFieldName(false)
+		in.WantColon()
+		in.unlessNull(key, read)
+	}
+	in.Delim('}')
+}
+
+func (in *jsonReader) unlessNull(key string, read func(key string)) {
+	if in.IsNull() {
+		in.Skip()
+	} else {
+		read(key)
+	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func datadogDecoders() map[string]Decoder {
-	return map[string]Decoder{"json1": DatadogJSON1, "json2": DatadogJSON2, "series": DatadogSeries, "sketches": DatadogSketches}
+	return map[string]Decoder{"json": DatadogJSON, "series": DatadogSeries, "sketches": DatadogSketches}
 }
 
 // recorded returns a request that one of the clients of test/agents has sent. The file's extension is its Content-Encoding.

@@ -17,11 +17,16 @@ type Translation struct {
 	// PromotesSome says that of a resource's attributes, only job, instance and Promoted label its series.
 	PromotesSome bool
 	Promoted     []string
+	// Recent, unless nil, has the spellings of earlier requests. Tenant keeps those of different tenants apart.
+	Recent *Spellings
+	Tenant string
 }
 
 // TranslationOf returns the one that a tenant has chosen.
-func TranslationOf(s *tenant.Settings) Translation {
+func TranslationOf(t *tenant.Tenant, recent *Spellings) Translation {
+	s := &t.Settings
 	return Translation{
+		Recent: recent, Tenant: t.ID,
 		Strategy:     otlptranslator.TranslationStrategyOption(s.OTLPTranslationStrategy),
 		PromotesSome: !slices.Contains(s.OTLPPromoteResourceAttributes, tenant.AllAttributes),
 		Promoted:     s.OTLPPromoteResourceAttributes,
@@ -141,6 +146,7 @@ func (d *otlpDecoder) isMerged() bool {
 	if !seen {
 		d.names.spellings[labels] = spelling
 		d.b.scratch += bytesPerSpelling
+		d.b.noteSpelling(labels, spelling)
 	}
 	return seen && first != spelling
 }

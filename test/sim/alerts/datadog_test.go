@@ -82,7 +82,7 @@ func TestDatadogsAgentPagesNobodyThoughItSendsItsNewestPointsFirst(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.RunFewer(t, 20, nil, playing(func(w *world) {
+			sim.RunFewer(t, 100, nil, playing(func(w *world) {
 				w.sign = byProbe
 				w.found(3)
 				w.pinned = false
