@@ -36,3 +36,27 @@ Promoting only some attributes merges series too: two pods without `service.inst
 The gate also watches what the server writes, since that may reset or answer a stream without calling the handler. A request's headers can lie behind other requests' bodies, so the socket's buffer is fixed at 256 KiB, which bounds how much must be read to be sure of them.
 
 **A gRPC sender stays on one node,** and a TCP balancer adds no header. It would be taken for a sender that knows only that node, and be awaited whenever the node is away. So a call that names the host of `--external-url`, at any port, counts as balanced.
+
+## Datadog's forwarder
+
+Its source shows three habits that no other sender has. StatsD's points arrive up to 25 s old. One failure blocks the whole endpoint, and after each backoff only the *newest* request is tried. And a success takes back just two of up to six errors, so the oldest points come three backoffs after the outage.
+`test/sim/alerts/datadog_test.go` has a model of it, judged against what the hosts had really measured.
+
+| Lateness and horizon | Result |
+|---|---|
+| 15 and 90 s, the defaults | The watermark passes unsent points within 26 s, before any fault |
+| 30 and 90 s, or 45 and 90 s | False pages after an outage of three minutes |
+| 45 and 180 s | A killed node, a balancer that is down and all nodes down pass 25 seeds each, and a cut link 20 |
+
+Longer terms for just these senders would spare the tenant's other alerts 30 s. But every reader and every wait takes one lateness from the tenant, and a lost node is awaited without any request to go by. So the Agent's first write raises the tenant's settings, by an ordinary change of the catalog. That needs no new format, shows in `tenant show` and is in backups.
+
+**The wrong guess was that longer terms would do.** With one Agent over the series limit, the watermark passed its points in 8 of 20 seeds, and in 3 of 20 when its uploads broke off. A failure holds at the failed request's own points, and other senders renew that hold by repeating the request.
+Here each failure was of a newer request, so the first hold ran out. Now each failure is also reported as a try of one unread request that stands for the sender's whole queue, which the partitions already knew how to prolong. Both stories pass those 20 seeds.
+The price: Agents that share an address share that hold, and it lasts until none of them has failed for a horizon.
+
+A sketch's bins are 1.56% wide. Schema 6, of 1.09%, is the coarsest that keeps them apart, so a value is off by 0.78% and 1.09% at most.
+
+## With the real clients
+
+`make check-agents` runs the Python SDK 1.46 over gRPC, the Collector 0.165, both of Datadog's Python clients, three of its forwarders (0.87), and Telegraf 1.38.4 as the relay. They write through HAProxy to three nodes with default settings.
+One node is killed, or all three are down for 150 s. The whole Agent is no module, so its aggregator is a stand-in. The Python clients of Datadog do not retry, so the test's program does.

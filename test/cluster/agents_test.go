@@ -74,7 +74,7 @@ func TestDatadogsAgentWritesWithItsKeyAndGetsTheSettingsThatItNeeds(t *testing.T
 	admin := bearer(adminToken)
 	key := issue(t, base, "a", "write", "read").Token
 	pace := func(tenant string) [2]any {
-		s := decode[struct{ Settings map[string]any }](t, call("GET", base+"/admin/tenants/"+tenant, "", admin...)).Settings
+		s := decode[map[string]any](t, call("GET", base+"/admin/tenants/"+tenant, "", admin...))
 		return [2]any{s["lateness_seconds"], s["retry_horizon_seconds"]}
 	}
 	now := time.Now().Unix()

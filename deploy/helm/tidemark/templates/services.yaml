@@ -9,6 +9,7 @@ spec:
   selector: {{ include "tidemark.selector" . }}
   ports:
     - {name: http, port: 9400}
+    - {name: grpc, port: 4317}
 ---
 # This gives each pod a name by which the others reach it, also before it is ready.
 apiVersion: v1

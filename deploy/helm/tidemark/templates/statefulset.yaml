@@ -86,10 +86,13 @@ spec:
             - name: TIDEMARK_ADMIN_TOKEN
               valueFrom:
                 secretKeyRef: {name: {{ .Values.secret | quote }}, key: admin-token}
+            # As a flag, this would stop the last release from starting.
+            - {name: TIDEMARK_GRPC_LISTEN, value: ":4317"}
           envFrom: {{ toJson .Values.envFrom }}
           ports:
             - {name: http, containerPort: 9400}
             - {name: peer, containerPort: 9500}
+            - {name: grpc, containerPort: 4317}
           # A stopping node serves for 3 s after it fails this.
           readinessProbe:
             httpGet: {path: /-/ready, port: http, scheme: {{ $scheme }}}
