@@ -55,6 +55,20 @@ func (n *Network) holdLifeline(to NodeID, l *lifeline) {
 	l.made.Store(true)
 	_, err = io.Copy(io.Discard, conn)
 	l.mayBeRunning.Store(err != nil)
+	if err == nil {
+		n.running.Go(func() { n.reportIfEnded(to) })
+	}
+}
+
+// OnEnded has f called as soon as a peer's process is seen to end. It is not called for a machine that falls silent.
+// f must not block. It must take the news as a hint, because a proxy that stops looks the same.
+func (n *Network) OnEnded(f func(NodeID)) { n.onEnded.Store(&f) }
+
+// reportIfEnded is for a peer that has closed its lifeline. It may only have dropped a key, so it is called once more.
+func (n *Network) reportIfEnded(id NodeID) {
+	if report := n.onEnded.Load(); report != nil && !n.connects(n.ctx, id, 0, directTimeout) && n.ctx.Err() == nil {
+		(*report)(id)
+	}
 }
 
 // lifelineOfCaller returns the lifeline to the member that has sent a hello, or nil unless that came directly from a member.

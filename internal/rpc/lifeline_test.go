@@ -192,3 +192,39 @@ func TestAProcessThatIsKilledIsSeenToEndThroughTLS(t *testing.T) {
 		require.NotErrorIs(t, err, rpc.ErrMayBeRunning)
 	})
 }
+
+func TestOnlyTheEndOfAProcessIsReported(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var f firewall
+		nodes := startBehind(t, &f)
+		var ended atomic.Uint64
+		nodes[1].OnEnded(func(id rpc.NodeID) { ended.Store(uint64(id)) })
+		connect := func() {
+			time.Sleep(time.Minute)
+			_, err := nodes[1].Call(context.Background(), 2, rpc.Control, "echo", nil)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+
+		connect()
+		f.mu.Lock()
+		for _, c := range f.conns {
+			_ = c.(*tls.Conn).CloseWrite() // The other side then closes too, in good order.
+		}
+		f.mu.Unlock()
+		connect()
+		require.Zero(t, ended.Load(), "it has only closed its connections")
+
+		f.up.Store(true)
+		f.reset()
+		time.Sleep(time.Minute)
+		require.Zero(t, ended.Load(), "it is behind a firewall")
+
+		f.up.Store(false)
+		f.end.Store(syscall.Errno(0))
+		connect()
+		nodes[2].Close()
+		time.Sleep(time.Millisecond)
+		require.EqualValues(t, 2, ended.Load())
+	})
+}

@@ -42,6 +42,7 @@ type Network struct {
 	unknown     chan string
 	lastUnknown atomic.Pointer[unknownCall]
 	duplicate   chan Refusal
+	onEnded     atomic.Pointer[func(NodeID)]
 	ctx         context.Context
 	stop        context.CancelFunc
 	running     sync.WaitGroup

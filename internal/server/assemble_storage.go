@@ -82,6 +82,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	}
 	n.copied = n.copied || n.host.RolledBack()
 	n.replicas.Attach(n.host)
+	n.network.OnEnded(n.host.PeerEnded)
 	catalogReplica.Serve(n.network, n.host)
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost)
 	n.assembleCompactorAndBackups(blocks, leader)

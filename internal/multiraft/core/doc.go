@@ -28,7 +28,7 @@
 //
 // # The other files
 //
-//   - election.go and leader_transfer.go choose leaders, by what health.go and latency.go measure.
+//   - election.go, succession.go and leader_transfer.go choose leaders, by what health.go and latency.go measure.
 //   - membership.go adds and removes replicas.
 //   - compaction.go takes snapshots and trims the WAL.
 //   - snapshot_send.go, snapshot_receive.go and snapshot_message.go copy a snapshot to another node.

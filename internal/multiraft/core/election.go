@@ -41,6 +41,9 @@ type election struct {
 	failedTerms     ticks // terms since then
 	sawElection     bool  // has known a leader or an election since it started
 	retryIn         ticks // until a pre-vote may be tried again
+	// earlyPreVote is the last request that was ignored because the leader seemed alive.
+	earlyPreVote   *pb.Message
+	earlyPreVoteAt ticks
 }
 
 func (r *replica) hasLiveLeader() bool {

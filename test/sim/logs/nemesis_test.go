@@ -49,6 +49,9 @@ func (w *world) storm(length time.Duration) {
 	if w.cacheOutlivesSyncs {
 		faults = append(faults, failSync, failSync, crash)
 	}
+	if w.tellsOfDeaths {
+		faults = append(faults, crash, crash, rumourOfDeath)
+	}
 	gap := sim.Pick(w, 400*ms, 1500*ms, 4*time.Second)
 	for end := w.Now + length; w.Now < end; w.Pass(w.UpTo(2 * gap)) {
 		sim.Pick(w, faults...)(w)

@@ -190,6 +190,9 @@ func (n *node) failed(err error) {
 func (n *node) kill(power bool) {
 	n.w.Tell("node %d is killed (power cut: %v)", n.id, power)
 	n.process, n.pausedUntil = nil, 0
+	if n.w.tellsOfDeaths {
+		n.w.tellOfDeath(n)
+	}
 	if power {
 		n.disk = n.disk.Crash(sim.Pick(n.w, nil, n.w.Rand))
 	}

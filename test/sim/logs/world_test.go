@@ -32,6 +32,8 @@ type world struct {
 	cutPowerAt string
 	// cacheOutlivesSyncs says that the machine stays up after a failed sync, with bytes in its cache that will never be written.
 	cacheOutlivesSyncs bool
+	// tellsOfDeaths says that nodes learn when another's process has ended.
+	tellsOfDeaths bool
 }
 
 func TestSimulation(t *testing.T) {
