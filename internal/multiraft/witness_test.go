@@ -189,6 +189,17 @@ func TestAVolumeSavedWhileANodeWasAwayLosesNothing(t *testing.T) {
 	}
 }
 
+// An idle node saves and reports on timers, and no phase of those may stretch the three seconds.
+func TestThreeSecondsOfAbsenceShowOnAVolumeAtAnyPhase(t *testing.T) {
+	h := rollback{lagging: []rpc.NodeID{3}, restored: 1, knowing: []rpc.NodeID{2}, leaves: "deaf", snapshot: 3 * time.Second}
+	for h.phase = 0; h.phase < 1500*time.Millisecond; h.phase += 100 * time.Millisecond {
+		t.Run(h.phase.String(), func(t *testing.T) {
+			h := h
+			scenario(t, func(t *testing.T, c *cluster) { require.Equal(t, "waited", h.play(t, c)) })
+		})
+	}
+}
+
 // The volume is saved just as the lagging node leaves, so it looks like that of a node which lost power with it.
 // The two must therefore go on, which is a limit. play requires that the third then halts, and keeps what they lack.
 func TestAVolumeSavedAsANodeLeftIsFoundOutWhenTheThirdReturns(t *testing.T) {

@@ -75,6 +75,11 @@ func appendMessage(b []byte, g Group, m *pb.Message) []byte {
 	return appendEntries(codec.AppendBytes(b, m.Context), m.Entries)
 }
 
+// appendBeat is appendMessage for a heartbeat or its response, without a context.
+func appendBeat(b []byte, g Group, kind pb.MessageType, term, commit uint64) []byte {
+	return appendMessage(b, g, &pb.Message{Type: &kind, Term: &term, Commit: &commit})
+}
+
 // messageHeader is the part that all messages share. The three kinds above have nothing else.
 type messageHeader struct {
 	kind  byte
@@ -93,7 +98,7 @@ type decodedMessage struct {
 	index, term, logTerm, commit, hint uint64
 }
 
-// readMessage returns the next message, and its raft form if it has one. Appends
+// readMessage returns the next message, and its raft form if it has one. Appends, heartbeats
 // and their responses, of which raft keeps no part, are decoded into scratch.
 func readMessage(r *codec.Reader, from, to *uint64, scratch *decodedMessage) (messageHeader, *pb.Message) {
 	n := messageHeader{kind: r.Byte(), group: Group(r.Uvarint()), index: r.Uvarint(), flag: r.Bool()}
@@ -104,7 +109,7 @@ func readMessage(r *codec.Reader, from, to *uint64, scratch *decodedMessage) (me
 		return n, nil
 	case kindCommitAck, kindRemoved:
 		return n, nil
-	case byte(pb.MsgApp), byte(pb.MsgAppResp):
+	case byte(pb.MsgApp), byte(pb.MsgAppResp), byte(pb.MsgHeartbeat), byte(pb.MsgHeartbeatResp):
 	default:
 		m = new(decodedMessage)
 	}

@@ -68,7 +68,7 @@ func (r *replica) tickElection() {
 	}
 	if !r.members.Votes(r.n.cfg.Self) {
 		if r.electionElapsed >= electionTicks && r.leader != 0 {
-			_ = r.raft.ForgetLeader()
+			_ = r.input().ForgetLeader()
 			r.markDirty()
 		}
 		return
@@ -78,7 +78,7 @@ func (r *replica) tickElection() {
 		if r.role != raft.StatePreCandidate {
 			r.n.observe(Campaigned)
 		}
-		_ = r.raft.Campaign()
+		_ = r.input().Campaign()
 		r.markDirty()
 	}
 }

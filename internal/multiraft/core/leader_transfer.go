@@ -47,7 +47,7 @@ func (l *leaderState) tickTransfer() {
 	if h := l.transfer; h != nil {
 		if l.isOverdue(h) {
 			n.observe(LeaderTransferAborted)
-			r.raft.TransferLeader(n.raftID)
+			r.input().TransferLeader(n.raftID)
 			if h.started {
 				l.givenUp = h.to
 			}
@@ -155,7 +155,7 @@ func (l *leaderState) continueTransfer() {
 	// A machine that isn't applying will finish no proposal.
 	if h != nil && !h.started && (len(l.inflight) == 0 || !l.r.readyToLead()) {
 		h.started = true
-		l.r.raft.TransferLeader(uint64(h.to))
+		l.r.input().TransferLeader(uint64(h.to))
 		l.r.markDirty()
 	}
 }

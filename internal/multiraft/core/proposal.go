@@ -133,7 +133,7 @@ func (l *leaderState) append(proposals []proposal) {
 		p.entry = nil
 		p.index = r.log.last + 1 + uint64(i)
 	}
-	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.n.raftID, Entries: entries}) != nil {
+	if r.input().Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.n.raftID, Entries: entries}) != nil {
 		l.finish(proposals, &NotLeader{})
 		return
 	}

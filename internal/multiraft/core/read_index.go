@@ -69,7 +69,7 @@ func (r *replica) requestRead() {
 	n.readRequests++
 	r.inflightRequest = n.readRequests
 	r.requestedAt = n.now
-	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.bootID), r.inflightRequest))
+	r.input().ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.bootID), r.inflightRequest))
 }
 
 func (r *replica) readAnswered(answer raft.ReadState) {
