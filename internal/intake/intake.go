@@ -68,18 +68,26 @@ type Request struct {
 	Length   int64 // of Body; negative if unknown
 	Encoding decode.Encoding
 	Decoder  decode.Decoder
+	// ReadPrefix, unless nil, reads what precedes Body, and returns what is to replace Length and Encoding.
+	ReadPrefix func() (int64, decode.Encoding, error)
 }
 
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
+	// SkippedStrings is as in decode.Builder.
+	SkippedStrings int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
+	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
+	Dropped  decode.Dropped
+	Rejected int
 }
 
 func (w *Written) add(part Written) {
 	w.Points, w.Histograms, w.Exemplars = w.Points+part.Points, w.Histograms+part.Histograms, w.Exemplars+part.Exemplars
 	w.Warning = cmp.Or(w.Warning, part.Warning)
+	w.Rejected += part.Rejected
 }
 
 // count adds the points of a series. A tally counts as what it adds up to.
@@ -118,6 +126,7 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 
+	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 }
 
@@ -189,6 +198,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
+	}
+	if err := r.readPrefix(); err != nil {
+		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)
 	if j != nil {

@@ -86,9 +86,10 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 	}
 	written, err := h.accept(r, tenant, decoder, decode.Snappy)
 	if second {
-		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points))
-		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
-		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars))
+		// Prometheus takes a count that falls short for a failure, so what the tenant has chosen to drop is included.
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points+written.Dropped.Points))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms+written.Dropped.Histograms))
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars+written.Dropped.Exemplars))
 	}
 	if err != nil {
 		fail(w, r, err)
@@ -118,8 +119,13 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	if err != nil {
 		return intake.Written{}, err
 	}
+	var readPrefix func() (int64, decode.Encoding, error)
+	if message, isGRPC := r.Body.(*grpcMessage); isGRPC {
+		readPrefix = message.readPrefix
+	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
+		ReadPrefix: readPrefix,
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
 		MayDrop: mayDrop(r),
@@ -149,7 +155,7 @@ func AddressingOf(r *http.Request) heartbeat.Addressing {
 	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
 	return heartbeat.Addressing{
 		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
-		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "",
+		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "", GRPCPort: grpcPort(r),
 	}
 }
 
