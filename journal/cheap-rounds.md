@@ -1,0 +1,35 @@
+# Cheaper rounds of the log
+
+**Problem.** A write's latency is mostly its wait for the intake's flush, and flushing sooner cost too much: each round takes messages, syncs and wake-ups on every node. An idle node used 0.055 of a core.
+[Placing replicas in sets](replica-sets.md) cuts the messages. This page has the rest. Figures are from a shared machine, so trust the counts.
+
+## Keeping messages from raft
+
+We kept etcd's raft, and show it less. **Invariant:** a shortcut sends what raft would have sent, or is to raft like a lost message. No message or record has changed.
+
+- `HasReady` allocates, so it is called only after an input.
+- A heartbeat to followers that have every entry is sent, answered and counted without raft.
+- A follower's raft hears of the commit index once in a tick, and not with each append.
+- All groups beat on the same tick, so a peer gets three batches a second and not ten.
+
+| Six nodes and 512 groups, without disk or network | Allocations | Time in three alternate runs, ms |
+|---|---|---|
+| A round, before | 88,490 | 18.0, 19.0, 20.1 |
+| After | 73,170 | 17.7, 15.2, 19.1 |
+| An idle tick, before | 7,260 | 0.96, 1.07, 1.05 |
+| After | 70 | 0.35, 0.24, 0.31 |
+
+In an earlier three, on busier cores, the round took 7.6 to 10.5 ms before and 12.0 to 17.7 after. So its time is within the noise.
+
+## A fault test that had passed by its phase
+
+Beating on one tick made `TestAVolumeSavedWhileANodeWasAwayLosesNothing` fail a third of the time. It requires that a volume shows a peer's absence after three seconds.
+A step of the witness clock waits for four timers of half a second before its report is on that volume, so this depended on their phases. The old code failed too, at 3 of 60 phases that the test did not try.
+
+| Choice | Of 60 phases, those that fork after 2.9 s | After 3 s |
+|---|---|---|
+| Before | 2 to 9 | 3 |
+| Saving the deciding report at once | 2 to 4 | 0 |
+| **Saving and reporting at every tick, for 1.6 s, once a peer's reports have stood still for as long** | 0 | 0 |
+
+The other side is a power cut that takes the nodes within a second, after which they must go on. That passed at all 60 phases, before and after. The test is unchanged, and a new one tries 15 phases.
