@@ -49,6 +49,8 @@ and leaves other namespaces alone.`
 		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
 		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
 		apply,
+		replayCommand(c),
+		historyCommand(c),
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
 		action("skip NAMESPACE [GROUP]", "Give up the windows that rules owe, so that their readers go on",
 			1, 2, c.skipRules),

@@ -29,6 +29,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -72,6 +73,8 @@ type Config struct {
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
 	Guard       *crashguard.Guard
+	// History, if set, is told of silences, of muted alerts and of notifications.
+	History *history.Recorder
 
 	Clock   Clock
 	Logger  *slog.Logger

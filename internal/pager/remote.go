@@ -183,6 +183,9 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 	if result.Superseded {
 		return proto.Marshal(&pagerstate.Result{Superseded: true})
 	}
+	if result.RefusedSilences == 0 && len(c.Silences) > 0 {
+		s.noteSilences(c)
+	}
 	if result.RefusedAlerts > 0 {
 		s.refused.Add(float64(result.RefusedAlerts))
 		_, err = r.ProposePager(ctx, fullChange(c))

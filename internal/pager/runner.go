@@ -164,6 +164,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 		return 0, nil
 	}
 	r.startAttempts(ctx, source, p.Notifications)
+	r.noteMuted(p)
 	if p.Change != nil {
 		p.Change.Records = p.Change.Records[:min(len(p.Change.Records), maxRecordsPerEntry)]
 		return 0, r.store.commit(ctx, p.Change)
@@ -304,6 +305,7 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 		return nil, errNotSent
 	}
 	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate, held.take)
+	r.noteAttempt(m.Notification, err)
 	if err != nil {
 		r.failed.WithLabelValues(m.Integration.Kind).Inc()
 		r.cfg.Logger.Debug("a tenant's receiver did not take a notification",

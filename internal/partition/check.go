@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
+	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
@@ -57,6 +58,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.DeleteTenantEntry))
 	case kindDashboard:
 		err = dashboard.CheckEntry(in.Rest())
+	case kindHistory:
+		err = history.CheckEntry(in.Rest())
 	case kindSave:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.SaveEntry))
 	case kindRecovery:

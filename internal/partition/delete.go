@@ -166,6 +166,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.shard.DeleteTenant(e.Tenant)
 		r.watermark.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
+		r.history.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)
 		r.pagers.DeleteTenant(e.Tenant)

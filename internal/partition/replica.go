@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
+	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
@@ -50,6 +51,7 @@ const (
 	kindRepeatedDeletion
 	kindSave
 	kindRecovery
+	kindHistory
 )
 
 // Replica is one node's copy of a partition.
@@ -62,6 +64,7 @@ type Replica struct {
 	fences    fences
 	metadata  metadata.Store
 	usage     usage.Store
+	history   history.Store
 	exemplars exemplars.Store
 	pagers    pagerstate.State
 	// timeline follows the watermark's clock. Only Apply and Capture use it.
@@ -252,6 +255,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyDeleteTenant(in.Rest())
 	case kindDashboard:
 		result, err = r.dashboards.Apply(in.Rest(), r.deletedTenants)
+	case kindHistory:
+		err = r.history.Apply(in.Rest(), r.deletedTenants)
 	case kindSave:
 		err = r.saves.apply(in.Rest())
 	case kindRecovery:
@@ -293,6 +298,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
 	encodeDashboards := r.dashboards.Capture()
+	encodeHistory := r.history.Capture()
 	return func() (multiraft.Snapshot, error) {
 		shardState, files, err := writeShard()
 		if err != nil {
@@ -304,6 +310,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 			return multiraft.Snapshot{}, err
 		}
 		snapshot.Exemplars = encodeExemplars()
+		snapshot.History = encodeHistory()
 		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
 		if err != nil {
 			return multiraft.Snapshot{}, err
@@ -385,6 +392,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	}
 	r.rules, err = rulestate.Restore(snapshot.Rules)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.history.Apply(snapshot.History, nil); err != nil {
 		return nil, err
 	}
 	if err := r.dashboards.Restore(snapshot.Dashboards); err != nil {

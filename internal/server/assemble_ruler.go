@@ -26,6 +26,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: n.time, Logger: n.cfg.Logger,
 		ClusterVersion: n.clusterVersion,
+		History:        n.history,
 		TenantURLs:     n.catalog.AlertmanagerURLs,
 		LongestWait: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {

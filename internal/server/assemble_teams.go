@@ -3,11 +3,20 @@ package server
 import (
 	"context"
 
+	"github.com/harborlight/tidemark/internal/api/historyapi"
+	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/containment"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/history"
+	"github.com/harborlight/tidemark/internal/partition/remote"
+	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/ruler/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func (n *node) assembleContainment(store *shard.Store) *containment.Service {
@@ -33,4 +42,25 @@ func (n *node) recordedMetrics(id string) map[string]bool {
 func (n *node) assembleUsageSeries(writer *intake.Writer) {
 	cfg := usageseries.Config{Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Writer: writer, Clock: n.time}
 	n.tasks = append(n.tasks, func(ctx context.Context) error { return usageseries.Run(ctx, cfg) })
+}
+
+func (n *node) assembleHistory(watermarks *heartbeat.Watermarks, engine *query.Engine) {
+	get := func(p model.Partition) (history.Replica, bool) { return n.replicas.Get(p) }
+	n.history = history.NewRecorder(history.Config{
+		Client: n.remoteClient(), Local: remote.Local[history.Replica]{CatchUp: n.catchUpWith, Get: get},
+		Clock: n.time, WritesV8: n.writesV8,
+	})
+	// A wait matters only to a tenant that has rules. While its first partition has no leader, all the replicas watch it.
+	isMine := func(t *tenant.Tenant) bool {
+		r, ok := n.replicas.Get(t.Layout.First())
+		if !ok || len(n.catalog.RuleGroups(t.ID)) == 0 {
+			return false
+		}
+		status := r.Status()
+		return status.Leading || (status.Leader == 0 && status.Serving)
+	}
+	n.tasks = append(n.tasks, n.history.Run, func(ctx context.Context) error {
+		return watermarkapi.NoteWaits(ctx, watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time}, isMine, n.history)
+	})
+	n.serveAs(catalog.Query, historyapi.Routes(historyapi.Config{Engine: engine, Recorder: n.history, Clock: n.time}))
 }

@@ -23,6 +23,7 @@ func (n *node) assemblePagers() *pager.Service {
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
 		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
+		History:     n.history,
 		CatchUp:     n.catchUpWith,
 	})
 	n.pagers = pagers

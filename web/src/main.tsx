@@ -10,6 +10,7 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Link, go, here, page, tenantID } from "./address";
 import { Alerts } from "./alerting/alerts";
+import { History } from "./alerting/history";
 import { Receivers } from "./alerting/receivers";
 import { RuleEditor } from "./alerting/rule";
 import { Silences } from "./alerting/silences";
@@ -108,6 +109,8 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <TenantPage live={tenant} watermark={watermark.value} />;
     case "/manage":
       return <ManagePage />;
+    case "/history":
+      return <History />;
     default:
       return <Explore />;
   }

@@ -48,7 +48,7 @@ func (cfg Config) held(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "limit is a number from 1 to %d, and offset is how many tenants to skip", maxPage)
 		return
 	}
-	held := cfg.heldTenants(r.Context())
+	held := cfg.heldAmong(r.Context(), cfg.Tenants.Tenants())
 	page := held[min(offset, len(held)):]
 	page = page[:min(limit, len(page))]
 
@@ -65,15 +65,14 @@ func (cfg Config) held(w http.ResponseWriter, r *http.Request, _ string) {
 	rest.JSON(w, http.StatusOK, answer)
 }
 
-// heldTenants has the most delayed first. A watermark that no replica can give counts as the most delayed.
-func (cfg Config) heldTenants(ctx context.Context) []*tenant.Tenant {
+// heldAmong has the most delayed first. A watermark that no replica can give counts as the most delayed.
+func (cfg Config) heldAmong(ctx context.Context, tenants []*tenant.Tenant) []*tenant.Tenant {
 	type delayed struct {
 		*tenant.Tenant
 		// upTo is the watermark plus the lateness, which is about the present if nothing holds the tenant.
 		upTo time.Time
 	}
 	onTime := cfg.Clock.Now().Add(-heldAfter)
-	tenants := cfg.Tenants.Tenants()
 	all := make([]delayed, len(tenants))
 	var calls errgroup.Group
 	calls.SetLimit(concurrentCalls)

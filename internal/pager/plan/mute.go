@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -98,6 +99,24 @@ func (v *View) sourceKey(ctx context.Context, rule int, a *Alert) sourceKey {
 func (v *View) isMuted(ctx context.Context, g *Group, a *Alert, at int64) bool {
 	return ctx.Err() != nil || len(v.planner.config.MutedBy(g.Route, at)) > 0 ||
 		v.InhibitedBy(ctx, a, at) != nil || len(v.SilencedBy(ctx, a, at)) > 0
+}
+
+// noteMuted adds a muted alert to the plan's list, once, and only so many that finding the reasons costs little.
+func (w *planning) noteMuted(ctx context.Context, g *Group, a *Alert) {
+	const most = 100
+	if !a.FiresAt(w.now) || len(w.muted) == most || slices.Contains(w.muted, a) {
+		return
+	}
+	reason := fmt.Sprintf("muted by the time intervals %v", w.planner.config.MutedBy(g.Route, w.now))
+	if ids := w.SilencedBy(ctx, a, w.now); len(ids) > 0 {
+		reason = "silenced by " + ids[0]
+	} else if source := w.InhibitedBy(ctx, a, w.now); source != nil {
+		reason = "inhibited by " + model.Labels(source.Labels).String()
+	}
+	if w.Muted == nil {
+		w.Muted = map[string][]model.Labels{}
+	}
+	w.muted, w.Muted[reason] = append(w.muted, a), append(w.Muted[reason], a.Labels)
 }
 
 // maxMissedFlushes bounds the moments at which wasUnmuted looks.

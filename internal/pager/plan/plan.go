@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
@@ -52,6 +53,8 @@ type Plan struct {
 	Change *pagerstate.Change
 	// Next is when to plan again if the state has not changed by then.
 	Next int64
+	// Muted has the firing alerts that the plan's flushes left out, by the reason.
+	Muted map[string][]model.Labels
 }
 
 // A Notification is one message about a group, for one integration.
@@ -115,6 +118,8 @@ type planning struct {
 	unused map[uint64]*pagerstate.Record
 	// needed has the ended alerts that some integration has yet to deal with.
 	needed map[*Alert]bool
+	// muted has the alerts that are in Plan.Muted.
+	muted []*Alert
 	// busy reports whether the notification with a key is under way.
 	busy func(key uint64) bool
 	// spareRecords is how many more records the notification log has room for.
@@ -262,6 +267,7 @@ func (w *planning) sort(ctx context.Context, n *Notification, members []*Alert, 
 	for _, a := range members {
 		switch {
 		case w.isMuted(ctx, n.Group, a, w.now):
+			w.noteMuted(ctx, n.Group, a)
 		case !told[a.id] && w.wasMutedThroughout(ctx, n.Group, a):
 		case a.FiresAt(w.now):
 			n.Firing = append(n.Firing, a)

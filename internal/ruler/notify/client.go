@@ -44,6 +44,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
@@ -113,6 +114,8 @@ type Config struct {
 	Nodes   func() []rpc.NodeID
 	Clock   clock.Clock
 	Logger  *slog.Logger
+	// History, if set, is told of the pages that are sent.
+	History *history.Recorder
 	// Transport replaces the default HTTP transport in tests.
 	Transport http.RoundTripper
 }

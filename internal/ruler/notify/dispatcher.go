@@ -386,6 +386,7 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 		}
 	}
 	err := d.Client.Post(ctx, r.destination, r.tenant, alerts)
+	d.Client.noteSent(r, batch, err)
 	if errors.Is(err, errUnknownOutcome) {
 		d.inFlight.add(batch, d.Clock.Mono())
 	}

@@ -239,7 +239,7 @@ type External struct {
 
 // An expander expands the fields of one rule in one window.
 type expander struct {
-	store    Store
+	store    Querier
 	external External
 	at       int64
 	queries  int

@@ -430,7 +430,7 @@ func (w *Window) missingSpans() []span {
 	return spans
 }
 
-func instant(ctx context.Context, store Store, expr *query.Prepared, at int64) (promql.Vector, error) {
+func instant(ctx context.Context, store Querier, expr *query.Prepared, at int64) (promql.Vector, error) {
 	value, err := store.Query(ctx, expr, at)
 	if err != nil {
 		return nil, err

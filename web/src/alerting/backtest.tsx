@@ -1,7 +1,9 @@
+import { useState } from "preact/hooks";
 import { page } from "../address";
 import { now } from "../api";
-import { clock, count, plural, span } from "../format";
-import { ask, gridOf, maxSteps, type Result, type Series } from "../graph/result";
+import { clock, count, duration, plural, seconds, span } from "../format";
+import { DurationInput, Input } from "../forms";
+import { ask, gridOf, maxSteps, remarksOf, type Result, type Series } from "../graph/result";
 import { useLive } from "../live";
 import { Await, Incomplete, Notice, Panel, SeriesName } from "../parts";
 
@@ -45,12 +47,19 @@ function episodesOf(series: Series, { start, step }: Result["grid"], until: numb
   return episodes;
 }
 
-async function backtest(expr: string, timing: Timing, signal: AbortSignal) {
-  const from = now() - day;
-  // It starts early enough for an alert to be firing when the day begins.
-  const range = day + timing.pendingFor;
+/** The time that a rule is tried on, in seconds. An end of 0 is now. */
+interface Period {
+  length: number;
+  end: number;
+}
+
+async function backtest(expr: string, timing: Timing, period: Period, signal: AbortSignal) {
+  const to = period.end || now();
+  const from = to - period.length;
+  // It starts early enough for an alert to be firing when the period begins.
+  const range = period.length + timing.pendingFor;
   const step = timing.interval * Math.ceil(range / maxSteps / timing.interval);
-  const result = await ask(expr, gridOf(range, 0, step), false, maxSeries, signal);
+  const result = await ask(expr, gridOf(range, to, step), false, maxSeries, signal);
   const until = Math.min(result.grid.end, result.answer.tidemark.watermark);
   const alerts = result.series
     .map((s) => {
@@ -66,24 +75,51 @@ async function backtest(expr: string, timing: Timing, signal: AbortSignal) {
     })
     .filter((alert) => alert.episodes.length > 0)
     .sort((a, b) => b.fired - a.fired || b.length - a.length);
-  return { result, from, until, alerts };
+  return { result, from, to, until, alerts };
 }
 
-/** Shows when an alerting rule would have been pending and firing in the last day. */
+/** Shows when an alerting rule would have been pending and firing, in a period that the user picks. */
 export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
-  const live = useLive(JSON.stringify([expr, timing]), 0, (signal) => backtest(expr, timing, signal));
+  const [length, setLength] = useState("1d");
+  const [end, setEnd] = useState("");
+  const period = { length: seconds(duration(length) ?? ""), end: end ? Date.parse(end.replace(" ", "T")) / 1000 : 0 };
+  return (
+    <>
+      <div class="row">
+        <DurationInput label="Try it on" value={length} set={(text) => setLength(text || "1d")} />
+        <Input
+          label="Until"
+          placeholder="now"
+          value={end}
+          set={setEnd}
+          mistake={isNaN(period.end) ? "like 2027-01-31 18:00" : ""}
+        />
+      </div>
+      {period.length > 0 && !isNaN(period.end) && <Outcome {...{ expr, timing, period }} />}
+    </>
+  );
+}
+
+function Outcome({ expr, timing, period }: { expr: string; timing: Timing; period: Period }) {
+  const live = useLive(JSON.stringify([expr, timing, period]), 0, (signal) => backtest(expr, timing, period, signal));
+  const length = period.length === day ? "day" : span(period.length);
+  const when = period.end ? `in the ${length} until ${clock(period.end)}` : `in the last ${length}`;
   return (
     <Await live={live}>
-      {({ result: { answer, cut, grid }, from, until, alerts }) => {
+      {({ result: { answer, cut, grid }, from, to, until, alerts }) => {
         const fired = alerts.reduce((sum, a) => sum + a.fired, 0);
-        const sure = answer.tidemark.complete && !cut && until > from;
+        const losses = remarksOf(answer).filter((remark) => /^(expired|rejected):/.test(remark));
+        const sure = answer.tidemark.complete && losses.length === 0 && !cut && until > from;
         const verdict =
-          fired > 0
-            ? `It would have fired ${plural(fired, "time")} in the last day`
-            : "It would not have fired in the last day";
+          fired > 0 ? `It would have fired ${plural(fired, "time")} ${when}` : `It would not have fired ${when}`;
         return (
           <>
             <Incomplete answer={answer} />
+            {losses.map((loss) => (
+              <Notice tone="warn" title="Some data is missing.">
+                {loss}
+              </Notice>
+            ))}
             {cut && (
               <Notice tone="warn" title={`Only the first ${maxSeries} series`}>
                 More met the condition, so it may have fired more often.
@@ -92,14 +128,16 @@ export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
             <Panel
               title={sure ? verdict : `${verdict}, as far as is known`}
               note={`judged every ${span(grid.step)}${grid.step > timing.interval ? `, not ${span(timing.interval)}` : ""} · ${
-                until > from ? `up to the watermark, ${clock(until)}` : "the watermark is over a day old, or unknown"
+                until > from
+                  ? `up to the watermark, ${clock(until)}`
+                  : "the watermark is before this period, or unknown"
               }`}
             >
               <div class="backtest">
                 {alerts.slice(0, rowsShown).map(({ labels, episodes, fired, length }) => (
                   <>
                     <SeriesName labels={labels} />
-                    <Timeline {...{ expr, episodes, from, until }} />
+                    <Timeline {...{ expr, episodes, from, to, until }} />
                     <span class="muted number">
                       {fired > 0 ? `${count(fired)}× · ${span(length)}` : "only pending"}
                     </span>
@@ -111,8 +149,9 @@ export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
                 </span>
                 {alerts.length > 0 && (
                   <div class="row muted small">
-                    a day ago <span class="spacer" />
-                    <span class="key warn" /> pending <span class="key bad" /> firing <span class="spacer" /> now
+                    {clock(from)} <span class="spacer" />
+                    <span class="key warn" /> pending <span class="key bad" /> firing <span class="spacer" />{" "}
+                    {clock(to)}
                   </div>
                 )}
               </div>
@@ -124,12 +163,24 @@ export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
   );
 }
 
-function Timeline({ expr, episodes, from, until }: { expr: string; episodes: Episode[]; from: number; until: number }) {
-  const place = (t: number) => Math.max(0, t - from) / day;
+function Timeline({
+  expr,
+  episodes,
+  from,
+  to,
+  until,
+}: {
+  expr: string;
+  episodes: Episode[];
+  from: number;
+  to: number;
+  until: number;
+}) {
+  const place = (t: number) => Math.max(0, t - from) / (to - from);
   const between = (a: number, b: number) => ({ left: `${place(a) * 100}%`, width: `${(place(b) - place(a)) * 100}%` });
   return (
     <div class="timeline">
-      <span class="hatched" style={between(until, from + day)} />
+      <span class="hatched" style={between(until, to)} />
       {episodes.map(({ active, firing, end }) => (
         // A new tab leaves the unsaved rule in this one. Only a tab that has an opener inherits the token.
         <a
@@ -138,7 +189,7 @@ function Timeline({ expr, episodes, from, until }: { expr: string; episodes: Epi
           href={page("/", {
             query: expr,
             range: Math.ceil(end - active + 1200),
-            end: Math.round(Math.min(end + 600, from + day)),
+            end: Math.round(Math.min(end + 600, to)),
           })}
           title={`${firing === undefined ? "Pending" : "Firing"} from ${clock(firing ?? active)} for ${span(end - (firing ?? active))}`}
         >

@@ -1,7 +1,12 @@
 import type { ComponentChildren } from "preact";
 import { Link, page } from "../address";
 
-export const alertingPages = { "/alerts": "Rules", "/silences": "Silences", "/receivers": "Receivers" };
+export const alertingPages = {
+  "/alerts": "Rules",
+  "/silences": "Silences",
+  "/receivers": "Receivers",
+  "/history": "History",
+};
 
 /** Leads to the other pages about alerts. Its children are this page's own buttons. */
 export const Tabs = ({ children }: { children?: ComponentChildren }) => (

@@ -1,0 +1,219 @@
+// Package historyapi tells a tenant why an alert did or did not page.
+//
+// An alert's changes of state are read from its ALERTS series, and all other events from package history. An answer
+// that may lack some has a warning, and is not marked complete.
+package historyapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/history"
+	"github.com/harborlight/tidemark/internal/partition/history/historypb"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+const (
+	maxEvents = 10_000
+	// lookBack is how far before a range the alerts' states are read. It must exceed the interval of their groups.
+	lookBack = time.Hour + time.Minute
+)
+
+// An Event is something that happened to some of a tenant's alerts, or to all.
+type Event struct {
+	Time time.Time `json:"time"`
+	// Type is pending, firing, resolved, cleared (pending no more, without having fired), or one of package history's.
+	Type   string              `json:"type"`
+	Detail string              `json:"detail,omitempty"`
+	Alerts []map[string]string `json:"alerts,omitempty"`
+	// MoreAlerts counts those for which the event had no room.
+	MoreAlerts uint32 `json:"more_alerts,omitempty"`
+}
+
+// Answer is that of GET /api/v1/alerts/history.
+type Answer struct {
+	Status string `json:"status"`
+	Data   struct {
+		// Events has the oldest first.
+		Events []Event `json:"events"`
+	} `json:"data"`
+	Warnings []string `json:"warnings,omitempty"`
+	Tidemark struct {
+		Complete bool `json:"complete"`
+	} `json:"tidemark"`
+}
+
+// Config is what the endpoint needs.
+type Config struct {
+	Engine   *query.Engine
+	Recorder *history.Recorder
+	Clock    clock.Clock
+}
+
+// Routes returns the endpoint.
+func Routes(cfg Config) []rest.Route {
+	return []rest.Route{{Pattern: "GET /api/v1/alerts/history", Scope: rest.Read, Serve: cfg.serve}}
+}
+
+// A search is for the events between two times, both included. If it names an alert, those of others are left out.
+type search struct {
+	tenant, alertname string
+	start, end        int64
+}
+
+func parseTime(r *http.Request, name string, absent int64) (int64, error) {
+	const endOfTime = 1e11
+	text := r.FormValue(name)
+	if text == "" {
+		return absent, nil
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) < endOfTime {
+		return int64(math.Round(seconds * 1000)), nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return 0, fmt.Errorf("%s must be in Unix seconds or RFC 3339, not %.100q", name, text)
+	}
+	return t.UnixMilli(), nil
+}
+
+func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
+	end, badEnd := parseTime(r, "end", cfg.Clock.Now().UnixMilli())
+	start, badStart := parseTime(r, "start", end-24*time.Hour.Milliseconds())
+	if err := cmp.Or(badEnd, badStart); err != nil || end < start {
+		rest.Fail(w, http.StatusBadRequest, "%v", cmp.Or(err, errors.New("end must not be before start")))
+		return
+	}
+	// The answer's memory is the tenant's until it has been sent.
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	s := search{tenant: id, alertname: r.FormValue("alertname"), start: start, end: end}
+	events, coverage, err := cfg.transitions(ctx, s)
+	if errors.Is(err, query.ErrLimit) {
+		rest.Fail(w, http.StatusUnprocessableEntity, "%v; ask for a shorter range, or for one alertname", err)
+		return
+	} else if err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	a := Answer{Status: "success"}
+	warn := func(format string, args ...any) {
+		a.Warnings = append(a.Warnings, "incomplete: "+fmt.Sprintf(format, args...))
+	}
+	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	if !coverage.Complete {
+		warn("some partitions do not answer, so changes of state may be missing")
+	}
+	if coverage.ExpiredUntil > start {
+		warn("changes of state before %s have expired", date(coverage.ExpiredUntil))
+	}
+	kept, err := cfg.Recorder.Read(ctx, id)
+	if err != nil {
+		warn("waits, silences and notifications are missing: %v", err)
+	} else if kept.ForgottenUntil > max(0, start) {
+		warn("waits, silences and notifications up to %s have made way for later ones", date(kept.ForgottenUntil))
+	}
+	events = append(events, s.pick(kept.Events)...)
+	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	if len(events) > maxEvents {
+		warn("only the last %d events are given; ask for a shorter range, or for one alertname", maxEvents)
+	}
+	a.Data.Events = append([]Event{}, events[max(0, len(events)-maxEvents):]...)
+	a.Tidemark.Complete = len(a.Warnings) == 0
+	rest.JSON(w, http.StatusOK, a)
+}
+
+// pick returns the events that the search is for. Several nodes may have noted one wait, which is given once.
+func (s search) pick(kept []*historypb.Event) (events []Event) {
+	slices.SortStableFunc(kept, func(a, b *historypb.Event) int { return cmp.Compare(a.At, b.At) })
+	lastOfWait := ""
+	for _, k := range kept {
+		if k.Type == lastOfWait {
+			continue
+		}
+		if k.Type == history.Waiting || k.Type == history.Resumed {
+			lastOfWait = k.Type
+		}
+		e := Event{Time: time.UnixMilli(k.At).UTC(), Type: k.Type, Detail: strings.ToValidUTF8(string(k.Detail), ""), MoreAlerts: k.MoreAlerts}
+		for _, encoded := range k.Alerts {
+			if ls := model.Labels(encoded); s.alertname == "" || string(ls.Get(labels.AlertName)) == s.alertname {
+				e.Alerts = append(e.Alerts, ls.Prometheus().Map())
+			}
+		}
+		isOfOthers := len(k.Alerts) > 0 && len(e.Alerts) == 0 && k.MoreAlerts == 0
+		if s.start <= k.At && k.At <= s.end && !isOfOthers {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+func (cfg Config) transitions(ctx context.Context, s search) (events []Event, _ query.Coverage, _ error) {
+	alerts := query.Selection{MinT: s.start - lookBack.Milliseconds(), MaxT: s.end}
+	alerts.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricName, "ALERTS")}
+	if s.alertname != "" {
+		alerts.Matchers = append(alerts.Matchers, labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, s.alertname))
+	}
+	coverage, err := cfg.Engine.Points(ctx, s.tenant, []query.Selection{alerts}, query.Options{HoldMemory: true, Raw: true},
+		func(ctx context.Context, selected [][]storage.Series, grow func(int64) error) (err error) {
+			events, err = s.transitionsOf(ctx, selected[0], grow)
+			return err
+		})
+	return events, coverage, err
+}
+
+// transitionsOf finds where each series of ALERTS begins, and where a stale marker ends it.
+func (s search) transitionsOf(ctx context.Context, all []storage.Series, grow func(int64) error) (events []Event, _ error) {
+	const bytesPerEvent = 256
+	type moment struct {
+		alert uint64
+		at    int64
+	}
+	fired := map[moment]bool{}
+	ends := map[string]string{"pending": "cleared", "firing": "resolved"}
+	var it chunkenc.Iterator
+	for _, series := range all {
+		state := series.Labels().Get("alertstate")
+		alert := labels.NewBuilder(series.Labels()).Del(model.MetricName, "alertstate").Labels()
+		named, before, isActive := []map[string]string{alert.Map()}, len(events), false
+		for it = series.Iterator(it); ends[state] != "" && it.Next() == chunkenc.ValFloat; {
+			at, v := it.At()
+			if isActive != value.IsStaleNaN(v) {
+				continue
+			}
+			kind := ends[state]
+			if isActive = !isActive; isActive {
+				kind = state
+			}
+			if kind == "firing" {
+				fired[moment{alert.Hash(), at}] = true
+			}
+			if at >= s.start {
+				events = append(events, Event{Time: time.UnixMilli(at).UTC(), Type: kind, Alerts: named})
+			}
+		}
+		added := (len(events) - before) * (bytesPerEvent + 2*int(alert.ByteSize()))
+		if err := cmp.Or(it.Err(), grow(int64(added)), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(events, func(e Event) bool {
+		return e.Type == "cleared" && fired[moment{labels.FromMap(e.Alerts[0]).Hash(), e.Time.UnixMilli()}]
+	}), nil
+}

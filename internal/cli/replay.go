@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/ruler/link"
+	"github.com/harborlight/tidemark/internal/ruler/replay"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+const pastHelp = "in RFC 3339 or Unix seconds, or an age such as 7d"
+
+// parsePast is parseTime, but also takes a duration for so long ago.
+func parsePast(flag, text string) (time.Time, error) {
+	if age, err := model.ParseDuration(strings.TrimPrefix(text, "-")); text == "now" || (err == nil && text != "0") {
+		return time.Now().Add(-time.Duration(age)), nil
+	}
+	return parseTime(flag, text)
+}
+
+func parseRange(fromText, toText string) (from, to time.Time, err error) {
+	if from, err = parsePast("from", fromText); err != nil {
+		return from, to, err
+	}
+	if to, err = parsePast("to", toText); err == nil && (fromText == "" || to.Before(from)) {
+		err = misuse("give a --from that is before --to, %s", pastHelp)
+	}
+	return from, to, err
+}
+
+func replayCommand(c *invocation) *cobra.Command {
+	var fromText, toText string
+	var record bool
+	cmd := action("replay FILE...", "Show which alerts would have fired in a past range, or fill in recorded series", 1, many,
+		func(paths []string) error {
+			from, to, err := parseRange(fromText, toText)
+			if err != nil {
+				return err
+			}
+			return c.replay(paths, from, to, record)
+		})
+	cmd.Example = "  tidemark rules replay alerts.yml --from 7d\n  tidemark rules replay slo.yml --from 30d --record"
+	cmd.Flags().StringVar(&fromText, "from", "", "the start, "+pastHelp)
+	cmd.Flags().StringVar(&toText, "to", "", "the end (default the watermark)")
+	cmd.Flags().BoolVar(&record, "record", false, "write what the recording rules would have recorded, where that is missing")
+	return cmd
+}
+
+func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
+	groups, err := c.groupsToReplay(paths)
+	if err != nil {
+		return err
+	}
+	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	if err != nil {
+		return err
+	}
+	status, err := get[watermarkapi.Status](c, "/api/v1/watermark")
+	if err != nil {
+		return err
+	}
+	if watermark := unixTime(status.Watermark).Add(-time.Millisecond); watermark.Before(to) {
+		if watermark.Before(from) {
+			return errors.New("the tenant's data is not yet complete at --from; tidemark status says why")
+		}
+		to = watermark
+		fmt.Fprintf(c.log, "The replay ends at the watermark, %s.\n", to.UTC().Format(time.RFC3339))
+	}
+	r := &replay.Replay{Cluster: c.cluster, From: from.UnixMilli(), To: to.UnixMilli(), External: rules.External{
+		Site: link.Site{URL: c.cluster.URL, Tenant: t.ID}, Labels: map[string]string{},
+	}}
+	maps.Copy(r.External.Labels, t.ExternalLabels)
+	r.External.Labels["tenant"] = t.ID
+	if record {
+		err = c.replayRecordings(r, groups)
+	} else {
+		err = c.replayAlerts(r, groups)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(c.log, "warning: %q\n", warning)
+	}
+	return err
+}
+
+// groupsToReplay reads the files, and finds how far those of their groups that are running have come.
+func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, _ error) {
+	set, err := readRuleFiles(paths)
+	if err != nil {
+		return nil, err
+	}
+	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
+	if err != nil {
+		return nil, err
+	}
+	live := map[[2]string]int64{}
+	for _, g := range running.Data.Groups {
+		live[[2]string{g.File, g.Name}] = unixTime(g.Tidemark.EvaluatedThrough).UnixMilli()
+	}
+	for _, namespace := range slices.Sorted(maps.Keys(set)) {
+		for _, name := range slices.Sorted(maps.Keys(set[namespace])) {
+			g, err := rules.Parse([]byte(set[namespace][name]))
+			if err != nil {
+				return nil, err
+			}
+			groups = append(groups, replay.Group{Group: g, Live: live[[2]string{namespace, name}]})
+		}
+	}
+	return groups, nil
+}
+
+func (c *invocation) replayRecordings(r *replay.Replay, groups []replay.Group) error {
+	ordered, err := replay.InOrder(groups)
+	if err != nil {
+		return err
+	}
+	added := map[string]int{}
+	for i, recording := range ordered {
+		fmt.Fprintf(c.log, "Rule %d of %d: %q\n", i+1, len(ordered), recording.Rule.Name)
+		n, err := r.Record(c.ctx, recording)
+		if err != nil {
+			return fmt.Errorf("%w; what is recorded stays, and the replay can be run again", err)
+		}
+		added[recording.Rule.Name] += n
+	}
+	return c.show(added, func(t table) {
+		t.row("METRIC", "POINTS ADDED")
+		for _, metric := range slices.Sorted(maps.Keys(added)) {
+			t.row(metric, added[metric])
+		}
+	})
+}
+
+func (c *invocation) replayAlerts(r *replay.Replay, groups []replay.Group) error {
+	spells := []replay.Spell{}
+	for _, g := range groups {
+		for _, rule := range g.Rules {
+			if rule.Recording {
+				continue
+			}
+			found, err := r.Alerts(c.ctx, g, rule)
+			if err != nil {
+				return err
+			}
+			spells = append(spells, found...)
+		}
+	}
+	unrecorded, err := r.Unrecorded(c.ctx, groups)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(spells, func(a, b replay.Spell) int { return a.FiredAt.Compare(b.FiredAt) })
+	if err := c.show(spells, func(t table) { printSpells(t, spells) }); err != nil || unrecorded == "" {
+		return err
+	}
+	return attention("some alerts read %q, which is not recorded for all of this range; fill it in with --record, and replay again", unrecorded)
+}
+
+func printSpells(t table, spells []replay.Spell) {
+	if len(spells) == 0 {
+		t.row("No alert would have fired.")
+		return
+	}
+	t.row("FIRED", "RESOLVED", "ALERT")
+	for _, s := range spells {
+		fired, resolved := s.FiredAt.Format(time.RFC3339), "not by the end"
+		if s.AlreadyFiring {
+			fired = "before the start"
+		}
+		if !s.ResolvedAt.IsZero() {
+			resolved = s.ResolvedAt.Format(time.RFC3339)
+		}
+		t.row(fired, resolved, alertText(s.Labels))
+	}
+}
+
+// alertText gives an alert as Name{label="value"}.
+func alertText(ls map[string]string) string {
+	return ls[labels.AlertName] + labels.NewBuilder(labels.FromMap(ls)).Del(labels.AlertName).Labels().String()
+}

@@ -1,0 +1,2 @@
+// Package historypb has the messages of package history.
+package historypb

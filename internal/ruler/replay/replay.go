@@ -1,0 +1,122 @@
+// Package replay runs rules over a past range: to see what would have paged, or to fill in what they would have recorded.
+//
+// It runs in the client, so it has no rights and no limits but those of the queries and writes that it makes.
+//
+// Invariants:
+//   - Each window is judged by the ruler's own code, on a complete answer, behind the watermark.
+//   - An alerting rule writes nothing. A recording rule adds no point where its series has one within the interval, so
+//     it stops short of what the live rule has recorded, and can be run again.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// windowsPerQuery is halved for as long as a query is over the tenant's limits.
+const windowsPerQuery = 1024
+
+// A Group is a rule group, and when its windows are.
+type Group struct {
+	*rules.Group
+	// Live is the latest window of the running group of this name, or 0. The replay's windows are in step with it.
+	Live int64
+}
+
+// A Replay is one range of one tenant.
+type Replay struct {
+	Cluster  client.Cluster
+	External rules.External
+	// From and To are both included. To must not be after the tenant's watermark.
+	From, To int64
+	// Warnings has the first of each kind that answers came with.
+	Warnings []string
+}
+
+// A grid is some consecutive windows.
+type grid struct{ first, last, step int64 }
+
+func (r *Replay) grid(g Group, from int64) grid {
+	step := g.Interval.Milliseconds()
+	return grid{first: from + ((g.Live-from)%step+step)%step, last: r.To, step: step}
+}
+
+// inParts calls do for one part of a grid after another. A part that was too large is tried again as a smaller one.
+func inParts(whole grid, rule *rules.Rule, do func(part grid) error) error {
+	windows := int64(windowsPerQuery)
+	if rule.NeedsInstantQueries() {
+		windows = 1
+	}
+	for part := whole; part.first <= whole.last; {
+		windows = min(windows, (whole.last-part.first)/part.step+1)
+		part.last = part.first + (windows-1)*part.step
+		switch err := do(part); {
+		case errors.Is(err, errNotCarriedOut) && windows > 1:
+			windows /= 2
+		case err != nil:
+			return fmt.Errorf("rule %s, from %s: %w", rule.Name, time.UnixMilli(part.first).UTC().Format(time.RFC3339), err)
+		default:
+			part.first = part.last + part.step
+		}
+	}
+	return nil
+}
+
+// A Spell is one time that an alert would have fired.
+type Spell struct {
+	Labels      map[string]string `json:"labels"`
+	Annotations map[string]string `json:"annotations"`
+	// FiredAt is the start of the range if the alert was firing already.
+	FiredAt       time.Time `json:"fired_at"`
+	AlreadyFiring bool      `json:"already_firing,omitempty"`
+	// ResolvedAt is left out if it was still firing at the end.
+	ResolvedAt time.Time `json:"resolved_at,omitzero"`
+}
+
+// Alerts returns the spells of an alerting rule, in the order of their starts.
+func (r *Replay) Alerts(ctx context.Context, g Group, rule *rules.Rule) ([]Spell, error) {
+	var all []*Spell
+	open, trial := map[string]*Spell{}, g.NewTrial(rule)
+	// It begins early enough for an alert to be firing when the range does.
+	whole := r.grid(g, r.From-(rule.For+rule.KeepFiringFor+g.Interval).Milliseconds())
+	err := inParts(whole, rule, func(part grid) error {
+		results, err := r.evaluate(ctx, rule.Expr.String(), part)
+		for at := part.first; at <= part.last && err == nil; at += part.step {
+			fired, ended, err := trial.Alert(ctx, r, r.External, at, results[at])
+			if err != nil {
+				return errors.New(err.Error()) // The trial has moved on, so the part must not be tried again.
+			}
+			for _, a := range fired {
+				s := &Spell{
+					Labels: a.Labels.Prometheus().Map(), Annotations: a.Annotations.Prometheus().Map(),
+					FiredAt: time.UnixMilli(max(at, r.From)).UTC(), AlreadyFiring: at < r.From,
+				}
+				all, open[string(a.Labels)] = append(all, s), s
+			}
+			for _, ls := range ended {
+				if s := open[string(ls)]; s != nil {
+					s.ResolvedAt = time.UnixMilli(at).UTC()
+					delete(open, string(ls))
+				}
+			}
+		}
+		return err
+	})
+	var spells []Spell
+	for _, s := range all {
+		if s.ResolvedAt.IsZero() || s.ResolvedAt.UnixMilli() > r.From {
+			spells = append(spells, *s)
+		}
+	}
+	return spells, err
+}
+
+// results has an expression's, by window.
+type results map[int64]promql.Vector

@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	common "github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+// patience is how long a request is repeated while it gets 503, as it does in place of an incomplete answer.
+const patience = 2 * time.Minute
+
+var errNotCarriedOut = errors.New("the query failed")
+
+// evaluate returns an expression's complete results. A native histogram stands there as an empty one, since the API
+// does not give it as it is stored.
+func (r *Replay) evaluate(ctx context.Context, expr string, g grid) (results, error) {
+	seconds := func(ms int64) []string { return []string{common.Time(ms).String()} }
+	path, form := "/api/v1/query", url.Values{"time": seconds(g.first)}
+	if g.first < g.last {
+		path, form = "/api/v1/query_range", url.Values{"start": seconds(g.first), "end": seconds(g.last), "step": seconds(g.step)}
+	}
+	form.Set("query", expr)
+	form.Set("partial_response", "false")
+	form.Set("resolution", "raw")
+	var body []byte
+	err := client.Retry(ctx, patience, nil, func() (err error) {
+		body, err = r.Cluster.Send(ctx, http.MethodPost, path, []byte(form.Encode()),
+			"Content-Type", "application/x-www-form-urlencoded", "Cache-Control", "no-store")
+		return err
+	})
+	if client.StatusOf(err) == http.StatusUnprocessableEntity {
+		err = fmt.Errorf("%w: %w", errNotCarriedOut, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var answer struct {
+		Data struct {
+			ResultType common.ValueType
+			Result     json.RawMessage
+		}
+		Warnings []string
+	}
+	if err := json.Unmarshal(body, &answer); err != nil {
+		return nil, err
+	}
+	r.noteWarnings(answer.Warnings)
+	return decodeResults(answer.Data.ResultType, answer.Data.Result)
+}
+
+// noteWarnings keeps those that say that data is missing.
+func (r *Replay) noteWarnings(warnings []string) {
+	for _, kind := range []string{"expired:", "rejected:"} {
+		isOfKind := func(w string) bool { return strings.HasPrefix(w, kind) }
+		if i := slices.IndexFunc(warnings, isOfKind); i >= 0 && !slices.ContainsFunc(r.Warnings, isOfKind) {
+			r.Warnings = append(r.Warnings, warnings[i])
+		}
+	}
+}
+
+func decodeResults(kind common.ValueType, data []byte) (_ results, err error) {
+	var matrix common.Matrix
+	switch kind {
+	case common.ValScalar:
+		matrix = common.Matrix{{Values: make([]common.SamplePair, 1)}}
+		err = json.Unmarshal(data, &matrix[0].Values[0])
+	case common.ValVector:
+		var vector common.Vector
+		err = json.Unmarshal(data, &vector)
+		for _, s := range vector {
+			stream := &common.SampleStream{Metric: s.Metric, Values: []common.SamplePair{{Timestamp: s.Timestamp, Value: s.Value}}}
+			if s.Histogram != nil {
+				stream.Values, stream.Histograms = nil, []common.SampleHistogramPair{{Timestamp: s.Timestamp}}
+			}
+			matrix = append(matrix, stream)
+		}
+	default:
+		err = json.Unmarshal(data, &matrix)
+	}
+	all := results{}
+	for _, stream := range matrix {
+		b := labels.NewBuilder(labels.EmptyLabels())
+		for name, value := range stream.Metric {
+			b.Set(string(name), string(value))
+		}
+		metric := b.Labels()
+		add := func(s promql.Sample) { all[s.T] = append(all[s.T], s) }
+		for _, p := range stream.Values {
+			add(promql.Sample{Metric: metric, T: int64(p.Timestamp), F: float64(p.Value)})
+		}
+		for _, p := range stream.Histograms {
+			add(promql.Sample{Metric: metric, T: int64(p.Timestamp), H: &histogram.FloatHistogram{}})
+		}
+	}
+	return all, err
+}
+
+// Query answers the queries in a rule's templates.
+func (r *Replay) Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error) {
+	all, err := r.evaluate(ctx, expr.String(), grid{first: at, last: at})
+	return all[at], err
+}
