@@ -110,6 +110,7 @@
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [Who learns that series were rejected?](rejected-series.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
+- [How does a team learn what paged, or would have?](replay-and-history.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
