@@ -110,6 +110,7 @@
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [Who learns that series were rejected?](rejected-series.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
+- [How does a team learn what paged, or would have?](replay-and-history.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
@@ -121,16 +122,19 @@
 - [Scheduling 400,000 rules](scheduling-rules.md)
 - [Attacking the safety fixes afresh](second-attack.md)
 - [Telling a sender that its value was not kept](second-values.md)
+- [How does a team change its settings without raising its own limits?](self-service.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
 - [One program, one Raft log for each partition](shape.md)
+- [Timelines in place of tiles](shared-timelines.md)
 - [A shorter CI](shorter-ci.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
+- [Serving small writes in sweeps](sweeps.md)
 - [Taking stock](taking-stock.md)
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
