@@ -21,6 +21,7 @@
 - [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
+- [Cheaper rounds of the log](cheap-rounds.md)
 - [Cheaper ingest](cheaper-ingest.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
@@ -34,6 +35,7 @@
 - [What if a link is cut?](cut-links.md)
 - [Dashboards under load](dashboards-under-load.md)
 - [Where dashboards live, and whose format they have](dashboards.md)
+- [A node's death and return](death-and-return.md)
 - [How to delete from files that never change?](deleting.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Where does a pair's window begin and end?](edges-of-a-pair.md)
@@ -111,6 +113,7 @@
 - [Who learns that series were rejected?](rejected-series.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
 - [How does a team learn what paged, or would have?](replay-and-history.md)
+- [Replicas in a few sets of nodes](replica-sets.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
