@@ -41,6 +41,9 @@ type election struct {
 	failedTerms     ticks // terms since then
 	sawElection     bool  // has known a leader or an election since it started
 	retryIn         ticks // until a pre-vote may be tried again
+	// earlyPreVote is the last request that was ignored because the leader seemed alive.
+	earlyPreVote   *pb.Message
+	earlyPreVoteAt ticks
 }
 
 func (r *replica) hasLiveLeader() bool {
@@ -65,7 +68,7 @@ func (r *replica) tickElection() {
 	}
 	if !r.members.Votes(r.n.cfg.Self) {
 		if r.electionElapsed >= electionTicks && r.leader != 0 {
-			_ = r.raft.ForgetLeader()
+			_ = r.input().ForgetLeader()
 			r.markDirty()
 		}
 		return
@@ -75,7 +78,7 @@ func (r *replica) tickElection() {
 		if r.role != raft.StatePreCandidate {
 			r.n.observe(Campaigned)
 		}
-		_ = r.raft.Campaign()
+		_ = r.input().Campaign()
 		r.markDirty()
 	}
 }
