@@ -1,6 +1,7 @@
 """Sends 60 orders, one a second, and the gauge alive until it is ended: senders.py KIND ADDRESS TOKEN."""
 
 import itertools
+import logging
 import sys
 import time
 from collections.abc import Callable
@@ -71,8 +72,8 @@ def main(kind: str, address: str, token: str) -> None:
             while unsent:
                 send(*unsent[0])
                 unsent.pop(0)
-        except Exception as error:
-            print(repr(error), file=sys.stderr)
+        except Exception:
+            logging.getLogger(kind).exception("it will be sent again")
         time.sleep(1)
 
 
