@@ -97,6 +97,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 	}
 	j := in.jobs.get(expected)
 	j.permit = permit
+	in.borrowWorkspace(j, expected)
 	j.open(in.memory.Writes, r)
 	// Other requests may have used up the tenant's rate while this one waited.
 	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
@@ -144,6 +145,7 @@ func (in *Intake) boundQueueing(ctx context.Context, r *request) (context.Contex
 
 func (in *Intake) release(j *job) {
 	j.builder.Close()
+	in.returnWorkspace(j)
 	j.close()
 	j.permit.Release()
 	if !j.stillInUse {

@@ -20,6 +20,15 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 	ctx, cancel := in.boundQueueing(ctx, r)
 	defer cancel()
 	wait := r.queued + scheduler.MaxWriteWait - in.clock.Mono()
+	err := in.decompress(ctx, body, j, r, wait, func(plain []byte) error { return in.build(plain, j, r) })
+	if err == nil {
+		j.keepBody(body, r)
+	}
+	return err
+}
+
+// decompress waits for a processor, for so long at most, and keeps it until use has dealt with the decompressed body.
+func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *request, wait time.Duration, use func(plain []byte) error) error {
 	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, wait)
 	if err != nil {
 		return in.overloaded(r)
@@ -33,7 +42,7 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 	if err != nil {
 		return err
 	}
-	return in.build(plain, j, r)
+	return use(plain)
 }
 
 // decodeNextPart waits for a processor, and replaces the series in the job's builder by the request's next ones.
@@ -57,7 +66,8 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 	if free > maxFreeBufferBytes {
 		free = 0
 	}
-	err := j.builder.Decode(r.Decoder, plain, in.rulesFor(r, j.reserve))
+	j.kept.rules = in.rulesFor(r, j.reserve)
+	err := j.builder.Decode(r.Decoder, plain, j.kept.rules)
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
 		return err

@@ -128,6 +128,7 @@ type Intake struct {
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
+	workspaces    pools[workspace]
 
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error

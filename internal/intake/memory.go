@@ -23,6 +23,11 @@ type bodyBuffer struct {
 type job struct {
 	write
 	builder decode.Builder
+	// workspace is nil while the builder and the sorter have no memory. mayShed says that kept is set.
+	workspace *workspace
+	mayShed   bool
+	kept      keptBody
+	shedder   shedder
 	// largest is the size of the largest request that the job's buffers have grown for. It decides the job's pool.
 	largest int
 	// permit is the request's place among the writes under way.

@@ -54,6 +54,14 @@ func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.S
 	s.arrange(batch)
 }
 
+// checksum stands for the sorted series and their order.
+func (s *sorter) checksum() (sum uint64) {
+	for i := range s.sorted {
+		sum = sum*31 + s.sorted[i].ID.Lo
+	}
+	return sum
+}
+
 func hasNoPoints(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 }
 
 // add appends a piece and what it holds.

@@ -125,7 +125,8 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		return ctx.Err() != nil
 	}
 	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
+	defer func() { j.request.GivenUp, j.request.Reached, j.origins, j.shedder = nil, nil, nil, shedder{} }()
+	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
 	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
 	j.request.Task = r.Task
 	if !j.covered {

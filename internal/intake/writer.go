@@ -122,6 +122,8 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []mod
 // A write is the state of one request's delivery to its partitions. It is pooled, and keeps its buffers.
 type write struct {
 	sorter
+	// keeper is nil if the sorter always has its series.
+	keeper  seriesKeeper
 	request forward.Request
 	tenant  *tenant.Tenant
 	sender  model.SenderTag
@@ -154,6 +156,13 @@ type write struct {
 	created int
 }
 
+// A seriesKeeper may take away a write's series while its batches are under way.
+type seriesKeeper interface {
+	shed()
+	// restore brings them back as they were, if they are gone.
+	restore(context.Context) error
+}
+
 // A span is the part of sorted that one batch was made from.
 type span struct{ start, end int }
 
@@ -183,6 +192,9 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	job.begin(t)
 	w.forwarder.Open(&job.request, class)
 	defer func() { job.stillInUse = !job.request.Close() }()
+	if job.keeper != nil {
+		job.keeper.shed()
+	}
 	var failure error
 	for {
 		job.request.Send(job.outgoing)
@@ -195,6 +207,10 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			return job.refusal
 		case len(returned) == 0:
 			return failure
+		case job.keeper != nil:
+			if err := job.keeper.restore(ctx); err != nil {
+				return err
+			}
 		}
 		var throttled string
 		for _, item := range returned {
@@ -259,7 +275,7 @@ func (job *write) begin(t *tenant.Tenant) {
 	}
 	for i := range job.items {
 		span := job.spans[i]
-		job.send(&job.items[i], job.sorted[span.start:span.end], batch.AppendWithoutLabels)
+		job.send(&job.items[i], job.sorted[span.start:span.end], false)
 	}
 }
 
@@ -284,18 +300,22 @@ func (job *write) encode(item *forward.Item) {
 		}
 	}
 	if len(job.scratch) > 0 {
-		job.send(item, job.scratch, batch.Append)
+		job.send(item, job.scratch, true)
 	}
 }
 
-// An encoder is batch.Append or batch.AppendWithoutLabels.
-type encoder func(dst []byte, tenant string, shardSize int, sender model.SenderTag, series []model.Series) []byte
-
 // send gives an item its batch, and adds it to outgoing.
-func (job *write) send(item *forward.Item, series []model.Series, encode encoder) {
+func (job *write) send(item *forward.Item, series []model.Series, labelled bool) {
 	size := len(job.stamp) + len(job.tenant.ID) + maxHeaderBytes
 	for i := range series {
 		size += maxEncodedSize(&series[i])
+		if !labelled {
+			size -= len(series[i].Labels)
+		}
+	}
+	encode := batch.AppendWithoutLabels
+	if labelled {
+		encode = batch.Append
 	}
 	job.encoded = codec.Chunk(job.encoded, size)
 	start := len(job.encoded)

@@ -28,7 +28,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-// A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored.
+// A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored. It may be called
+// again with the same body and Rules, and must then give the same series in the same order.
 type Decoder func(body []byte, b *Builder) error
 
 var (
@@ -154,6 +155,26 @@ func (b *Builder) Reset(rules Rules) {
 		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
 		open: b.open, symbols: b.symbols[:0],
 	}
+}
+
+// Buffers is the memory that a Builder reuses from one request to the next.
+type Buffers struct {
+	series     []model.Series
+	metadata   []model.Metadata
+	labels     model.Labels
+	points     []model.Point
+	histograms []model.Histogram
+	data       []byte
+	pairs      []pair
+	symbols    [][]byte
+}
+
+// Exchange swaps b's memory with other, and so takes away its series, exemplars and metadata. Its counts and findings stay.
+func (b *Builder) Exchange(other *Buffers) {
+	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols}
+	b.Series, b.Metadata, b.labels, b.points = other.series, other.metadata, other.labels, other.points
+	b.histograms, b.data, b.open.pairs, b.symbols = other.histograms, other.data, other.pairs, other.symbols
+	*other = own
 }
 
 // emptySeries drops the series and exemplars, and keeps their buffers.

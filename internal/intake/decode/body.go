@@ -136,6 +136,9 @@ func (b *Body) Receive(r io.Reader, reserve Reserve) error {
 	return nil
 }
 
+// CopyFrom makes b a copy of other.
+func (b *Body) CopyFrom(other *Body) { b.bytes = append(b.bytes[:0], other.bytes...) }
+
 // Bytes returns what has been received, which is valid until the next Receive.
 func (b *Body) Bytes() []byte { return b.bytes }
 
