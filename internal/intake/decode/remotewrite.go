@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,14 +9,9 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
-
-// maxPlainSeriesBytes bounds the work that is wasted when plainSeries1 gives up on a series. So few bytes cannot hold
-// maxPairs labels.
-const maxPlainSeriesBytes = 1024
 
 // RemoteWrite1 is the Decoder of Prometheus remote write 1.0: prometheus.WriteRequest.
 func RemoteWrite1(body []byte, b *Builder) error {
@@ -56,56 +50,6 @@ func metadata1(message []byte, b *Builder) error {
 	}
 	b.AddMetadata(d)
 	return f.err
-}
-
-// plainSeries1 is a shortcut for the TimeSeries that agents send nearly always: short ASCII labels in order, and then
-// one sample, all of it valid. It copies the labels in one pass, where timeSeries1 collects them, sorts them and checks
-// them first. For anything else it reports false and leaves b as it was, so it never decides that a series is bad.
-func plainSeries1(message []byte, b *Builder) bool {
-	// A label is its tag and length, the name's tag and length, the name, the value's tag and length, and the value.
-	const labelOverhead = 6
-	if len(message) > maxPlainSeriesBytes || !b.fits(len(message)) {
-		return false
-	}
-	b.growLabels(len(message))
-	labels := b.labels
-	var previous []byte
-	count := 0
-	named := false
-	for len(message) >= labelOverhead && message[0] == 1<<3|wireBytes {
-		end := 2 + int(message[1])
-		at := 4 + int(message[3])
-		if message[1] >= 0x80 || end > len(message) || at == 4 || at+2 >= end ||
-			message[2] != 1<<3|wireBytes || message[at] != 2<<3|wireBytes || int(message[at+1]) != end-at-2 {
-			return false
-		}
-		name := message[4:at]
-		if count > 0 && previous[0] >= name[0] && bytes.Compare(previous, name) >= 0 {
-			return false
-		}
-		if b.rules.MaxLabelBytes > 0 && end > b.rules.MaxLabelBytes {
-			return false
-		}
-		// Each of the two parts has its length in front, just as model.Labels wants it.
-		labels = append(append(labels, message[3:at]...), message[at+1:end]...)
-		named = named || string(name) == model.MetricName
-		previous = name
-		count++
-		message = message[end:]
-	}
-	if len(message) < 2 || message[0] != 2<<3|wireBytes || int(message[1]) != len(message)-2 {
-		return false
-	}
-	point, ok := plainSample(message[2:])
-	if !ok || !named || count > cmp.Or(b.rules.MaxLabels, count) || !ascii(labels[len(b.labels):]) ||
-		point.T < b.rules.MinT || point.T > b.rules.MaxT {
-		return false
-	}
-	start := len(b.labels)
-	b.labels = labels
-	b.points = append(codec.Double(b.points, 1), point)
-	b.keep(start)
-	return true
 }
 
 func timeSeries1(message []byte, b *Builder) error {
@@ -182,20 +126,6 @@ func sample(message []byte, b *Builder) error {
 		b.Point(int64(t), math.Float64frombits(bits))
 	}
 	return f.err
-}
-
-// plainSample reads a Sample that is a value and then a timestamp, as nearly all are. A value of zero may be left out.
-func plainSample(message []byte) (point model.Point, ok bool) {
-	if len(message) > 9 && message[0] == 1<<3|wireFixed64 {
-		point.V = math.Float64frombits(binary.LittleEndian.Uint64(message[1:]))
-		message = message[9:]
-	}
-	if len(message) < 2 || message[0] != 2<<3|wireVarint {
-		return point, false
-	}
-	t, n := binary.Uvarint(message[1:])
-	point.T = int64(t)
-	return point, n == len(message)-1
 }
 
 // nativeHistogram reads a Histogram of either version.
