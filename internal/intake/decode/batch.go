@@ -103,6 +103,7 @@ type Builder struct {
 
 	open    pendingSeries
 	symbols [][]byte
+	pattern pattern
 	wasted  int   // on the labels of series that were dropped
 	granted int   // by Reserve
 	scratch int   // what the decoder has taken for itself, and holds until it returns
@@ -153,7 +154,7 @@ func (b *Builder) Reset(rules Rules) {
 		Series: b.Series, Exemplars: b.Exemplars, Metadata: b.Metadata[:0],
 		findings: findings{Oldest: rules.MaxT, Newest: rules.MinT}, rules: rules,
 		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
-		open: b.open, symbols: b.symbols[:0],
+		open: b.open, symbols: b.symbols[:0], pattern: pattern{out: b.pattern.out, labels: b.pattern.labels[:0]},
 	}
 }
 
@@ -167,13 +168,15 @@ type Buffers struct {
 	data       []byte
 	pairs      []pair
 	symbols    [][]byte
+	pattern    pattern
 }
 
 // Exchange swaps b's memory with other, and so takes away its series, exemplars and metadata. Its counts and findings stay.
 func (b *Builder) Exchange(other *Buffers) {
-	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols}
+	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols, b.pattern}
 	b.Series, b.Metadata, b.labels, b.points = other.series, other.metadata, other.labels, other.points
 	b.histograms, b.data, b.open.pairs, b.symbols = other.histograms, other.data, other.pairs, other.symbols
+	b.pattern = other.pattern
 	*other = own
 }
 

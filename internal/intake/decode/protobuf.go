@@ -41,7 +41,10 @@ func (f *fields) next() bool {
 }
 
 func (f *fields) nextAny() bool {
-	tag, n := binary.Uvarint(f.rest)
+	tag, n := uint64(f.rest[0]), 1
+	if tag >= 0x80 {
+		tag, n = binary.Uvarint(f.rest)
+	}
 	if n <= 0 || tag>>3 == 0 {
 		return f.fail("bad tag")
 	}
