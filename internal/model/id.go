@@ -81,7 +81,21 @@ func (h Hasher) ID(l Labels) SeriesID {
 	sum := xxh3.Hash128Seed(l, h.seed)
 	id := SeriesID{Hi: sum.Hi &^ (halfBit | deltaBit), Lo: sum.Lo}
 	target := h.seed
-	for name, value, rest, ok := l.Next(); ok; name, value, rest, ok = rest.Next() {
+	// This runs for every point. Next would take longer than the hashes, so it is left for the labels that are long.
+	for at := 0; at < len(l); {
+		var name, value []byte
+		valueAt := at + 2 + int(l[at])
+		if valueAt <= len(l) && l[at]|l[valueAt-1] < 0x80 && valueAt+int(l[valueAt-1]) <= len(l) {
+			end := valueAt + int(l[valueAt-1])
+			name, value, at = l[at+1:valueAt-1], l[valueAt:end], end
+		} else {
+			var rest Labels
+			var ok bool
+			if name, value, rest, ok = l[at:].Next(); !ok {
+				break
+			}
+			at = len(l) - len(rest)
+		}
 		switch string(name) {
 		case "host", "instance", "pod":
 			target = xxh3.HashSeed(value, target)

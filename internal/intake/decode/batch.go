@@ -68,6 +68,9 @@ type Rules struct {
 	Filter Filter
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
+
+	// noShortcuts lets tests compare the shortcuts with the general code.
+	noShortcuts bool
 }
 
 // A Builder gathers the valid series of one request. For each series a decoder
@@ -103,11 +106,17 @@ type Builder struct {
 
 	open    pendingSeries
 	symbols [][]byte
-	pattern pattern
+	shortcuts
 	wasted  int   // on the labels of series that were dropped
 	granted int   // by Reserve
 	scratch int   // what the decoder has taken for itself, and holds until it returns
 	err     error // ends the request
+}
+
+// shortcuts is the memory in which decoders keep the labels that their series have in common.
+type shortcuts struct {
+	pattern pattern
+	shared  sharedLabels
 }
 
 // findings are what a Builder knows of a request besides its series.
@@ -154,7 +163,7 @@ func (b *Builder) Reset(rules Rules) {
 		Series: b.Series, Exemplars: b.Exemplars, Metadata: b.Metadata[:0],
 		findings: findings{Oldest: rules.MaxT, Newest: rules.MinT}, rules: rules,
 		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
-		open: b.open, symbols: b.symbols[:0], pattern: pattern{out: b.pattern.out, labels: b.pattern.labels[:0]},
+		open: b.open, symbols: b.symbols[:0], shortcuts: b.shortcuts,
 	}
 }
 
@@ -168,15 +177,15 @@ type Buffers struct {
 	data       []byte
 	pairs      []pair
 	symbols    [][]byte
-	pattern    pattern
+	shortcuts
 }
 
 // Exchange swaps b's memory with other, and so takes away its series, exemplars and metadata. Its counts and findings stay.
 func (b *Builder) Exchange(other *Buffers) {
-	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols, b.pattern}
+	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols, b.shortcuts}
 	b.Series, b.Metadata, b.labels, b.points = other.series, other.metadata, other.labels, other.points
 	b.histograms, b.data, b.open.pairs, b.symbols = other.histograms, other.data, other.pairs, other.symbols
-	b.pattern = other.pattern
+	b.shortcuts = other.shortcuts
 	*other = own
 }
 
@@ -483,8 +492,11 @@ func (b *Builder) close() {
 		if b.bad == 1 {
 			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.reason)
 		}
+		b.open.invalid, b.open.reason = false, ""
 	}
-	b.open = pendingSeries{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms), exemplars: len(b.Exemplars)}
+	open := &b.open
+	open.pairs, open.labels, open.size = open.pairs[:0], 0, 0
+	open.points, open.histograms, open.exemplars = len(b.points), len(b.histograms), len(b.Exemplars)
 }
 
 // encodeLabels appends the open series' labels to the arena, or else drops the series.
@@ -558,11 +570,14 @@ func disorder(pairs []pair) int {
 
 func ascii(text []byte) bool {
 	var seen uint64
-	for ; len(text) >= 8; text = text[8:] {
-		seen |= binary.LittleEndian.Uint64(text)
+	if len(text) < 8 {
+		for _, c := range text {
+			seen |= uint64(c)
+		}
+		return seen < 0x80
 	}
-	for _, c := range text {
-		seen |= uint64(c)
+	for seen = binary.LittleEndian.Uint64(text[len(text)-8:]); len(text) > 8; text = text[8:] {
+		seen |= binary.LittleEndian.Uint64(text)
 	}
 	return seen&0x8080808080808080 == 0
 }

@@ -73,7 +73,7 @@ func (l *line) readAll(body []byte, b *Builder) {
 			}
 			tryFrom = max(tryFrom, at+bytes.LastIndexByte(rest[:whole-1], '\n')+1)
 		}
-		l.readEach(body[:at], rest[:size], b)
+		l.readLines(body, at, at+size, b)
 		at += size
 	}
 }

@@ -74,7 +74,7 @@ func (d *otlpDecoder) open(suffix string) bool {
 
 // float stores one value of the current point, with one more label if that is not nil.
 func (d *otlpDecoder) float(suffix string, label []byte, bound, v float64) {
-	if d.b.err != nil || !d.open(suffix) {
+	if d.b.err != nil || d.plainFloat(suffix, label, bound, v) || !d.open(suffix) {
 		return
 	}
 	if label != nil {

@@ -55,6 +55,7 @@ func nameAndVersion(scope []byte) (name, version []byte, _ error) {
 
 func (d *otlpDecoder) scopeMetrics(message []byte) error {
 	d.scope.reset()
+	d.sharing = untried
 	if d.b.rules.ScopeLabels {
 		if err := each(message, 1, d.readScope); err != nil {
 			return err

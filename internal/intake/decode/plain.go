@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -86,7 +85,7 @@ func (p *pattern) read(out, in []byte, rules *Rules) (read, written int) {
 			count, named = count+next-from, named || (from <= p.metric && p.metric < next)
 		} else {
 			name, size, n := plainLabel(out[written:], in[read:])
-			if n == 0 || size > cmp.Or(rules.MaxLabelBytes, size) {
+			if n == 0 || (rules.MaxLabelBytes > 0 && size > rules.MaxLabelBytes) {
 				return 0, 0
 			}
 			first, last = name, name
@@ -94,12 +93,12 @@ func (p *pattern) read(out, in []byte, rules *Rules) (read, written int) {
 			count, named = count+1, named || string(name) == model.MetricName
 			p.parsed++
 		}
-		if previous != nil && previous[0] >= first[0] && bytes.Compare(previous, first) >= 0 {
+		if previous != nil && compareNames(previous, first) >= 0 {
 			return 0, 0
 		}
 		previous = last
 	}
-	if !named || count > cmp.Or(rules.MaxLabels, count) {
+	if !named || (rules.MaxLabels > 0 && count > rules.MaxLabels) {
 		return 0, 0
 	}
 	if len(p.labels) == 0 || p.parsed > patternLasts*count {

@@ -15,11 +15,12 @@ import (
 
 // RemoteWrite1 is the Decoder of Prometheus remote write 1.0: prometheus.WriteRequest.
 func RemoteWrite1(body []byte, b *Builder) error {
+	b.pattern.labels = b.pattern.labels[:0] // It points into an earlier body.
 	f := fields{rest: body}
 	for f.next() {
 		switch f.tag {
 		case 1<<3 | wireBytes:
-			if !plainSeries1(f.bytes, b) {
+			if b.rules.noShortcuts || !plainSeries1(f.bytes, b) {
 				f.check(timeSeries1(f.bytes, b))
 			}
 		case 3<<3 | wireBytes:

@@ -21,6 +21,9 @@ func appendPoints(dst []byte, points []model.Point, histogramsFollow bool, base 
 	if histogramsFollow {
 		head |= hasHistograms
 	}
+	if head == 1<<countShift && points[0].T == base {
+		return appendLone(dst, points[0].V)
+	}
 	for c := decimal.Scale(0); ; {
 		out, firstUnfit := appendCoded(binary.AppendUvarint(dst, head|uint64(c)), points, c, base)
 		if firstUnfit < 0 {
@@ -33,6 +36,16 @@ func appendPoints(dst []byte, points []model.Point, histogramsFollow bool, base 
 			}
 		}
 	}
+}
+
+// appendLone is appendPoints for most series of a scrape: one float, at the time of the one before.
+func appendLone(dst []byte, v float64) []byte {
+	for c := range raw {
+		if n, ok := c.Round(v); ok {
+			return binary.AppendVarint(append(dst, 1<<countShift|byte(c), 0), n)
+		}
+	}
+	return codec.AppendFloat(append(dst, 1<<countShift|byte(raw), 0), v)
 }
 
 // appendCoded stops at the first point that c cannot hold, and returns its position, or else -1.
