@@ -22,6 +22,9 @@ const (
 	// tasksPerDriver is one or two milliseconds of work, beside which waking another thread costs little.
 	tasksPerDriver = 64
 	patience       = 5 * time.Millisecond
+	// A task that waits in its convoy is woken after nap at the latest, and only from then on watches its context. So
+	// there is one timer for a convoy, where each task would need its own.
+	nap = 500 * time.Millisecond
 	// maxIdle bounds the coroutines that a Pool keeps for their grown stacks.
 	maxIdle = 4096
 )
@@ -40,6 +43,8 @@ type Task struct {
 	state atomic.Int32
 	// trip has the tasks that wait for this one to pause. It is nil if they do not.
 	trip *trip
+	// napping is the trip that will wake the task if nothing else does.
+	napping atomic.Pointer[trip]
 
 	resume    func() (finished, _ bool)
 	yield     func(finished bool) bool
@@ -47,13 +52,23 @@ type Task struct {
 	wakeAlone func()
 }
 
-// Wait pauses the task until it is woken or ctx ends. It reports false, without pausing, if ctx has ended already.
+// Wait pauses the task until it is woken, or until soon after ctx ends. It reports false, without pausing, if ctx has
+// ended already.
 func (t *Task) Wait(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	defer context.AfterFunc(ctx, t.wakeAlone)()
+	r := t.trip
+	if r != nil {
+		r.pending.Add(1)
+		defer r.settle()
+	}
+	t.napping.Store(r)
+	if r == nil || r.napOver.Load() {
+		defer context.AfterFunc(ctx, t.wakeAlone)()
+	}
 	t.yield(false)
+	t.napping.Store(nil)
 	return true
 }
 
@@ -101,6 +116,8 @@ func (c *Convoy) Start() {
 	r := &trip{tasks: c.tasks}
 	c.tasks = nil
 	r.overdue = time.AfterFunc(patience, r.scatter)
+	r.pending.Store(int64(len(r.tasks)))
+	r.alarm = time.AfterFunc(nap, r.endNap)
 	for range (len(r.tasks) + tasksPerDriver - 1) / tasksPerDriver {
 		go r.drive()
 	}
@@ -111,6 +128,10 @@ type trip struct {
 	tasks   []*Task
 	taken   atomic.Int64
 	overdue *time.Timer
+	// alarm ends the nap. It is needed while tasks are pending: those that nap, and those that have yet to pause.
+	alarm   *time.Timer
+	pending atomic.Int64
+	napOver atomic.Bool
 }
 
 func (r *trip) next() *Task {
@@ -122,7 +143,8 @@ func (r *trip) next() *Task {
 
 func (r *trip) drive() {
 	for t := r.next(); t != nil; t = r.next() {
-		if t.advance(r) {
+		steppedAside := t.advance(r)
+		if r.settle(); steppedAside {
 			return
 		}
 	}
@@ -132,6 +154,22 @@ func (r *trip) drive() {
 func (r *trip) scatter() {
 	for t := r.next(); t != nil; t = r.next() {
 		go t.advance(nil)
+		r.settle()
+	}
+}
+
+func (r *trip) settle() {
+	if r.pending.Add(-1) == 0 {
+		r.alarm.Stop()
+	}
+}
+
+func (r *trip) endNap() {
+	r.napOver.Store(true)
+	for _, t := range r.tasks {
+		if t.napping.Load() == r {
+			go t.wakeAlone()
+		}
 	}
 }
 

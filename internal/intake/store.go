@@ -112,8 +112,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 // storePoints writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
 // and writes all of them again.
 func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
-	defer cancel()
+	bounded := withLazyTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer bounded.release()
+	ctx = bounded
 	class := forward.Live
 	if r.Backfill {
 		class = forward.Backfill

@@ -57,6 +57,11 @@ func (c *conn) begin(ctx context.Context, secure bool) context.Context {
 	return context.WithValue(ctx, key{}, c)
 }
 
+// Shortcut returns a context like ctx in which this package finds the connection at once. A write asks for it nine times.
+func Shortcut(ctx context.Context) context.Context {
+	return context.WithValue(ctx, key{}, ctx.Value(key{}))
+}
+
 func unwrap(accepted net.Conn) *conn {
 	if secure, ok := accepted.(interface{ NetConn() net.Conn }); ok {
 		accepted = secure.NetConn()

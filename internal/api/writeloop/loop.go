@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/convoy"
 )
 
@@ -66,7 +67,7 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 	defer cancel()
 	l.body = body{from: buffers.Reader, broken: cancel}
 	l.answer.header = http.Header{}
-	l.ctx = context.WithValue(ctx, loopKey{}, l)
+	l.ctx = conntrack.Shortcut(context.WithValue(ctx, loopKey{}, l))
 	l.blank = (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(l.ctx)
 	l.request = first.WithContext(l.ctx)
 	// net/http has no more use for the request, but keeps it until the loop ends, and its head may take megabytes.

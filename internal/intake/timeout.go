@@ -1,0 +1,46 @@
+package intake
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A lazyTimeout is context.WithTimeout for work that seldom selects on its context. The timer, and the link from the
+// parent, are made only once Done is called. Making them for every write took a tenth of what a request costs.
+type lazyTimeout struct {
+	deadline time.Time
+
+	mu sync.Mutex
+	// ctx is the parent, until cancel is set.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// withLazyTimeout returns a context that must be released, and must not be used afterwards.
+func withLazyTimeout(parent context.Context, timeout time.Duration) *lazyTimeout {
+	return &lazyTimeout{ctx: parent, deadline: time.Now().Add(timeout)}
+}
+
+// current returns the parent, or the real context if that has been needed.
+func (c *lazyTimeout) current(needed bool) context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if needed && c.cancel == nil {
+		c.ctx, c.cancel = context.WithDeadline(c.ctx, c.deadline)
+	}
+	return c.ctx
+}
+
+func (c *lazyTimeout) Deadline() (time.Time, bool) { return c.current(true).Deadline() }
+func (c *lazyTimeout) Done() <-chan struct{}       { return c.current(true).Done() }
+func (c *lazyTimeout) Err() error                  { return c.current(time.Until(c.deadline) <= 0).Err() }
+func (c *lazyTimeout) Value(key any) any           { return c.current(false).Value(key) }
+
+func (c *lazyTimeout) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cancel != nil {
+		c.cancel()
+	}
+}
