@@ -17,6 +17,8 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	var known bool
 	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
 	if known {
+		// Many maps are keyed by the name. With one copy of it, a lookup need not fetch the key's bytes to compare them.
+		r.Tenant = r.tenant.ID
 		in.begin(r)
 		r.seen(ctx)
 		return nil

@@ -7,17 +7,18 @@ import (
 )
 
 // A lazyTimeout is context.WithTimeout for work that seldom selects on its context. The timer, and the link from the
-// parent, are made only once Done is called. Making them for every write took a tenth of what a request costs.
+// parent, are made only once Done is called.
 type lazyTimeout struct {
 	deadline time.Time
 
 	mu sync.Mutex
 	// ctx is the parent, until cancel is set.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx      context.Context
+	cancel   context.CancelFunc
+	released bool
 }
 
-// withLazyTimeout returns a context that must be released, and must not be used afterwards.
+// withLazyTimeout returns a context that must be released.
 func withLazyTimeout(parent context.Context, timeout time.Duration) *lazyTimeout {
 	return &lazyTimeout{ctx: parent, deadline: time.Now().Add(timeout)}
 }
@@ -26,8 +27,11 @@ func withLazyTimeout(parent context.Context, timeout time.Duration) *lazyTimeout
 func (c *lazyTimeout) current(needed bool) context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if needed && c.cancel == nil {
+	if (needed || c.released) && c.cancel == nil {
 		c.ctx, c.cancel = context.WithDeadline(c.ctx, c.deadline)
+		if c.released {
+			c.cancel()
+		}
 	}
 	return c.ctx
 }
@@ -40,7 +44,7 @@ func (c *lazyTimeout) Value(key any) any           { return c.current(false).Val
 func (c *lazyTimeout) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cancel != nil {
+	if c.released = true; c.cancel != nil {
 		c.cancel()
 	}
 }

@@ -77,3 +77,12 @@ func FuzzLabelsAndHistograms(f *testing.F) {
 		}
 	})
 }
+
+func TestLongLabelsDoNotHideATarget(t *testing.T) {
+	h := NewHasher(1, "team")
+	want := h.ID(FromStrings("host", "a", "pod", "b")).TargetHash()
+	for size := 120; size < 300; size++ {
+		long := strings.Repeat("i", size)
+		require.Equal(t, want, h.ID(FromStrings("a", long, "host", "a", long, "x", "pod", "b")).TargetHash())
+	}
+}
