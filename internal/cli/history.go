@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,11 +22,7 @@ func historyCommand(c *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = c.show(a.Data.Events, func(t table) { printEvents(t, a.Data.Events) })
-		if err == nil && len(a.Warnings) > 0 {
-			return attention("%s", strings.Join(a.Warnings, "; "))
-		}
-		return err
+		return c.showWarned(a.Data.Events, a.Warnings, func(t table) { printEvents(t, a.Data.Events) })
 	})
 	cmd.Flags().StringVar(&fromText, "from", "1d", "the start, "+pastHelp)
 	cmd.Flags().StringVar(&toText, "to", "", "the end (default now)")

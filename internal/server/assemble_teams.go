@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/harborlight/tidemark/internal/api/historyapi"
+	"github.com/harborlight/tidemark/internal/api/insight"
+	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -13,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/ruler/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -63,4 +66,16 @@ func (n *node) assembleHistory(watermarks *heartbeat.Watermarks, engine *query.E
 		return watermarkapi.NoteWaits(ctx, watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time}, isMine, n.history)
 	})
 	n.serveAs(catalog.Query, historyapi.Routes(historyapi.Config{Engine: engine, Recorder: n.history, Clock: n.time}))
+}
+
+func (n *node) insightConfig() insight.Config {
+	nodes := func() []rpc.NodeID { return n.livingMembers(catalog.Query) }
+	return insight.Config{Catalog: n.catalog, Network: n.network, Nodes: nodes, Clock: n.time, Logger: n.cfg.Logger}
+}
+
+// trackQueries returns the engine as the API is to use it.
+func (n *node) trackQueries(engine promapi.Engine) promapi.Engine {
+	tracker := insight.NewTracker(n.insightConfig(), engine)
+	n.routes = append(n.routes, tracker.Routes()...)
+	return tracker
 }

@@ -29,7 +29,7 @@ func isOwnLimit(name string) bool {
 	return slices.Contains([]string{
 		"max_series", "max_series_per_metric", "max_new_series_per_second", "max_points_per_second",
 		"max_labels_per_series", "max_label_bytes",
-		"max_query_series", "max_query_points", "max_query_seconds", "max_concurrent_queries",
+		"max_query_series", "max_query_points", "max_query_seconds", "max_concurrent_queries", "blocked_queries",
 	}, name)
 }
 
@@ -64,7 +64,9 @@ func (s Settings) withOwnLimits() (Settings, error) {
 		return s, fmt.Errorf("own_limits: %w", err)
 	}
 	for _, name := range names {
-		if own.isStricter(name, &s) {
+		if name == "blocked_queries" {
+			s.BlockedQueries = append(slices.Clip(s.BlockedQueries), own.BlockedQueries.without(s.BlockedQueries)...)
+		} else if own.isStricter(name, &s) {
 			s.Copy(name, &own)
 		}
 	}
@@ -94,6 +96,11 @@ func OwnChanges(present, asked Overrides) (Overrides, error) {
 			return nil, fmt.Errorf("only an administrator may raise %s above %d", name, maxOwnWaitSeconds)
 		case isChoice(name):
 			changes[name] = asked[name]
+		case name == "blocked_queries":
+			delete(limits, name)
+			if own := wanted.BlockedQueries.without(ceilings.BlockedQueries); len(own) > 0 {
+				limits[name], _ = json.Marshal(own) // They came as JSON.
+			}
 		case ceilings.isStricter(name, &wanted):
 			return nil, fmt.Errorf("%s must be above 0 and at most %v; only an administrator may raise that", name, ceilings.field(name))
 		case wanted.isStricter(name, &ceilings):

@@ -83,6 +83,8 @@ type Settings struct {
 	MaxQueryPoints       int64   `json:"max_query_points"`
 	MaxQuerySeconds      float64 `json:"max_query_seconds"`
 	MaxConcurrentQueries int     `json:"max_concurrent_queries"`
+	// BlockedQueries are the operator's, and then the team's own.
+	BlockedQueries BlockedQueries `json:"blocked_queries"`
 
 	MaxRules int `json:"max_rules"`
 	// MaxRuleBytes bounds the memory of all the tenant's rule groups, once they are parsed.
@@ -140,6 +142,7 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+		BlockedQueries:        BlockedQueries{},
 		OwnLimits:             Overrides{},
 
 		OTLPTranslationStrategy:       NoTranslation,
@@ -229,6 +232,11 @@ func (s Settings) With(o Overrides) (Settings, error) {
 // CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
 // proposes a change. With leaves it out, since it is slow, and its verdict could differ between releases of Go.
 func (o Overrides) CheckPatterns() error {
+	var blocked BlockedQueries
+	_ = json.Unmarshal(o["blocked_queries"], &blocked) // With reports what is malformed.
+	if err := blocked.checkPatterns(); err != nil {
+		return fmt.Errorf("blocked_queries: %w", err)
+	}
 	var configs relabel.Configs
 	if json.Unmarshal(o["metric_relabel_configs"], &configs) == nil {
 		if _, err := configs.Compile(""); err != nil {

@@ -25,6 +25,7 @@ import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
 import { ManagePage } from "./pages/manage";
+import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
@@ -111,6 +112,8 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <ManagePage />;
     case "/history":
       return <History />;
+    case "/queries":
+      return <QueriesPage />;
     default:
       return <Explore />;
   }

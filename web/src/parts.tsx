@@ -80,6 +80,14 @@ export function Incomplete({ answer }: { answer: Answer<unknown> }) {
   );
 }
 
+export const Warnings = ({ warnings = [] }: { warnings?: string[] }) => (
+  <>
+    {warnings.map((warning) => (
+      <Notice tone="warn" title={`${sentence(warning)}.`} />
+    ))}
+  </>
+);
+
 export function SeriesName({ labels }: { labels: Labels }) {
   return (
     <span class="series">

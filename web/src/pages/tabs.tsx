@@ -1,6 +1,6 @@
 import { Link, page } from "../address";
 
-export const tenantPages = { "/tenant": "Usage", "/manage": "Settings and tokens" };
+export const tenantPages = { "/tenant": "Usage", "/queries": "Queries", "/manage": "Settings and tokens" };
 
 /** Leads to the other pages about the tenant. */
 export const TenantTabs = () => (
