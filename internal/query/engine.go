@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -76,6 +77,8 @@ type Config struct {
 	SureTime func(context.Context, time.Duration) int64
 	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
 	Ago func(time.Duration) int64
+	// Selected, if set, is told of each selector of a read that is no background work. It returns a Coverage.Notice.
+	Selected func(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string
 	// Exemplars is needed only by the method of that name.
 	Exemplars ExemplarStore
 	// ClusterVersion says which formats the other nodes can read.

@@ -126,6 +126,8 @@ type Coverage struct {
 	ExpiredUntil int64
 	// Rejection, if set, says that series which the read could have selected may have been rejected.
 	Rejection *tenant.Rejection
+	// Notice, unless it is empty, warns that another choice of the tenant's may have cut the answer short.
+	Notice string
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string

@@ -201,7 +201,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 		if r.tenant != nil {
 			r.confirmRetention(ctx, tasks[i].MinT)
 			r.noteExpiry(tasks[i].MinT)
-			r.noteRejection(&tasks[i])
+			r.noteSelection(&tasks[i])
 			r.noteRestoredLoss(tasks[i].MinT)
 		}
 	}

@@ -24,6 +24,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,
 		Ago:             n.time.Ago,
+		Selected:        n.watchSelectors(),
 		Guard:           n.guard,
 		ClusterVersion:  n.clusterVersion,
 	})
@@ -35,6 +36,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 			return n.notifier.ResolveAll(ctx, id, pages)
 		},
 	})
+	n.deleter = deleter
 	n.tasks = append(n.tasks, deleter.Run, deleter.ForgetRecent, deleter.MirrorRecent)
 	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
 		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent,

@@ -24,13 +24,14 @@ func (n *node) assembleMetadata() *metadata.Service {
 	return metadataService
 }
 
-func (n *node) assembleDashboards() {
+func (n *node) assembleDashboards() *dashboard.Service {
 	service := dashboard.NewService(dashboard.Config{
 		Client: n.remoteClient(), EnsureTenant: n.catalog.EnsureTenant,
 		Local: remote.Local[dashboard.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) }},
 		Room:  n.roomIn(func(r *partition.Replica) sizedStore { return r.Dashboards() }),
 	})
 	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.time})...)
+	return service
 }
 
 func (n *node) assembleExemplars() {

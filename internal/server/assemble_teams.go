@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/api/historyapi"
 	"github.com/harborlight/tidemark/internal/api/insight"
 	"github.com/harborlight/tidemark/internal/api/promapi"
@@ -12,10 +14,13 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/containment"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/retention"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/ruler/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -78,4 +83,30 @@ func (n *node) trackQueries(engine promapi.Engine) promapi.Engine {
 	tracker := insight.NewTracker(n.insightConfig(), engine)
 	n.routes = append(n.routes, tracker.Routes()...)
 	return tracker
+}
+
+// watchSelectors returns query.Config's Selected.
+func (n *node) watchSelectors() func(*tenant.Tenant, []*labels.Matcher, int64) string {
+	n.uses = insight.NewUses(n.insightConfig())
+	warner := retention.NewWarner(n.time)
+	return func(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string {
+		n.uses.Note(t, matchers)
+		return warner.Warning(t, matchers, minT)
+	}
+}
+
+func (n *node) assembleSurvey(engine *query.Engine, dashboards *dashboard.Service) {
+	survey := insight.Survey{Uses: n.uses, Engine: engine, RuleGroups: n.catalog.RuleGroups, Sync: n.catalog.Sync, Dashboards: dashboards}
+	n.serveAs(catalog.Query, survey.Routes())
+}
+
+func (n *node) assembleRetentionRules(engine *query.Engine, scheduler *ruler.Scheduler) {
+	cfg := retention.Config{
+		Catalog: n.catalog, Engine: engine, Status: scheduler.Status, Delete: n.deleter.DeleteSeries, Clock: n.time, Logger: n.cfg.Logger,
+		Leads: func(p model.Partition) bool {
+			r, ok := n.replicas.Get(p)
+			return ok && r.Status().Leading
+		},
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return retention.Run(ctx, cfg) })
 }

@@ -69,6 +69,8 @@ type Settings struct {
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
 	PatienceSeconds     float64 `json:"patience_seconds"`
 	RetentionDays       float64 `json:"retention_days"`
+	// RetentionRules keep some series for less time than that.
+	RetentionRules RetentionRules `json:"retention_rules"`
 	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
 	LossAcceptedUntil int64 `json:"loss_accepted_until"`
 	// RestoredLossAt is in Unix seconds, or 0. It is the time of a recovery in the cluster that the tenant was restored from,
@@ -143,6 +145,7 @@ func Defaults() Settings {
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
 		BlockedQueries:        BlockedQueries{},
+		RetentionRules:        RetentionRules{},
 		OwnLimits:             Overrides{},
 
 		OTLPTranslationStrategy:       NoTranslation,
@@ -232,16 +235,18 @@ func (s Settings) With(o Overrides) (Settings, error) {
 // CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
 // proposes a change. With leaves it out, since it is slow, and its verdict could differ between releases of Go.
 func (o Overrides) CheckPatterns() error {
-	var blocked BlockedQueries
-	_ = json.Unmarshal(o["blocked_queries"], &blocked) // With reports what is malformed.
-	if err := blocked.checkPatterns(); err != nil {
+	s, err := Defaults().With(o.Merge(nil))
+	if err != nil {
+		return err
+	}
+	if _, err := s.MetricRelabelConfigs.Compile(""); err != nil {
+		return fmt.Errorf("metric_relabel_configs: %w", err)
+	}
+	if err := s.BlockedQueries.checkPatterns(); err != nil {
 		return fmt.Errorf("blocked_queries: %w", err)
 	}
-	var configs relabel.Configs
-	if json.Unmarshal(o["metric_relabel_configs"], &configs) == nil {
-		if _, err := configs.Compile(""); err != nil {
-			return fmt.Errorf("metric_relabel_configs: %w", err)
-		}
+	if err := s.RetentionRules.checkPatterns(); err != nil {
+		return fmt.Errorf("retention_rules: %w", err)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
+import { CostPage } from "./pages/cost";
 import { ManagePage } from "./pages/manage";
 import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
@@ -114,6 +115,8 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <History />;
     case "/queries":
       return <QueriesPage />;
+    case "/cost":
+      return <CostPage />;
     default:
       return <Explore />;
   }

@@ -60,6 +60,9 @@ func write(out *stream, r *response) {
 		if c.ExpiredUntil != 0 {
 			r.warnings = append(r.warnings, expired(c.ExpiredUntil))
 		}
+		if c.Notice != "" {
+			r.warnings = append(r.warnings, c.Notice)
+		}
 		if c.Rejection != nil {
 			r.warnings = append(r.warnings, c.Rejection.Warning())
 		}

@@ -38,9 +38,14 @@ func rejectionBytes(all tenant.Rejections) (bytes int) {
 
 // RejectingTenants returns those that have a rejection at a time, in no order.
 func (c *Catalog) RejectingTenants(at int64) []*tenant.Tenant {
+	return c.TenantsWhere(func(t *tenant.Tenant) bool { return t.Rejections.Affecting("", at, at) != nil })
+}
+
+// TenantsWhere returns those of which something holds, in no order. holds must not call the Catalog.
+func (c *Catalog) TenantsWhere(holds func(*tenant.Tenant) bool) []*tenant.Tenant {
 	return read(c, func(s *state) (found []*tenant.Tenant) {
 		for _, t := range s.tenants {
-			if t.Rejections.Affecting("", at, at) != nil {
+			if holds(t) {
 				found = append(found, t)
 			}
 		}

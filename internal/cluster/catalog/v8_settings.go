@@ -11,7 +11,7 @@ import (
 // settingsOfV9 are the tenant settings that the last release lacks. Its replicas would refuse a change that names one,
 // while those of this release made it.
 var settingsOfV9 = []string{
-	"max_series_per_metric", "metric_relabel_configs", "usage_series", "own_limits", "blocked_queries",
+	"max_series_per_metric", "metric_relabel_configs", "usage_series", "own_limits", "blocked_queries", "retention_rules",
 	"alertmanager_wait_seconds", "patience_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label",
 	"otlp_translation_strategy", "otlp_promote_resource_attributes",
 }

@@ -51,9 +51,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 // round writes one point of each series. It takes the expiring tokens of the last round, by tenant, and returns its own.
 func (cfg Config) round(ctx context.Context, before map[string][]catalog.Token) map[string][]catalog.Token {
-	led := slices.DeleteFunc(slices.Clone(cfg.Catalog.Tenants()), func(t *tenant.Tenant) bool {
-		return !t.Settings.UsageSeries || !cfg.leads(t)
-	})
+	led := cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return t.Settings.UsageSeries })
+	led = slices.DeleteFunc(led, func(t *tenant.Tenant) bool { return !cfg.leads(t) })
 	if len(led) == 0 {
 		return nil
 	}

@@ -1,6 +1,11 @@
 import { Link, page } from "../address";
 
-export const tenantPages = { "/tenant": "Usage", "/queries": "Queries", "/manage": "Settings and tokens" };
+export const tenantPages = {
+  "/tenant": "Usage",
+  "/cost": "Unused metrics",
+  "/queries": "Queries",
+  "/manage": "Settings and tokens",
+};
 
 /** Leads to the other pages about the tenant. */
 export const TenantTabs = () => (

@@ -1,0 +1,75 @@
+package tenant
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/model/regex"
+)
+
+const maxRetentionRules, maxMatchBytes = 20, 1024
+
+// A RetentionRule keeps the series that a selector matches for less time than the tenant's others.
+type RetentionRule struct {
+	Match string  `json:"match"`
+	Hours float64 `json:"hours"`
+}
+
+// Retention is how long the rule's points are kept.
+func (r RetentionRule) Retention() time.Duration { return seconds(r.Hours * 60 * 60) }
+
+// Selector parses Match.
+func (r RetentionRule) Selector() ([]*labels.Matcher, error) {
+	matchers, err := parser.NewParser(parser.Options{EnableUnquotedUTF8Names: true}).ParseMetricSelector(r.Match)
+	if err != nil {
+		return nil, err
+	}
+	steps := 0
+	for _, m := range matchers {
+		if m.Type >= labels.MatchRegexp {
+			steps += regex.MatcherSize(m.Value, regex.Small)
+		}
+	}
+	switch {
+	case steps > regex.Small:
+		return nil, errors.New("its regular expressions are too large")
+	case !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }):
+		return nil, errors.New("it needs a matcher that an empty value does not satisfy")
+	}
+	return matchers, nil
+}
+
+// RetentionRules is the setting retention_rules.
+type RetentionRules []RetentionRule
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (all *RetentionRules) UnmarshalJSON(data []byte) error {
+	if err := decodeStrictly(data, (*[]RetentionRule)(all)); err != nil {
+		return fmt.Errorf(`give a list like [{"match": "debug_total", "hours": 24}]: %w`, err)
+	}
+	for i, r := range *all {
+		switch {
+		case i == maxRetentionRules:
+			return fmt.Errorf("give %d rules at most", maxRetentionRules)
+		case r.Match == "" || len(r.Match) > maxMatchBytes:
+			return fmt.Errorf("rule %d: match must be a selector of up to %d bytes", i+1, maxMatchBytes)
+		case r.Hours <= 0 || r.Hours > 24*MaxRetentionDays:
+			return fmt.Errorf("rule %d: hours must be above 0 and at most %d", i+1, 24*MaxRetentionDays)
+		}
+	}
+	return nil
+}
+
+func (all RetentionRules) checkPatterns() error {
+	for i, r := range all {
+		if _, err := r.Selector(); err != nil {
+			return fmt.Errorf("rule %d: match: %w", i+1, err)
+		}
+	}
+	return nil
+}

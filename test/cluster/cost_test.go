@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/insight"
+)
+
+func TestATeamFindsTheMetricsThatNothingUses(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	m, elsewhere := team{t, c.Nodes[0].URL, "a"}, team{t, c.Nodes[1].URL, "a"}
+	m.must("POST", "/api/v2/write", checkouts(0, 3)+"m queried=1,sought=1,matched=1,alerted=1,drawn=1,drawn_not=1")
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: A, expr: m_alerted > 1}]}`)
+	m.must("PUT", "/api/v1/dashboards/shop", `{"title": "Shop", "panels": [{"expr": "sum(\nm_drawn{host=\"$host\"})"}]}`)
+	elsewhere.instant(`m_queried + m_sought{host="none"} + {__name__=~"m_mat.*"}`)
+	team{t, m.url, "b"}.instant("checkout_total")
+	eventually(t, func(t *assert.CollectT) {
+		found := decode[insight.Metrics](t, m.call("GET", "/api/v1/status/metric_names_stats?le=0", ""))
+		require.Empty(t, found.Warnings)
+		require.Equal(t, []*insight.Metric{{Name: "checkout_total", Series: 3}, {Name: "m_drawn_not", Series: 1}}, found.Records)
+		out := shell{node: c.Nodes[2]}.run(t, "metrics --tenant a m_", 0)
+		require.Regexp(t, `m_alerted +1 +0 +n/g`, out)
+		require.Regexp(t, `m_drawn +1 +0 +shop`, out)
+	})
+}
+
+func TestRetentionRulesSpareWhatARuleHasYetToRead(t *testing.T) {
+	t.Parallel()
+	m := team{t, start(t, 1).Nodes[0].URL, "a"}
+	var lines strings.Builder
+	for hour := range 10 {
+		at := time.Now().Add(-time.Duration(hour)*time.Hour - 30*time.Minute)
+		fmt.Fprintf(&lines, "debug idle=1,read=1 %d\nkept value=1 %[1]d\n", at.UnixNano())
+	}
+	eventually(t, func(t *assert.CollectT) {
+		a := call("POST", m.url+"/api/v2/write", lines.String(), "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
+		require.Equal(t, http.StatusNoContent, a.status, a.body)
+	})
+	m.must("PUT", "/api/v1/settings", `{"lateness_seconds": 1}`)
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{record: seen, expr: "count_over_time(debug_read[5h])"}]}`)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, m.instant("seen"), `"5"]`) })
+	for _, rule := range []string{`{"match": "sum(x)", "hours": 1}`, `{"match": "{a=~'.*'}", "hours": 1}`, `{"match": "x"}`, `{"match": "x", "days": 1}`} {
+		a := m.settled("PUT", "/api/v1/settings", `{"retention_rules": [`+rule+`]}`)
+		require.Equal(t, http.StatusBadRequest, a.status)
+		require.Contains(t, a.body, "retention_rules: ")
+	}
+
+	m.must("PUT", "/api/v1/settings", `{"retention_rules": [{"match": "{__name__=~'debug_.*'}", "hours": 2}]}`)
+	eventually(t, func(t *assert.CollectT) {
+		for metric, points := range map[string]int{"debug_idle": 5, "debug_read": 5, "kept_value": 10} {
+			require.Contains(t, m.instant("count_over_time("+metric+"[1d])"), fmt.Sprintf(`"%d"]`, points), metric)
+		}
+	})
+	m.must("PUT", "/api/v1/settings", `{"retention_rules": [{"match": "debug_idle", "hours": 2}]}`)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, m.instant("count_over_time(debug_idle[1d])"), `"2"]`) })
+	require.Contains(t, m.instant("min_over_time(seen[1h])"), `"5"]`)
+	for expr, warns := range map[string]bool{"debug_idle[1d]": true, "debug_idle[1h]": false, "kept_value[1d]": false} {
+		require.Equal(t, warns, strings.Contains(m.instant(expr), "expired: the tenant's retention_rules"), expr)
+	}
+	// Nothing is left to make the same deletion due again.
+	old := fmt.Sprint(time.Now().Add(-150 * time.Minute).Unix())
+	require.Contains(t, m.must("GET", "/api/v1/series?match[]=debug_idle&end="+old, "").body, `"data":[]`)
+}
