@@ -106,6 +106,7 @@
 - [The promise check with real senders](promise-check-with-real-senders.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [How does a team find what costs it?](query-insight-and-cost.md)
 - [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
