@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/codec/simd"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -30,7 +31,7 @@ type reducer interface {
 func reducerFor(op string) reducer {
 	switch op {
 	case "sum", "avg":
-		return sumReducer{mean: op == "avg"}
+		return sumReducer{mean: op == "avg", level: simd.Best()}
 	case "count", "group":
 		return countReducer{one: op == "group"}
 	case "max":
@@ -144,13 +145,16 @@ func addCounts(state, other []float64, steps int) {
 }
 
 // sumReducer keeps a count, and then the terms of the exact sum.
-type sumReducer struct{ mean bool }
+type sumReducer struct {
+	mean  bool
+	level simd.Level
+}
 
 func (sumReducer) initialValues() []float64 { return []float64{0, 0, 0} }
 
-func (sumReducer) add(state, row []float64) ([]float64, error) {
+func (s sumReducer) add(state, row []float64) ([]float64, error) {
 	steps := len(row)
-	for i := addToTwoTerms(state, row, 0); i < steps; i = addToTwoTerms(state, row, i+1) {
+	for i := s.addToTwoTerms(state, row, 0); i < steps; i = s.addToTwoTerms(state, row, i+1) {
 		if isHuge(row[i]) {
 			return state, ErrNeedsEngine
 		}
@@ -162,12 +166,12 @@ func (sumReducer) add(state, row []float64) ([]float64, error) {
 
 // addToTwoTerms adds the row's values from step i on. It returns the first step
 // at which a value is out of the ordinary or the sum needs a third term.
-func addToTwoTerms(state, row []float64, i int) int {
+func (s sumReducer) addToTwoTerms(state, row []float64, i int) int {
 	steps := len(row)
 	counts := state[:steps]
 	firsts := state[steps:][:steps]
 	seconds := state[2*steps:][:steps]
-	for i = addVectors(counts, firsts, seconds, row, i); uint(i) < uint(steps); i++ {
+	for i = addVectors(s.level, counts, firsts, seconds, row, i); uint(i) < uint(steps); i++ {
 		v := row[i]
 		if !(math.Abs(v) < huge) {
 			if Present(v) {

@@ -2,27 +2,114 @@ package kernel
 
 import (
 	"math"
+	"slices"
+	"sort"
 )
 
-// extrapolate is rate, increase and delta: the rise between a window's first and
-// last points, stretched towards the window's ends.
+// extrapolate is rate, increase and delta: the rise between a window's first and last points, stretched by a factor
+// towards the window's ends. All steps are first done together as if no counter had been reset, which takes no branch.
+// The few windows that have a reset are then done again, one by one.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
 	resets := s.findResets()
 	if len(resets) > maxEffort/len(row) {
-		s.findBounds()
 		if err := s.spend(1); err != nil {
 			return err
 		}
 	}
-	every := s.stepsPerScrape()
-	regular := regularWindows{
-		t: s.t, v: s.v, row: row, every: every, step: s.grid.Step * int64(every), width: s.window.Range,
-		per: s.per, high: thousandthHigh, low: thousandthLow,
+	again := s.withResets(resets)
+	if len(row) <= fewSteps || len(s.t) == 0 {
+		Fill(row, Absent())
+		again = append(again[:0], steps{0, len(row)})
+	} else {
+		s.findFactors()
+		s.stretchRises(row)
 	}
-	for first := range every {
-		s.extrapolateEvery(&regular, first, resets)
+	s.again = again
+	for _, some := range again {
+		for i := some.from; i < some.to; i++ {
+			if b := s.bounds[i]; b.hi-b.lo >= 2 {
+				resets = after(resets, b.lo)
+				row[i] = s.extrapolateOne(int(b.lo), int(b.hi), s.rawPoints(int(b.lo), int(b.hi))-1, s.endOf(i), resets)
+			}
+		}
 	}
 	return nil
+}
+
+func (s *WindowEvaluator) endOf(step int) int64 { return s.grid.At(step) - s.window.Offset }
+
+// steps are those from one up to another.
+type steps struct{ from, to int }
+
+// withResets lists, in order and once each, the steps whose windows have some of the resets. If the points are
+// downsampled it lists all, since the bounds do not show how many points a window stands for.
+func (s *WindowEvaluator) withResets(resets []int32) []steps {
+	all, found := s.bounds, s.again[:0]
+	if len(s.skipped) > 0 || len(resets) > len(all) {
+		return append(found, steps{0, len(all)})
+	}
+	to := 0
+	for _, reset := range resets[:len(resets)-1] {
+		from := max(to, sort.Search(len(all), func(i int) bool { return all[i].hi > reset }))
+		to = max(from, sort.Search(len(all), func(i int) bool { return all[i].lo >= reset }))
+		found = append(found, steps{from, to})
+	}
+	return found
+}
+
+// after drops the resets that are not after a point.
+func after(resets []int32, point int32) []int32 {
+	for resets[0] <= point {
+		resets = resets[1:]
+	}
+	return resets
+}
+
+// A stretching is what the factors of all steps are worked out from, and the factors. The assembly reads its fields.
+type stretching struct {
+	times  ends[int64]
+	values ends[float64]
+	// factors is Absent where a window has fewer than two points.
+	factors []float64
+	// end is that of the first window.
+	end, step, width int64
+	// per is the seconds by which a rate is divided, and otherwise 1.
+	per float64
+	// zero is the value below which a series is not carried back. No first value of a gauge reaches its infinite one.
+	zero float64
+	// high and low are shortSeconds' factors.
+	high, low float64
+}
+
+// findFactors finds the factor of each window, as it is if that has no reset. There must be a point.
+func (s *WindowEvaluator) findFactors() {
+	x := &s.stretching
+	x.end, x.step, x.width = s.endOf(0), s.grid.Step, s.window.Range
+	x.times.pick(s.level, s.t, s.bounds)
+	x.values.pick(s.level, s.v, s.bounds)
+	x.factors = slices.Grow(x.factors[:0], len(s.bounds))[:len(s.bounds)]
+	i := 0
+	if x.width <= maxShortMillis {
+		i = factorVectors(s.level, x, s.bounds)
+	}
+	for ; i < len(s.bounds); i++ {
+		x.factors[i] = Absent()
+		if b := s.bounds[i]; b.hi-b.lo >= 2 {
+			x.factors[i] = s.factor(int(b.lo), int(b.hi), int(b.hi-b.lo-1), s.endOf(i), s.v[b.hi-1]-s.v[b.lo])
+		}
+	}
+}
+
+// stretchRises fills a row from the factors, and from the values that have been picked.
+func (s *WindowEvaluator) stretchRises(row []float64) {
+	x := &s.stretching
+	firsts, lasts, factors := x.values.firsts[:len(row)], x.values.lasts[:len(row)], x.factors[:len(row)]
+	for i := stretchVectors(s.level, x, row); i < len(row); i++ {
+		row[i] = factors[i]
+		if Present(factors[i]) {
+			row[i] = (lasts[i] - firsts[i]) * factors[i]
+		}
+	}
 }
 
 // findResets returns the indexes at which a counter fell, and then one beyond any point. That is done once for
@@ -30,7 +117,7 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 func (s *WindowEvaluator) findResets() []int32 {
 	v := s.v
 	resets := s.indexes[:0]
-	for i := max(1, s.rising); s.isCounter && i < len(v); i++ {
+	for i := max(1, s.rising); s.isCounter && i < len(v); i += max(1, s.level.Rising(v[i:])) {
 		if v[i] < v[i-1] {
 			resets = append(resets, int32(i))
 		}
@@ -40,64 +127,29 @@ func (s *WindowEvaluator) findResets() []int32 {
 	return resets
 }
 
-// stepsPerScrape guesses how many steps lie between two points. If a series is scraped every second step, the windows
-// of the even steps each move on by one point, and so do those of the odd. A wrong guess costs only time.
-func (s *WindowEvaluator) stepsPerScrape() int {
-	const most = 4
-	middle := len(s.t) / 2
-	if middle == 0 || s.grid.Count < 2*most {
-		return 1
-	}
-	if n := (s.t[middle] - s.t[middle-1] + s.grid.Step/2) / s.grid.Step; n > 1 && n <= most {
-		return int(n)
-	}
-	return 1
-}
-
-// extrapolateEvery fills step i, and from there on every so many steps. It leaves to w the windows that are regular.
-func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []int32) {
-	t, v, row, width := w.t, w.v, w.row, w.width
-	mayBeRegular := len(s.skipped) == 0 && width <= maxShortMillis
-	for lo, hi := 0, 0; i < len(row); i += w.every {
-		end := s.grid.At(i) - s.window.Offset
-		was := hi
-		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
-		if hi-lo < 2 {
-			row[i] = Absent()
-			continue
-		}
-		for int(resets[0]) <= lo {
-			resets = resets[1:]
-		}
-		first := v[lo]
-		rise := v[hi-1] - first
-		// A regular window has a point beyond each end, and ends before the next reset.
-		if limit := min(int(resets[0]), len(t)-1); mayBeRegular && first >= 2*rise && lo > 0 && hi <= limit && hi > was {
-			w.moveTo(i, end, lo, hi-1, hi-was, limit)
-			if more := w.extrapolate() - 1; more >= 0 {
-				i += more * w.every
-				lo += more * w.stride
-				hi += more * w.stride
-				continue
-			}
-		}
-		row[i] = s.extrapolateOne(lo, hi, s.rawPoints(lo, hi)-1, end, resets)
-	}
-}
-
 // extrapolateOne is the value of the points from lo to before hi, in the window with some end. No reset is until lo.
 func (s *WindowEvaluator) extrapolateOne(lo, hi, gaps int, end int64, resets []int32) float64 {
-	t, v := s.t, s.v
-	first, rise := v[lo], v[hi-1]-v[lo]
+	rise := addLost(s.v[hi-1]-s.v[lo], s.v, hi, resets)
+	return rise * s.factor(lo, hi, gaps, end, rise)
+}
+
+// addLost adds to a rise what each of the resets before hi has taken away.
+func addLost(rise float64, v []float64, hi int, resets []int32) float64 {
 	for r := 0; int(resets[r]) < hi; r++ {
 		rise += v[resets[r]-1]
 	}
+	return rise
+}
+
+// factor is what the rise of those points is multiplied by.
+func (s *WindowEvaluator) factor(lo, hi, gaps int, end int64, rise float64) float64 {
+	t, first := s.t, s.v[lo]
 	toZero := math.Inf(1)
-	if s.isCounter && first >= 0 && first < 2*rise {
+	if first >= s.stretching.zero && first < 2*rise {
 		toZero = first / rise
 	}
 	before := t[lo] - (end - s.window.Range)
-	return rise * (extrapolationFactor(before, t[hi-1]-t[lo], end-t[hi-1], gaps, toZero) / s.per)
+	return extrapolationFactor(before, t[hi-1]-t[lo], end-t[hi-1], gaps, toZero) / s.stretching.per
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
@@ -105,9 +157,10 @@ func (s *WindowEvaluator) extrapolateOne(lo, hi, gaps int, end int64, resets []i
 // stop inside is carried half a gap. A counter is not carried back below zero,
 // which it would reach after toZero times the points' span.
 func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
-	before := seconds(beforeMillis)
-	span := seconds(spanMillis)
-	after := seconds(afterMillis)
+	before, span, after := shortSeconds(beforeMillis), shortSeconds(spanMillis), shortSeconds(afterMillis)
+	if uint64(beforeMillis|spanMillis|afterMillis) > maxShortMillis {
+		before, span, after = seconds(beforeMillis), seconds(spanMillis), seconds(afterMillis)
+	}
 	gap := span / float64(gaps)
 	if before >= gap*1.1 {
 		before = gap / 2
@@ -119,56 +172,6 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 		after = gap / 2
 	}
 	return (span + before + after) / span
-}
-
-// regularWindows fills a row's steps for as long as their windows are of the usual kind. Each is stride points on from the
-// one before, is far from zero, and has points near both ends, so none of the cases in extrapolationFactor applies.
-type regularWindows struct {
-	t      []int64
-	v, row []float64
-	// The windows are those of every so many steps of the row, and so they are step apart.
-	every       int
-	step, width int64
-	// per is the seconds by which a rate is divided, and otherwise 1.
-	per float64
-	// high and low are shortSeconds' factors, for the assembler.
-	high, low float64
-
-	// The first window is that of step i. It has the points from lo to last, and there are count windows at most.
-	i, lo, last, stride, count int
-	// A point is near an end if it is less than near away.
-	end, near int64
-}
-
-// moveTo sets the first window. None may reach the point at limit.
-func (w *regularWindows) moveTo(i int, end int64, lo, last, stride, limit int) {
-	w.i, w.end, w.lo, w.last, w.stride = i, end, lo, last, stride
-	w.count = 1 + int(min(uint32(limit-last-1)/uint32(stride), uint32(len(w.row)-i-1)/uint32(w.every)))
-	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
-	// the tenth that extrapolationFactor allows. The span is then at least the width less two such distances.
-	w.near = int64(float64(w.width) * 17 / float64(16*(last-lo)+34))
-}
-
-// extrapolate counts the steps that it has filled. The arithmetic must stay as it is in extrapolationFactor:
-// dividing the width by the span gives the same number on paper, but not always the same last bit.
-func (w *regularWindows) extrapolate() (n int) {
-	if w.stride == 1 {
-		n = w.extrapolateVectors()
-	}
-	t, v := w.t, w.v
-	for ; n < w.count; n++ {
-		lo, last := w.lo+n*w.stride, w.last+n*w.stride
-		end := w.end + int64(n)*w.step
-		start := end - w.width
-		before, after := t[lo]-start, end-t[last]
-		rise := v[last] - v[lo]
-		if before <= 0 || after < 0 || max(before, after) >= w.near || t[lo-1] > start || t[last+1] <= end || !(v[lo] >= 2*rise) {
-			break
-		}
-		span := shortSeconds(t[last] - t[lo])
-		w.row[w.i+n*w.every] = rise * ((span + shortSeconds(before) + shortSeconds(after)) / span / w.per)
-	}
-	return n
 }
 
 // maxShortMillis is about 50 days.

@@ -2,6 +2,18 @@
 
 package kernel
 
-func (*regularWindows) extrapolateVectors() int { return 0 }
+import (
+	"unsafe"
 
-func addVectors(_, _, _, _ []float64, i int) int { return i }
+	"github.com/harborlight/tidemark/internal/codec/simd"
+)
+
+func pickVectors(_ simd.Level, _, _, _ unsafe.Pointer, _ int, _ []bounds) int { return 0 }
+
+func factorVectors(simd.Level, *stretching, []bounds) int { return 0 }
+
+func stretchVectors(simd.Level, *stretching, []float64) int { return 0 }
+
+func addVectors(_ simd.Level, _, _, _, _ []float64, i int) int { return i }
+
+func momentVectors(simd.Level, *moments, []int64, []float64, int64) bool { return false }

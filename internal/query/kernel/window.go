@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/codec/simd"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
@@ -67,7 +67,12 @@ func (w Window) Valid() bool {
 	if w.LooksBack() {
 		return true
 	}
-	return w.loop() != nil && len(w.Args) == len(parser.Functions[w.Func].ArgTypes)-1
+	if w.loop() == nil {
+		return false
+	}
+	f := parser.Functions[w.Func]
+	omitted := len(f.ArgTypes) - 1 - len(w.Args)
+	return omitted >= 0 && omitted <= f.Variadic
 }
 
 func (w Window) loop() func(*WindowEvaluator, []float64) error {
@@ -88,7 +93,11 @@ func (w Window) loop() func(*WindowEvaluator, []float64) error {
 		return (*WindowEvaluator).quantile
 	case "changes", "resets":
 		return (*WindowEvaluator).changes
-	case "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear", "stddev_over_time", "stdvar_over_time":
+	case "first_over_time", "ts_of_first_over_time", "ts_of_last_over_time":
+		return (*WindowEvaluator).edge
+	case "deriv", "predict_linear":
+		return (*WindowEvaluator).regress
+	case "idelta", "integral", "mad_over_time", "stddev_over_time", "stdvar_over_time", "ts_of_max_over_time", "ts_of_min_over_time":
 		return (*WindowEvaluator).callPrometheus
 	}
 	return nil
@@ -99,16 +108,23 @@ type WindowEvaluator struct {
 	window Window
 	grid   Grid
 	loop   func(*WindowEvaluator, []float64) error
-	// These are for a window that extrapolates. per is the seconds by which a rate is divided, and otherwise 1.
-	isCounter bool
-	per       float64
+	level  simd.Level
+	// These are for a window that extrapolates.
+	isCounter  bool
+	stretching stretching
+	again      []steps
 
 	t       []int64
 	v       []float64
 	skipped []int64 // empty, unless the points are downsampled
-	rising  int
-	bounds  []bounds // for each step, unless the window extrapolates
-	effort  int
+	// rising counts the first values that never fall. For most counters that is all, and spares the search for resets.
+	rising int
+	effort int
+
+	// bounds has those of each step. They were found for boundedTimes, unless boundedGrid is zero.
+	bounds       []bounds
+	boundedTimes []int64
+	boundedGrid  Grid
 
 	instants   chunk.Points
 	indexes    []int32
@@ -117,14 +133,15 @@ type WindowEvaluator struct {
 	prometheus *prometheusCall
 }
 
-// bounds are the points of one step's window, as a slice's are.
-type bounds struct{ lo, hi int32 }
-
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
 func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
-	s := &WindowEvaluator{window: w, grid: g, loop: w.loop(), isCounter: w.Func != "delta", per: 1}
+	s := &WindowEvaluator{window: w, grid: g, loop: w.loop(), level: simd.Best(), isCounter: w.Func != "delta"}
+	s.stretching = stretching{per: 1, high: thousandthHigh, low: thousandthLow}
 	if w.Func == "rate" {
-		s.per = (time.Duration(w.Range) * time.Millisecond).Seconds()
+		s.stretching.per = (time.Duration(w.Range) * time.Millisecond).Seconds()
+	}
+	if !s.isCounter {
+		s.stretching.zero = math.Inf(1)
 	}
 	return s
 }
@@ -138,23 +155,23 @@ func (s *WindowEvaluator) Evaluate(t []int64, v []float64, row []float64) (effor
 // EvaluateDownsampled is Evaluate for a series of which skipped[i] points before the ith are left out.
 func (s *WindowEvaluator) EvaluateDownsampled(t []int64, v []float64, skipped []int64, row []float64) (effort int, err error) {
 	if s.window.LooksBack() {
-		s.latest(t, v, row)
+		s.t, s.v = t, v
+		s.findBounds()
+		s.latest(row)
 		return len(row), nil
 	}
-	s.rising = rising(v)
+	s.rising = s.level.Rising(v)
 	s.skipped = skipped[:0]
 	for i, n := range skipped {
 		if Present(v[i]) {
 			s.skipped = append(s.skipped, n)
 		}
 	}
-	t, v = withoutMarkers(t, v, s.rising)
+	t, v = withoutMarkers(t, v, s.rising+s.level.Numbers(v[s.rising:]))
 	s.t = t
 	s.v = v
 	s.effort = len(row)
-	if !s.window.extrapolates() {
-		s.findBounds()
-	}
+	s.findBounds()
 	err = s.loop(s, row)
 	return s.effort, err
 }
@@ -201,19 +218,6 @@ func (s *WindowEvaluator) rawPoints(lo, hi int) int {
 	return hi - lo + int(s.skipped[hi-1]-s.skipped[lo])
 }
 
-// rising counts the first values that never fall. For most counters that is all of
-// them, and spares the searches for resets and for staleness markers.
-func rising(v []float64) int {
-	before := math.Inf(-1)
-	for i, next := range v {
-		if !(next >= before) {
-			return i
-		}
-		before = next
-	}
-	return len(v)
-}
-
 // withoutMarkers drops staleness markers, which no range function sees. There is none before n.
 func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 	for n < len(v) && Present(v[n]) {
@@ -226,31 +230,6 @@ func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 		}
 	}
 	return t[:n], v[:n]
-}
-
-// findBounds finds the points of every window.
-func (s *WindowEvaluator) findBounds() {
-	t := s.t
-	lo := 0
-	hi := 0
-	end := s.grid.Start - s.window.Offset
-	s.bounds = slices.Grow(s.bounds[:0], s.grid.Count)[:s.grid.Count]
-	all := s.bounds
-	width := s.window.Range
-	step := s.grid.Step
-	for i := range all {
-		hi, lo = indexAfter(t, hi, end), indexAfter(t, lo, end-width)
-		all[i] = bounds{int32(lo), int32(hi)}
-		end += step
-	}
-}
-
-// indexAfter moves i on to the first point after a time.
-func indexAfter(t []int64, i int, at int64) int {
-	for uint(i) < uint(len(t)) && t[i] <= at {
-		i++
-	}
-	return i
 }
 
 // spend accounts for a loop that goes through every window in full.
@@ -267,33 +246,40 @@ func (s *WindowEvaluator) spend(effortPerPoint float64) error {
 }
 
 // latest is a plain selector, or the time of its point. Where the newest point is a staleness marker, it gives Absent.
-// Unlike the other windows it needs no search for where a window starts.
-func (s *WindowEvaluator) latest(t []int64, v []float64, row []float64) {
-	wantTime := s.window.Func == Timestamp
-	end := s.grid.Start - s.window.Offset
-	width := s.window.Range
-	step := s.grid.Step
-	v = v[:len(t)]
-	hi := 0
-	for i := range row {
-		hi = indexAfter(t, hi, end)
-		value := Absent()
-		if newest := hi - 1; uint(newest) < uint(len(t)) && t[newest] > end-width {
-			value = v[newest]
-			if wantTime && Present(value) {
-				value = seconds(t[newest])
-			}
+func (s *WindowEvaluator) latest(row []float64) {
+	_ = s.last(row) // It never fails.
+	for i := 0; s.window.Func == Timestamp && i < len(row); i++ {
+		if Present(row[i]) {
+			row[i] = seconds(s.t[s.bounds[i].hi-1])
 		}
-		row[i] = value
-		end += step
 	}
 }
 
 func (s *WindowEvaluator) last(row []float64) error {
+	v, row := s.v, row[:len(s.bounds)]
 	for i, b := range s.bounds {
-		row[i] = Absent()
+		value := Absent()
 		if b.lo < b.hi {
-			row[i] = s.v[b.hi-1]
+			value = v[b.hi-1]
+		}
+		row[i] = value
+	}
+	return nil
+}
+
+// edge is first_over_time, and the times of a window's first and last points.
+func (s *WindowEvaluator) edge(row []float64) error {
+	isValue, isLast := s.window.Func == "first_over_time", s.window.Func == "ts_of_last_over_time"
+	for i, b := range s.bounds {
+		switch {
+		case b.lo == b.hi:
+			row[i] = Absent()
+		case isValue:
+			row[i] = s.v[b.lo]
+		case isLast:
+			row[i] = seconds(s.t[b.hi-1])
+		default:
+			row[i] = seconds(s.t[b.lo])
 		}
 	}
 	return nil
@@ -423,7 +409,7 @@ func compensatedSum(values []float64) (total, lost float64) {
 // accumulate makes running sums in twice a float's precision, if there are many windows and the values
 // are so alike in size that the sums are exact. If whole is set, no sum of the values needs rounding at all.
 func (s *WindowEvaluator) accumulate() (exact, whole bool, err error) {
-	const maxSpread, maxPoints, fewSteps = 1 << 20, 1 << 15, 4
+	const maxSpread, maxPoints = 1 << 20, 1 << 15
 	least := math.MaxFloat64
 	most := 0.0
 	finite := true
@@ -487,63 +473,6 @@ func (s *WindowEvaluator) extreme(row []float64) error {
 			row[i] = math.NaN()
 		default:
 			row[i] = Absent()
-		}
-	}
-	return nil
-}
-
-// prometheusCall is what it takes to call one of Prometheus's functions.
-type prometheusCall struct {
-	call    promql.FunctionCall
-	scalars []promql.Vector
-	args    parser.Expressions
-	points  []promql.FPoint
-	matrix  promql.Matrix
-	helper  promql.EvalNodeHelper
-}
-
-func newPrometheusCall(w Window) *prometheusCall {
-	b := &prometheusCall{call: promql.FunctionCalls[w.Func], matrix: make(promql.Matrix, 1)}
-	for _, kind := range parser.Functions[w.Func].ArgTypes {
-		if kind == parser.ValueTypeMatrix {
-			selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
-			b.args = append(b.args, &parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(w.Range) * time.Millisecond})
-		} else {
-			arg := w.Args[len(b.scalars)]
-			b.args = append(b.args, &parser.NumberLiteral{Val: arg})
-			b.scalars = append(b.scalars, promql.Vector{{F: arg}})
-		}
-	}
-	return b
-}
-
-// callPrometheus has Prometheus's own function work out each step. The rarer functions
-// thus gain from running where the data is, without being written twice.
-func (s *WindowEvaluator) callPrometheus(row []float64) error {
-	if err := s.spend(2); err != nil {
-		return err
-	}
-	if s.prometheus == nil {
-		s.prometheus = newPrometheusCall(s.window)
-	}
-	f := s.prometheus
-	f.points = f.points[:0]
-	for i, t := range s.t {
-		f.points = append(f.points, promql.FPoint{T: t, F: s.v[i]})
-	}
-	for i, b := range s.bounds {
-		row[i] = Absent()
-		if b.lo == b.hi {
-			continue
-		}
-		f.matrix[0].Floats, f.helper.Ts = f.points[b.lo:b.hi], s.grid.At(i)
-		out, annotations := f.call(f.scalars, f.matrix, f.args, &f.helper)
-		if len(annotations) > 0 {
-			return ErrNeedsEngine
-		}
-		f.helper.Out = out[:0]
-		if len(out) > 0 {
-			row[i] = out[0].F
 		}
 	}
 	return nil

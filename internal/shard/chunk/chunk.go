@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/codec/decimal"
+	"github.com/harborlight/tidemark/internal/codec/simd"
 )
 
 const (
@@ -209,19 +210,12 @@ func readFloats(r *cursor, k kind, vs []float64, ints []int64) {
 	}
 	readColumn(r, ints, r.varint())
 	vs = vs[:len(ints)]
-	switch unit := scale.Unit(); {
-	case k == floatBits:
+	if k == floatBits {
 		for i, m := range ints {
 			vs[i] = math.Float64frombits(uint64(m))
 		}
-	case scale == 0:
-		for i, m := range ints {
-			vs[i] = float64(m)
-		}
-	default:
-		for i, m := range ints {
-			vs[i] = float64(m) / unit
-		}
+	} else {
+		simd.Best().Divide(vs, ints, scale.Unit())
 	}
 	if k == correctedDecimals {
 		readColumn(r, ints, r.varint())

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec/simd"
 )
 
 // A column is a run of integers whose first is stored elsewhere. The others are
@@ -231,7 +233,7 @@ func readColumn(r *cursor, xs []int64, first int64) {
 		return
 	}
 	// Whatever follows the column lets more of it be loaded in whole words.
-	unpack(xs, r.data[start:], uint(width))
+	simd.Best().Unpack(xs, r.data[start:], uint(width))
 	var at uint64
 	for range flags >> 3 {
 		at += r.uvarint()
@@ -244,56 +246,15 @@ func readColumn(r *cursor, xs []int64, first int64) {
 	predict(xs, how, first, base*factor, slope*factor, factor)
 }
 
-func unpack(xs []int64, packed []byte, width uint) {
-	if width == 0 {
-		clear(xs)
-		return
-	}
-	mask := ^uint64(0) >> (64 - width)
-	var i int
-	var bit uint
-	if width <= maxShiftedWidth/4 {
-		for ; i+4 <= len(xs) && int(bit/8)+8 <= len(packed); i, bit = i+4, bit+4*width {
-			word := binary.LittleEndian.Uint64(packed[bit/8:]) >> (bit % 8)
-			four := xs[i : i+4 : i+4]
-			four[0] = int64(word & mask)
-			word = word >> (width & 63)
-			four[1] = int64(word & mask)
-			word = word >> (width & 63)
-			four[2] = int64(word & mask)
-			word = word >> (width & 63)
-			four[3] = int64(word & mask)
-		}
-	}
-	for ; i < len(xs) && int(bit/8)+8 <= len(packed); i, bit = i+1, bit+width {
-		xs[i] = int64(binary.LittleEndian.Uint64(packed[bit/8:]) >> (bit % 8) & mask)
-	}
-	var last [8]byte
-	copy(last[:], packed[bit/8:])
-	for word := binary.LittleEndian.Uint64(last[:]) >> (bit % 8); i < len(xs); i, word = i+1, word>>width {
-		xs[i] = int64(word & mask)
-	}
-}
-
 // predict turns unpacked residuals into the integers that follow x.
 func predict(xs []int64, how predictor, x, base, slope, factor int64) {
-	switch how {
+	switch vectors := simd.Best(); how {
 	case fromPrevious:
-		for i, u := range xs {
-			x += base + u*factor
-			xs[i] = x
-		}
+		vectors.Accumulate(xs, x, base, factor)
 	case fromLine:
-		x += base
-		for i, u := range xs {
-			x += slope
-			xs[i] = x + u*factor
-		}
+		vectors.AddLine(xs, x+base, slope, factor)
 	case fromTrend:
-		for i, u := range xs {
-			slope += base + u*factor
-			x += slope
-			xs[i] = x
-		}
+		vectors.Accumulate(xs, slope, base, factor)
+		vectors.Accumulate(xs, x, 0, 1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/harborlight/tidemark/internal/codec/simd"
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
@@ -129,10 +130,7 @@ func (p *Points) Normalize() {
 
 // NormalizeUnlessStopped is Normalize, but it calls ctx.Err every few microseconds while it sorts. After an error the order is undefined.
 func (p *Points) NormalizeUnlessStopped(ctx context.Context) error {
-	sorted := 1
-	for sorted < len(p.T) && p.T[sorted-1] < p.T[sorted] {
-		sorted++
-	}
+	sorted := simd.Best().Ascending(p.T)
 	if sorted >= len(p.T) {
 		return nil
 	}

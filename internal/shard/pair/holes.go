@@ -4,32 +4,22 @@ import (
 	"context"
 	"math"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
-// prepare does once what all windows share. It finds the measured points of each half, and then its holes, so that
-// a window need look only at those and at its two edges.
-func (p *Pair) prepare(ctx context.Context) error {
+// prepare does once what all windows share.
+func (p *Pair) prepare() {
 	w := &p.windows
 	w.all.Reset()
 	p.findMeasured()
-	shortest, longest := int64(unknown), int64(0)
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi, h.holes, h.falls = 0, 0, h.holes[:0], h.falls[:0]
-		times := h.measured.T
-		for i := 1; i < len(times); i++ {
-			shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
-		}
 	}
-	w.shortest, w.longest = shortest, longest
 	w.steadyFrom, w.steadyUntil = p.steadySpan()
-	if longest > shortest*3/2 {
-		if err := p.findHoles(ctx); err != nil {
-			return err
-		}
-	}
+	w.knowsHoles = w.longest <= w.shortest*3/2
 	p.prepared = true
-	return nil
 }
 
 // steadySpan is the time in which all halves were running and on time, if none has missed a scrape. Otherwise it is empty.
@@ -51,7 +41,9 @@ func (p *Pair) steadySpan() (from, until int64) {
 
 // findMeasured leaves out the stale markers, and the failures that another half excuses.
 func (p *Pair) findMeasured() {
-	if p.isAllLive() {
+	w := &p.windows
+	if s := p.survey(); s.isAllLive {
+		w.gaps = s.gaps
 		for i := range p.halves {
 			p.halves[i].measured = &p.halves[i].stored
 		}
@@ -63,6 +55,10 @@ func (p *Pair) findMeasured() {
 		h.measured = &h.filtered
 	}
 	p.eachMeasured(func(h *half, at place) { copyPoint(&h.filtered, &h.stored, int(at.at)) })
+	w.gaps = noGaps()
+	for i := range p.halves {
+		w.gaps.include(p.halves[i].filtered.T)
+	}
 }
 
 // eachMeasured visits the points that windows may have, in order of time.
@@ -79,7 +75,11 @@ func (p *Pair) eachMeasured(visit func(*half, place)) {
 // allInWindow returns each time that any half has measured in the current window.
 func (p *Pair) allInWindow() Stretch {
 	w := &p.windows
-	if w.all.Len() == 0 {
+	switch {
+	case w.all.Len() > 0:
+	case len(p.halves) == 2 && p.survey().isAllLive:
+		unite(&w.all, &p.halves[0].stored, &p.halves[1].stored)
+	default:
 		p.eachMeasured(func(h *half, at place) {
 			if !endsAt(&w.all, at.t) {
 				copyPoint(&w.all, &h.stored, int(at.at))
@@ -89,8 +89,22 @@ func (p *Pair) allInWindow() Stretch {
 	return Stretch{Points: &w.all, Lo: countBefore(w.all.T, w.minT), Hi: countUntil(w.all.T, w.maxT)}
 }
 
-// findHoles judges each gap by all the points around it. A window sees fewer, and so no shorter an interval. So it
-// finds no hole that is not listed.
+// unite fills the empty into with the floats of two halves. Where both have a time, it takes the first one's value.
+func unite(into, a, b *chunk.Points) {
+	most := a.Len() + b.Len()
+	times, values := slices.Grow(into.T, most)[:most], slices.Grow(into.V, most)[:most]
+	n, i, j := 0, 0, 0
+	for ; i < len(a.T) && j < len(b.T); n++ {
+		s, t := a.T[i], b.T[j]
+		times[n], values[n] = min(s, t), [2]float64{b.V[j], a.V[i]}[oneIf(s <= t)]
+		i, j = i+oneIf(s <= t), j+oneIf(t <= s)
+	}
+	into.T = append(append(times[:n], a.T[i:]...), b.T[j:]...)
+	into.V = append(append(values[:n], a.V[i:]...), b.V[j:]...)
+}
+
+// findHoles lists each half's holes, so that a window need look only at those and at its two edges. It judges each gap
+// by all the points around it. A window sees fewer, and so no shorter an interval. So it finds no hole that is not listed.
 func (p *Pair) findHoles(ctx context.Context) error {
 	w := &p.windows
 	p.moveTo(-unknown, unknown)
@@ -113,5 +127,6 @@ func (p *Pair) findHoles(ctx context.Context) error {
 			}
 		}
 	}
+	w.knowsHoles = true
 	return nil
 }

@@ -73,8 +73,8 @@ func putFirst(newest []place, at place) []place {
 func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	into.Reset()
 	defer into.Clip(minT, maxT)
-	if len(p.halves) == 2 && p.isAllLive() {
-		p.instantsOfTwo(into)
+	if len(p.halves) == 2 && p.survey().isAllLive {
+		p.instantsOfTwo(minT, into)
 		return
 	}
 	// An excused stale marker ends the series at endAt, if the half that excused it is not heard from again.
@@ -173,35 +173,23 @@ func (p *Pair) isSameScrape(at, earlier place) bool {
 }
 
 // instantsOfTwo is Instants for two halves that have only live points. That is the usual case, and takes no sweep.
-func (p *Pair) instantsOfTwo(into *chunk.Points) {
+func (p *Pair) instantsOfTwo(minT int64, into *chunk.Points) {
 	preferred, other := &p.halves[0].stored, &p.halves[1].stored
-	added, next := 0, 0
-	for i, t := range other.T {
+	added := countBefore(preferred.T, minT)
+	for i, next := countBefore(other.T, minT), added; i < other.Len(); i++ {
+		t := other.T[i]
 		next = seek(preferred.T, next, t+1)
-		if next > 0 && p.isSameScrape(place{t, 1, int32(i)}, place{preferred.T[next-1], 0, int32(next - 1)}) {
-			continue
-		}
-		into.Add(preferred, added, next)
-		if added = next; !endsAt(into, t) {
-			copyPoint(into, other, i)
-		}
-	}
-	into.Add(preferred, added, preferred.Len())
-}
-
-// isAllLive is a quick test that is true only if all stored points are floats with the outcome live.
-func (p *Pair) isAllLive() bool {
-	for _, stored := range p.Halves {
-		for _, v := range stored.V {
-			if math.IsNaN(v) || (v == 0 && p.isUp) {
-				return false
+		if next > 0 {
+			newest := place{preferred.T[next-1], 0, int32(next - 1)}
+			if newest.t == t || p.isSameScrape(place{t, 1, int32(i)}, newest) {
+				continue
 			}
 		}
-		if len(stored.H) > 0 {
-			return false
-		}
+		into.Add(preferred, added, next)
+		copyPoint(into, other, i)
+		added = next
 	}
-	return true
+	into.Add(preferred, added, preferred.Len())
 }
 
 // lessJitter is the least time between two scrapes of some interval.

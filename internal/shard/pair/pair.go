@@ -51,8 +51,9 @@ type Pair struct {
 	isUp   bool
 	halves []half
 
-	// These are worked out when they are first needed. A healthy pair's windows need only prepared.
+	// These are worked out when they are first needed. A healthy pair's windows need only surveyed and prepared.
 	order, spare []place
+	surveyed     survey
 	stamps       stamps
 	prepared     bool
 	windows      windows
@@ -85,7 +86,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.isUp = string(l.Get(model.MetricName)) == UpMetric
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
-	p.prepared = false
+	p.surveyed.isDone, p.prepared = false, false
 }
 
 // Add adds a half, which is less preferred than those before it. The caller must fill the points that it returns, in
@@ -215,17 +216,25 @@ func (p *Pair) merge(from, to int) {
 	}
 }
 
-// countBefore counts the times before t.
-func countBefore(times []int64, t int64) int {
-	n, _ := slices.BinarySearch(times, t)
+// countBefore counts the times before t. It has no branch that the processor could guess wrongly.
+func countBefore(times []int64, t int64) (n int) {
+	for left := len(times); left > 0; left /= 2 {
+		n += (left - left/2) & -oneIf(times[n+left/2] < t)
+	}
 	return n
 }
 
 // countUntil counts the times at or before t.
 func countUntil(times []int64, t int64) int {
-	n, found := slices.BinarySearch(times, t)
-	if found {
-		n++
+	if t == math.MaxInt64 {
+		return len(times)
 	}
-	return n
+	return countBefore(times, t+1)
+}
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -36,7 +37,7 @@ func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(Run) error) erro
 		}
 		return visit(Run{From: first, To: end, Points: w.concatenate(w.run)})
 	}
-	for step := 0; step < s.Count; step = p.skipSteady(s, step+1) {
+	for step := 0; step < s.Count; step = p.skipPlain(s, step+1) {
 		maxT := s.End + int64(step)*s.Step
 		minT := maxT - s.Range + 1
 		chosen, err := p.Window(ctx, minT, maxT, s.Function)
@@ -81,8 +82,51 @@ func (w *windows) outline() chunk.Points {
 	return w.joined
 }
 
-// skipSteady extends a run of the preferred half over the steps from one on, for as long as that half is plainly whole.
-// It returns the first step that needs a closer look. A healthy pair has few, so a step costs only two comparisons.
+// skipPlain extends the run over the steps from one on, for as long as there is plainly nothing to choose. It returns the
+// first step that needs a closer look. A healthy pair has few.
+func (p *Pair) skipPlain(s Steps, step int) int {
+	switch w := &p.windows; {
+	case len(w.chosen) == 0:
+		return p.skipEmpty(s, step)
+	case len(w.run) == 1 && w.run[0].Points == &w.all:
+		return p.skipStamped(s, step)
+	}
+	return p.skipSteady(s, step)
+}
+
+// skipEmpty follows a window without points, and passes over the steps until some half's next.
+func (p *Pair) skipEmpty(s Steps, step int) int {
+	next := int64(math.MaxInt64)
+	for i := range p.halves {
+		if h := &p.halves[i]; h.hi < h.measured.Len() {
+			next = min(next, h.measured.T[h.hi])
+		}
+	}
+	for step < s.Count && s.End+int64(step)*s.Step < next {
+		step++
+	}
+	return step
+}
+
+// skipStamped extends a run of all halves' points, for as long as their target has plainly stamped them. It judges
+// many steps at once, and fewer where that leaves a doubt.
+func (p *Pair) skipStamped(s Steps, step int) int {
+	w := &p.windows
+	most := int(min((s.Range+History)/2/max(s.Step, 1)+1, int64(s.Count)))
+	for atOnce := most; atOnce > 0 && step < s.Count; {
+		atOnce = min(atOnce, s.Count-step)
+		maxT, movedBy := s.End+int64(step)*s.Step, int64(atOnce-1)*s.Step
+		if !p.keepsTargetsStamps(Before(maxT-s.Range+1, History), maxT, movedBy) {
+			atOnce /= 2
+			continue
+		}
+		w.run[0].Hi = countUntil(w.all.T, maxT+movedBy)
+		step, atOnce = step+atOnce, min(2*atOnce, most)
+	}
+	return step
+}
+
+// skipSteady extends a run of the preferred half, for as long as that half is plainly whole.
 func (p *Pair) skipSteady(s Steps, step int) int {
 	w, preferred := &p.windows, p.halves[0].measured
 	isLong := s.Range > 2*w.longest

@@ -24,33 +24,58 @@ func (s *stamps) reset() {
 	*s = stamps{times: s.times[:0], common: s.common[:0], turns: s.turns[:0]}
 }
 
-// hasTargetsStamps reports whether the points between two times, both included, were stamped by their target.
-func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
-	// Halves that stamp their own scrapes take turns all the time, and have a time in common only by chance.
-	const turnsOfAMissedScrape, turnsPerCommonTime = 1, 8
+// evidence is what the stored points of some span say about who has stamped them. No count falls as the span grows.
+type evidence struct {
+	turns, common int32
+	// even and uneven count the points that are in step with the two before them, and out of step.
+	even, uneven int32
+}
+
+// Gaps of two and three intervals are out of step with each other. They can outvote the rest only among so few.
+const fewJudged = 16
+
+// evidenceBetween is for a pair that isUneven. Both times are included.
+func (p *Pair) evidenceBetween(minT, maxT int64) (e evidence) {
 	s := &p.stamps
-	if !p.isUneven() {
-		return false
-	}
 	first, last := countBefore(s.times, minT), countUntil(s.times, maxT)-1
 	if first >= last {
-		return false
+		return e
 	}
-	turns, common := s.turns[last]-s.turns[min(first+longestTurn, last)], s.common[last]-s.common[first]
-	if turns > turnsOfAMissedScrape+turnsPerCommonTime*common {
-		return false
-	}
-	judged, uneven := 0, 0
+	e.turns, e.common = s.turns[last]-s.turns[min(first+longestTurn, last)], s.common[last]-s.common[first]
 	for h := range p.halves {
 		half := &p.halves[h]
 		if second, last := countBefore(half.stored.T, minT)+1, countUntil(half.stored.T, maxT)-1; second < last {
-			judged += last - second
-			uneven += int(half.uneven[last] - half.uneven[second])
+			uneven := half.uneven[last] - half.uneven[second]
+			e.even, e.uneven = e.even+int32(last-second)-uneven, e.uneven+uneven
 		}
 	}
-	// Gaps of two and three intervals are out of step with each other. They can outvote the rest only among few.
-	const few = 16
-	return uneven > 0 && 2*uneven >= judged && (judged > few || !p.hasOneInterval(minT, maxT))
+	return e
+}
+
+func (e evidence) suggestsTarget() bool {
+	// Halves that stamp their own scrapes take turns all the time, and have a time in common only by chance.
+	const turnsOfAMissedScrape, turnsPerCommonTime = 1, 8
+	return e.turns <= turnsOfAMissedScrape+turnsPerCommonTime*e.common && e.uneven >= max(e.even, 1)
+}
+
+// hasTargetsStamps reports whether the points between two times, both included, were stamped by their target.
+func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
+	if !p.isUneven() {
+		return false
+	}
+	e := p.evidenceBetween(minT, maxT)
+	return e.suggestsTarget() && (e.even+e.uneven > fewJudged || !p.hasOneInterval(minT, maxT))
+}
+
+// keepsTargetsStamps is true only if hasTargetsStamps holds for a span, and still does as that moves on by up to some
+// time. It takes what speaks for the target from the part that all those spans share, and the rest from any of them.
+func (p *Pair) keepsTargetsStamps(minT, maxT, movedBy int64) bool {
+	if !p.isUneven() {
+		return false
+	}
+	least, most := p.evidenceBetween(minT+movedBy, maxT), p.evidenceBetween(minT, maxT+movedBy)
+	worst := evidence{turns: most.turns, common: least.common, even: most.even, uneven: least.uneven}
+	return worst.suggestsTarget() && least.even+least.uneven > fewJudged
 }
 
 // hasOneInterval reports whether each half's gaps between two times are all multiples of the shortest of any half.
@@ -87,6 +112,9 @@ func (p *Pair) isUneven() bool {
 
 func (p *Pair) countStamps() {
 	p.stamps.counted = true
+	if s := p.survey(); s.longest <= s.shortest+s.shortest/partsOfJitter {
+		return
+	}
 	for h := range p.halves {
 		times := p.halves[h].stored.T
 		for i := range times {
@@ -109,7 +137,10 @@ func isOutOfStep(times []int64, i int) bool {
 }
 
 func isAboutAMultiple(gap, interval int64) bool {
-	over := gap % interval
+	over := gap - interval
+	if over >= interval || over < 0 {
+		over = gap % interval
+	}
 	return min(over, interval-over) <= interval/partsOfJitter
 }
 

@@ -28,8 +28,10 @@ type windows struct {
 	// movedEdge says that the first or the last point is one which no timeline would have there.
 	movedEdge bool
 
-	// shortest and longest are the extremes of the gaps of all halves.
-	shortest, longest int64
+	// gaps are those between the measured points of all halves.
+	gaps
+	// knowsHoles is false until a window needs the halves' holes. Those of a target that stamps its points never do.
+	knowsHoles bool
 	// From steadyFrom to steadyUntil every half scrapes evenly, and misses nothing.
 	steadyFrom, steadyUntil int64
 	// all has each measured time once. It is empty until it is needed.
@@ -105,9 +107,7 @@ func FunctionNamed(name string) Function {
 // may lie before them. The result lasts until the next call.
 func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stretch, error) {
 	if !p.prepared {
-		if err := p.prepare(ctx); err != nil {
-			return nil, err
-		}
+		p.prepare()
 	}
 	w := &p.windows
 	w.function = f
@@ -116,6 +116,12 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
+	}
+	if len(w.present) > 1 && !w.knowsHoles {
+		if err := p.findHoles(ctx); err != nil {
+			return nil, err
+		}
+		p.moveTo(minT, maxT)
 	}
 	isPreferreds, err := p.choose(ctx)
 	if err != nil || !f.ofLastStep || (isPreferreds && !w.lastStepCameLate()) {

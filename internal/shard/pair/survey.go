@@ -1,0 +1,41 @@
+package pair
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec/simd"
+)
+
+// gaps are the extremes of the times between neighbouring points.
+type gaps struct{ shortest, longest int64 }
+
+func noGaps() gaps { return gaps{shortest: unknown} }
+
+func (g *gaps) include(times []int64) {
+	shortest, longest := simd.Best().Steps(times)
+	*g = gaps{min(g.shortest, shortest), max(g.longest, longest)}
+}
+
+// A survey is one quick look at all the stored points, which spares a healthy pair every slower one.
+type survey struct {
+	isDone bool
+	gaps
+	// isAllLive is true only if all stored points are floats with the outcome live.
+	isAllLive bool
+}
+
+func (p *Pair) survey() *survey {
+	s := &p.surveyed
+	if s.isDone {
+		return s
+	}
+	*s = survey{isDone: true, gaps: noGaps(), isAllLive: true}
+	for _, stored := range p.Halves {
+		s.include(stored.T)
+		hasFailed := p.isUp && slices.Contains(stored.V, 0)
+		if len(stored.H) > 0 || hasFailed || simd.Best().Numbers(stored.V) < stored.Len() {
+			s.isAllLive = false
+		}
+	}
+	return s
+}
