@@ -51,13 +51,30 @@ func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 	into.PositiveBuckets = readNumbers(r, into.PositiveBuckets)
 	into.NegativeSpans = readSpans(r, into.NegativeSpans)
 	into.NegativeBuckets = readNumbers(r, into.NegativeBuckets)
-	// Prometheus's copies of a histogram share CustomValues, so that slice is never reused.
-	into.CustomValues = readNumbers(r, nil)
+	into.CustomValues = readBounds(r, into.CustomValues)
 	return r.Finish()
 }
 
+// readBounds returns the known custom bounds if they are the same. Prometheus's copies of a histogram share that slice,
+// so it is never overwritten.
+func readBounds(r *codec.Reader, known []float64) []float64 {
+	ahead := *r
+	isSame := len(known) > 0 && ahead.Count(1) == len(known)
+	for i := 0; isSame && i < len(known); i++ {
+		isSame = math.Float64bits(readNumber(&ahead)) == math.Float64bits(known[i])
+	}
+	if !isSame {
+		return readNumbers(r, nil)
+	}
+	*r = ahead
+	return known
+}
+
 // IsStaleHistogram reports whether an encoded histogram is a stale marker.
-func IsStaleHistogram(data []byte) bool {
+func IsStaleHistogram(data []byte) bool { return value.IsStaleNaN(HistogramSum(data)) }
+
+// HistogramSum returns the sum of the observations in an encoded histogram.
+func HistogramSum(data []byte) float64 {
 	r := codec.NewReader(data)
 	r.Version(histogramVersion)
 	r.Byte()
@@ -66,7 +83,7 @@ func IsStaleHistogram(data []byte) bool {
 	for range 3 {
 		readNumber(r)
 	}
-	return value.IsStaleNaN(readNumber(r))
+	return readNumber(r)
 }
 
 // appendNumber writes a whole number n as the varint n+1, and anything else as 0 and its bits.
@@ -92,13 +109,44 @@ func appendNumbers(dst []byte, vs []float64) []byte {
 	return dst
 }
 
+// readNumbers is readNumber for a list. Queries spend much of their time here, so it takes the usual counts by itself.
 func readNumbers(r *codec.Reader, vs []float64) []float64 {
 	n := r.Count(1)
-	vs = slices.Grow(vs[:0], n)
-	for range n {
-		vs = append(vs, readNumber(r))
+	vs = slices.Grow(vs[:0], n)[:n]
+	for i := 0; i < n; i++ {
+		ahead := *r
+		read, bytes := readShortNumbers(vs[i:], ahead.Rest())
+		r.Take(bytes)
+		if i += read; i < n {
+			vs[i] = readNumber(r)
+		}
 	}
 	return vs
+}
+
+// readShortNumbers fills vs for as long as the numbers are whole, and take four bytes at most.
+func readShortNumbers(vs []float64, data []byte) (read, bytes int) {
+	for ; read < len(vs) && bytes+4 <= len(data); read++ {
+		word := binary.LittleEndian.Uint32(data[bytes:])
+		size := 4
+		switch {
+		case word&0x80 == 0:
+			word, size = word&0xff, 1
+		case word&0x8000 == 0:
+			word, size = word&0xffff, 2
+		case word&0x800000 == 0:
+			word, size = word&0xffffff, 3
+		case word&0x80000000 != 0:
+			return read, bytes
+		}
+		n := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)
+		if n == 0 {
+			break
+		}
+		vs[read] = float64(int32(n - 1))
+		bytes += size
+	}
+	return read, bytes
 }
 
 func appendSpans(dst []byte, spans []histogram.Span) []byte {

@@ -6,6 +6,9 @@ import (
 	"context"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -22,7 +25,7 @@ func IsPart(l model.Labels) bool { return len(l.Get(LayoutLabel)) > 0 }
 func Assemble(ctx context.Context, rows []kernel.Row, g kernel.Grid, grow func(bytes int64) error) (batch []byte, _ error) {
 	// A point is held as a histogram, then encoded, and then copied into a batch that grows.
 	const bytesPerPoint, copies = 48, 4
-	groups, err := groupLayouts(ctx, rows)
+	groups, err := Groups(ctx, rows)
 	if err != nil {
 		return nil, err
 	}
@@ -50,10 +53,28 @@ func Assemble(ctx context.Context, rows []kernel.Row, g kernel.Grid, grow func(b
 	return batch, nil
 }
 
-// group is one series of the result.
-type group struct {
+// A Group is one series of the result. It is not safe for concurrent use.
+type Group struct {
 	labels  model.Labels
 	layouts []layoutSum
+}
+
+// Quantile is histogram_quantile, for a q from 0 to 1. The result takes the place of one of the group's rows.
+func (g *Group) Quantile(ctx context.Context, q float64, at posrange.PositionRange, notes *annotations.Annotations) (kernel.Row, error) {
+	values := g.layouts[0].counts
+	for step := range values {
+		h, err := g.at(ctx, step)
+		if err != nil {
+			return kernel.Row{}, err
+		}
+		if h == nil {
+			continue
+		}
+		v, more := promql.HistogramQuantile(q, h, "", at)
+		values[step] = v
+		notes.Merge(more)
+	}
+	return kernel.Row{Labels: g.labels, Values: values}, nil
 }
 
 // layoutSum is the sum of a group's series that have one layout.
@@ -61,6 +82,9 @@ type layoutSum struct {
 	empty  histogram.FloatHistogram
 	counts []float64
 	others []partRow
+	// These are the buffers of at.
+	histogram          histogram.FloatHistogram
+	negative, positive side
 }
 
 type partRow struct {
@@ -69,14 +93,14 @@ type partRow struct {
 	values []float64
 }
 
-// groupLayouts relies on the order of the rows, in which those of a layout are together and the count comes first.
-func groupLayouts(ctx context.Context, rows []kernel.Row) (groups []group, _ error) {
+// Groups finds the series among the sums of parts. Those must be in order of their labels, in which those of a layout are together and the count comes first.
+func Groups(ctx context.Context, rows []kernel.Row) (groups []Group, _ error) {
 	const bucketPartBytes = 5
 	series := kernel.Grouping{Without: true, Labels: []string{LayoutLabel, PartLabel}}
 	for _, row := range rows {
 		labels := series.Append(nil, row.Labels)
 		if len(groups) == 0 || !bytes.Equal(labels, groups[len(groups)-1].labels) {
-			groups = append(groups, group{labels: labels})
+			groups = append(groups, Group{labels: labels})
 		}
 		g := &groups[len(groups)-1]
 		r := codec.NewReader(row.Labels.Get(PartLabel))
@@ -98,8 +122,8 @@ func groupLayouts(ctx context.Context, rows []kernel.Row) (groups []group, _ err
 	return groups, nil
 }
 
-// at returns the group's histogram at a step, or nil.
-func (g *group) at(ctx context.Context, step int) (total *histogram.FloatHistogram, _ error) {
+// at returns the group's histogram at a step, or nil. That lasts until the next call.
+func (g *Group) at(ctx context.Context, step int) (total *histogram.FloatHistogram, _ error) {
 	for i := range g.layouts {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -123,10 +147,13 @@ func (l *layoutSum) at(step int) *histogram.FloatHistogram {
 	if !kernel.Present(l.counts[step]) {
 		return nil
 	}
-	h := l.empty
+	h, negative, positive := &l.histogram, &l.negative, &l.positive
+	*h = l.empty
 	h.Count = l.counts[step]
-	var negative, positive side
-	for _, p := range l.others {
+	negative.reset()
+	positive.reset()
+	for i := range l.others {
+		p := &l.others[i]
 		switch v := p.values[step]; {
 		case !kernel.Present(v):
 		case p.kind == sumPart:
@@ -141,7 +168,7 @@ func (l *layoutSum) at(step int) *histogram.FloatHistogram {
 	}
 	h.NegativeSpans, h.NegativeBuckets = negative.spans, negative.counts
 	h.PositiveSpans, h.PositiveBuckets = positive.spans, positive.counts
-	return &h
+	return h
 }
 
 // side builds the positive or the negative buckets of a histogram, in order of their indexes.
@@ -150,6 +177,8 @@ type side struct {
 	counts []float64
 	next   int32
 }
+
+func (s *side) reset() { *s = side{spans: s.spans[:0], counts: s.counts[:0]} }
 
 func (s *side) add(index int32, count float64) {
 	if len(s.spans) == 0 || index != s.next {

@@ -1,8 +1,11 @@
 // Package buckets lets the kernels, which know only floats, add up the rates of native histograms.
 //
-// A node has Prometheus's own function work out a series' rate at each step, and splits the result into one row for
-// each bucket and for the count, the sum and the zero bucket. Two more labels tell those rows apart. They are then
-// summed like any others, and so exactly, and the coordinator assembles the sums into histograms again.
+// A node turns a series' rate into one row for each bucket and for the count, the sum and the zero bucket. Two more labels
+// tell those rows apart. They are then summed like any others, and so exactly, and the coordinator assembles the sums
+// into histograms again.
+//
+// The usual series keeps its layout. It is decoded into a column for each of those parts, of which a kernel makes the
+// row. For any other, Prometheus's own function works out each step. Both ways give the same bits.
 //
 // Buckets can be added only if they have the same bounds, so one of the two labels names the histogram's layout. A group
 // whose series have several layouts gets a sum for each, and Prometheus's code adds those few together.

@@ -14,6 +14,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 // maxStepEffort bounds the buckets that one step may go through, during which a core is not given up.
@@ -24,21 +27,34 @@ type Splitter struct {
 	window kernel.Window
 	grid   kernel.Grid
 	grow   func(bytes int64) error
-	call   promql.FunctionCall
-	args   parser.Expressions
+	// onlyTotals leaves out the buckets.
+	onlyTotals bool
+
+	points  chunk.Points
+	columns columns
+	rates   *kernel.ColumnRates
+	// call is Prometheus's function, for the histograms that columns cannot hold.
+	call promql.FunctionCall
+	args parser.Expressions
 
 	// layouts and parts are those of the current series, and rows has the values of each part.
-	layouts [][]byte
+	layouts []layout
 	parts   []part
 	rows    [][]float64
 	numbers map[part]int
+
 	scratch []byte
+	labels  model.Labels
 }
 
+type layout struct {
+	encoding []byte
+	hash     [16]byte
+}
+
+// A part has no padding, so that a map hashes it in one piece.
 type part struct {
-	layout int
-	kind   byte
-	index  int32
+	layout, kind, index int32
 }
 
 // NewSplitter returns a Splitter for a rate or an increase. It tells grow of the memory for its rows.
@@ -46,32 +62,128 @@ func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *
 	selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
 	return &Splitter{
 		window: w, grid: g, grow: grow, call: promql.FunctionCalls[w.Func], numbers: map[part]int{},
+		columns: columns{grow: grow, numbers: map[part]int{}}, rates: kernel.NewColumnRates(w),
 		args: parser.Expressions{&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(w.Range) * time.Millisecond}},
 	}
 }
 
-// A Series returns its histograms between two times, both included, with their hints of counter resets.
-type Series func(minT, maxT int64) ([]promql.HPoint, error)
-
-// SeriesOf returns the Series that has some points.
-func SeriesOf(points []promql.HPoint) Series {
-	return func(minT, maxT int64) ([]promql.HPoint, error) {
-		return points[indexAfter(points, minT-1):indexAfter(points, maxT)], nil
+// Split applies the window to a series that has no floats but stale markers. It calls yield with each row of the result
+// and with the two labels to add to it. Both last only until yield returns.
+func (s *Splitter) Split(ctx context.Context, series raw.Series, yield func(model.Labels, []float64) error) error {
+	s.onlyTotals = false
+	err := s.evaluate(ctx, series)
+	for i := 0; i < len(s.parts) && err == nil; i++ {
+		err = cmp.Or(yield(s.labelsOf(s.parts[i]), s.rows[i]), s.pause(ctx, i))
 	}
+	return err
 }
 
-// Split applies the window to a series. It calls yield with each row of the result and with the two labels to add
-// to it. Both last only until yield returns.
-func (s *Splitter) Split(ctx context.Context, series Series, yield func(model.Labels, []float64) error) (err error) {
-	s.layouts = s.layouts[:0]
-	s.parts = s.parts[:0]
+// Totals is Split for the count and the sum alone, of which an op that TakesHistograms makes one row.
+func (s *Splitter) Totals(ctx context.Context, series raw.Series, op kernel.Op, row []float64) error {
+	s.onlyTotals = true
+	if err := s.evaluate(ctx, series); err != nil {
+		return err
+	}
+	kernel.Fill(row, kernel.Absent())
+	for totals := range slices.Chunk(s.rows[:len(s.parts)], 2) {
+		for step, count := range totals[countColumn] {
+			if kernel.Present(count) {
+				row[step] = op.OfHistogram(count, totals[sumColumn][step])
+			}
+		}
+	}
+	return nil
+}
+
+// pause looks at the context after the nth row, if enough work has been done since the last look.
+func (s *Splitter) pause(ctx context.Context, n int) error {
+	const valuesPerLook = 4096
+	if n%(1+valuesPerLook/(16+s.grid.Count)) > 0 {
+		return nil
+	}
+	return ctx.Err()
+}
+
+// evaluate fills the rows.
+func (s *Splitter) evaluate(ctx context.Context, series raw.Series) error {
+	s.layouts, s.parts = s.layouts[:0], s.parts[:0]
 	clear(s.numbers)
+	if series.Pair != nil {
+		return s.evaluatePair(ctx, series.Pair)
+	}
+	s.points.Reset()
+	for _, h := range series.Histograms {
+		s.points.AddHistogram(h.T, h.Data)
+	}
+	if ok, err := s.byColumns(ctx, 0, s.grid.Count, &s.points); ok || err != nil {
+		return err
+	}
+	points, err := raw.Histograms(series.Samples)
+	if err != nil {
+		return err
+	}
+	return s.bySteps(ctx, 0, s.grid.Count, func(minT, maxT int64) ([]promql.HPoint, error) {
+		return points[indexAfter(points, minT-1):indexAfter(points, maxT)], nil
+	})
+}
+
+func (s *Splitter) evaluatePair(ctx context.Context, p *pair.Pair) error {
+	steps, windows := s.window.Steps(s.grid), raw.NewWindows(p)
+	// The steps that columns cannot take are done afterwards, since choosing their windows would disturb the runs.
+	var left []pair.Run
+	err := p.EachRun(ctx, steps, func(run pair.Run) (err error) {
+		isDone := false
+		if run.Gaps == 0 {
+			isDone, err = s.byColumns(ctx, run.From, run.To, &run.Points)
+		}
+		if !isDone {
+			left = append(left, pair.Run{From: run.From, To: run.To})
+		}
+		return err
+	})
+	for i := 0; i < len(left) && err == nil; i++ {
+		err = s.bySteps(ctx, left[i].From, left[i].To, func(minT, maxT int64) ([]promql.HPoint, error) {
+			window, err := windows.Between(ctx, minT, maxT, steps.Function)
+			return window.Histograms, err
+		})
+	}
+	return err
+}
+
+// byColumns fills the steps from one up to another, if columns can hold the points that their windows are cut from.
+func (s *Splitter) byColumns(ctx context.Context, from, to int, points *chunk.Points) (ok bool, _ error) {
+	c := &s.columns
+	if ok, err := c.fill(points); !ok || len(c.times) < 2 {
+		return ok, err
+	}
+	grid := kernel.Grid{Start: s.grid.At(from), Step: s.grid.Step, Count: to - from}
+	if err := s.rates.Begin(grid, c.times, c.column(countColumn), c.resets); err != nil {
+		return false, err
+	}
+	layout, parts := s.layoutOf(&c.layout), c.parts
+	if s.onlyTotals {
+		parts = parts[:zeroColumn]
+	}
+	for n, p := range parts {
+		p.layout = layout
+		row, err := s.rowOf(p, from, to)
+		if err := cmp.Or(err, s.pause(ctx, n)); err != nil {
+			return false, err
+		}
+		s.rates.Evaluate(c.column(n), row)
+	}
+	return true, nil
+}
+
+// bySteps has Prometheus's function fill the steps from one up to another. between returns the histograms between two
+// times, both included, with their hints of counter resets.
+func (s *Splitter) bySteps(ctx context.Context, from, to int, between func(minT, maxT int64) ([]promql.HPoint, error)) (err error) {
 	matrix := make(promql.Matrix, 1)
 	var helper promql.EvalNodeHelper
-	for step := range s.grid.Count {
+	for step := from; step < to; step++ {
 		helper.Ts = s.grid.At(step)
 		end := helper.Ts - s.window.Offset
-		if matrix[0].Histograms, err = series(end-s.window.Range+1, end); err != nil {
+		if matrix[0].Histograms, err = between(end-s.window.Range+1, end); err != nil {
 			return err
 		}
 		if stepEffort(matrix[0].Histograms) > maxStepEffort {
@@ -86,11 +198,6 @@ func (s *Splitter) Split(ctx context.Context, series Series, yield func(model.La
 			err = s.add(step, out[0].H)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-	}
-	for i, p := range s.parts {
-		if err := cmp.Or(yield(s.labels(p), s.rows[i]), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -115,17 +222,26 @@ func stepEffort(window []promql.HPoint) int {
 	return (resets + 1) * buckets
 }
 
+// layoutOf numbers a histogram's layout among those of the series.
+func (s *Splitter) layoutOf(h *histogram.FloatHistogram) int32 {
+	s.scratch = appendLayout(s.scratch[:0], h)
+	n := slices.IndexFunc(s.layouts, func(l layout) bool { return bytes.Equal(l.encoding, s.scratch) })
+	if n < 0 {
+		n = len(s.layouts)
+		s.layouts = slices.Grow(s.layouts, 1)[:n+1]
+		s.layouts[n] = layout{append(s.layouts[n].encoding[:0], s.scratch...), xxh3.Hash128(s.scratch).Bytes()}
+	}
+	return int32(n)
+}
+
 // add puts a histogram into the rows.
 func (s *Splitter) add(step int, h *histogram.FloatHistogram) error {
-	s.scratch = appendLayout(s.scratch[:0], h)
-	layout := slices.IndexFunc(s.layouts, func(l []byte) bool { return bytes.Equal(l, s.scratch) })
-	if layout < 0 {
-		layout = len(s.layouts)
-		s.layouts = append(s.layouts, slices.Clone(s.scratch))
+	layout := s.layoutOf(h)
+	err := cmp.Or(s.set(part{layout: layout, kind: countPart}, step, h.Count), s.set(part{layout: layout, kind: sumPart}, step, h.Sum))
+	if err != nil || s.onlyTotals {
+		return err
 	}
 	return cmp.Or(
-		s.set(part{layout: layout, kind: countPart}, step, h.Count),
-		s.set(part{layout: layout, kind: sumPart}, step, h.Sum),
 		s.set(part{layout: layout, kind: zeroPart}, step, h.ZeroCount),
 		s.addBuckets(part{layout: layout, kind: negativePart}, step, h.NegativeSpans, h.NegativeBuckets),
 		s.addBuckets(part{layout: layout, kind: positivePart}, step, h.PositiveSpans, h.PositiveBuckets),
@@ -147,31 +263,41 @@ func (s *Splitter) addBuckets(p part, step int, spans []histogram.Span, counts [
 }
 
 func (s *Splitter) set(p part, step int, v float64) error {
+	row, err := s.rowOf(p, step, step+1)
+	if err == nil {
+		row[0] = v
+	}
+	return err
+}
+
+// rowOf returns some steps of a part's row, which the caller must fill.
+func (s *Splitter) rowOf(p part, from, to int) ([]float64, error) {
 	const bytesPerPart = 128
 	n, ok := s.numbers[p]
 	if !ok {
 		n = len(s.parts)
 		if n == len(s.rows) {
 			if err := s.grow(int64(bytesPerPart + 8*s.grid.Count)); err != nil {
-				return err
+				return nil, err
 			}
 			s.rows = append(s.rows, make([]float64, s.grid.Count))
 		}
-		kernel.Fill(s.rows[n], kernel.Absent())
+		kernel.Fill(s.rows[n][:from], kernel.Absent())
+		kernel.Fill(s.rows[n][to:], kernel.Absent())
 		s.numbers[p] = n
 		s.parts = append(s.parts, p)
 	}
-	s.rows[n][step] = v
-	return nil
+	return s.rows[n][from:to], nil
 }
 
-func (s *Splitter) labels(p part) model.Labels {
-	hash := xxh3.Hash128(s.layouts[p.layout]).Bytes()
-	s.scratch = append(s.scratch[:0], p.kind)
+func (s *Splitter) labelsOf(p part) model.Labels {
+	layout := &s.layouts[p.layout]
+	s.scratch = append(s.scratch[:0], byte(p.kind))
 	if p.kind == countPart {
-		s.scratch = append(s.scratch, s.layouts[p.layout]...)
+		s.scratch = append(s.scratch, layout.encoding...)
 	} else {
 		s.scratch = appendIndex(s.scratch, p.index)
 	}
-	return model.AppendLabel(model.AppendLabel(nil, []byte(LayoutLabel), hash[:]), []byte(PartLabel), s.scratch)
+	s.labels = model.AppendLabel(model.AppendLabel(s.labels[:0], []byte(LayoutLabel), layout.hash[:]), []byte(PartLabel), s.scratch)
+	return s.labels
 }

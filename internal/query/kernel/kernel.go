@@ -65,8 +65,13 @@ func Empty(row []float64) bool {
 
 // Fill sets every value of a row.
 func Fill(row []float64, v float64) {
-	for i := range row {
+	// Beyond so many values, copying those that are set is quicker than setting more.
+	const singly = 32
+	for i := range row[:min(len(row), singly)] {
 		row[i] = v
+	}
+	for n := singly; n < len(row); n *= 2 {
+		copy(row[n:], row[:n])
 	}
 }
 

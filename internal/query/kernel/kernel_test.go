@@ -19,8 +19,11 @@ import (
 )
 
 var (
-	hour         = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
-	functions    = []string{"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time"}
+	hour      = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
+	functions = []string{
+		"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time",
+		"first_over_time", "ts_of_first_over_time", "ts_of_last_over_time", "deriv", "predict_linear",
+	}
 	aggregations = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
 )
 
@@ -37,8 +40,12 @@ func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 	return t, v
 }
 
+func argsOf(function string) []float64 {
+	return map[string][]float64{"predict_linear": {3600}}[function]
+}
+
 func evaluator(function string) *kernel.WindowEvaluator {
-	return kernel.NewWindowEvaluator(kernel.Window{Func: function, Range: 300_000}, hour)
+	return kernel.NewWindowEvaluator(kernel.Window{Func: function, Range: 300_000, Args: argsOf(function)}, hour)
 }
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
@@ -52,12 +59,12 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 			if round%5 == 0 {
 				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
 			}
-			requireAsPrometheus(t, kernel.Window{Func: name, Range: 300_000}, hour, times, values)
+			requireAsPrometheus(t, kernel.Window{Func: name, Range: 300_000, Args: argsOf(name)}, hour, times, values)
 		}
 	}
 }
 
-// Most steps of a rate are filled by loops that take several windows at once, and must stop at the first unusual one.
+// Most steps of a rate are filled by loops that take several windows at once, and the unusual ones are done again.
 func TestRatesMatchPrometheusAtAnyScrapeInterval(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	pick := func(among ...int64) int64 { return among[random.IntN(len(among))] }
@@ -99,7 +106,7 @@ func requireAsPrometheus(t *testing.T, w kernel.Window, g kernel.Grid, times []i
 			}
 		}
 		want := kernel.Absent()
-		if out, _ := promql.FunctionCalls[w.Func](nil, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: g.At(step)}); len(out) > 0 {
+		if out, _ := promql.FunctionCalls[w.Func]([]promql.Vector{{{F: 3600}}}, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: g.At(step)}); len(out) > 0 {
 			want = out[0].F
 		}
 		if got != want && !(math.IsNaN(got) && math.IsNaN(want) && kernel.Present(got) == kernel.Present(want)) {

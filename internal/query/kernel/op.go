@@ -27,7 +27,9 @@ const (
 )
 
 // Valid reports whether the op can be applied.
-func (o Op) Valid() bool { return arithmetic(o.Func) != nil || comparison(o.Func) != nil }
+func (o Op) Valid() bool {
+	return arithmetic(o.Func) != nil || comparison(o.Func) != nil || o.TakesHistograms()
+}
 
 // KeepsName reports whether rows still have their metric's name after the op.
 func (o Op) KeepsName() bool { return o.Func == Exists || (!o.Bool && comparison(o.Func) != nil) }
@@ -37,6 +39,9 @@ const stepsPerCheck = 256
 
 // Apply changes a row in place. It fails if the context ends.
 func (o Op) Apply(ctx context.Context, g Grid, row []float64) error {
+	if o.TakesHistograms() {
+		Fill(row, Absent())
+	}
 	compute := arithmetic(o.Func)
 	test := comparison(o.Func)
 	for from := 0; from < len(row); from += stepsPerCheck {

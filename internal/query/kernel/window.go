@@ -35,6 +35,11 @@ func (w Window) Span(g Grid) (minT, maxT int64) {
 	return g.Start - w.Offset - w.Range + 1, g.At(g.Count-1) - w.Offset
 }
 
+// Steps returns the windows over a grid, as a pair needs them to choose between its halves.
+func (w Window) Steps(g Grid) pair.Steps {
+	return pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count, Function: pair.FunctionNamed(w.Func)}
+}
+
 // LooksBack reports whether the window is a plain selector's: its Range is the
 // lookback, and a staleness marker ends the series.
 func (w Window) LooksBack() bool { return w.Func == Latest || w.Func == Timestamp }
@@ -185,9 +190,7 @@ func (s *WindowEvaluator) EvaluatePair(ctx context.Context, p *pair.Pair, row []
 		return s.Evaluate(s.instants.T, s.instants.V, row)
 	}
 	defer func() { s.grid = g }()
-	steps := pair.Steps{End: g.Start - w.Offset, Range: w.Range, Step: g.Step, Count: g.Count}
-	steps.Function = pair.FunctionNamed(w.Func)
-	err = p.EachRun(ctx, steps, func(run pair.Run) (err error) {
+	err = p.EachRun(ctx, w.Steps(g), func(run pair.Run) (err error) {
 		s.grid = Grid{Start: g.At(run.From), Step: g.Step, Count: run.To - run.From}
 		more := 0
 		switch {

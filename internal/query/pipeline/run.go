@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
 // Each worker has an aggregator of its own, which needs no lock. If that grows beyond ownSize there are many
@@ -73,9 +74,10 @@ type Worker struct {
 	// deltaSums is made when the first series of deltas comes.
 	deltaSums *kernel.WindowEvaluator
 	// splitter is made when the first native histogram comes.
-	splitter *buckets.Splitter
-	row      []float64
-	stages   []stageState
+	splitter  *buckets.Splitter
+	flattened chunk.Points
+	row       []float64
+	stages    []stageState
 	// maskAt is the stage before which the run's Mask applies.
 	maskAt int
 	effort int

@@ -24,7 +24,6 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
@@ -50,24 +49,6 @@ func New(expr parser.Expr) *Plan { return NewPlanner(context.Background()).Plan(
 
 // PushedDown returns the plan in which the nodes also run label_replace, where they can.
 func (p *Plan) PushedDown() *Plan { return cmp.Or(p.pushedDown, p) }
-
-// HistogramSum returns a plan that takes native histograms as well as floats, or nil. Only the sum of one
-// metric's rates or increases has one. If the metric has histograms, the plan's rows are those of package buckets.
-func (pl *Planner) HistogramSum(expr parser.Expr) *Plan {
-	p := pl.Plan(expr)
-	if p == nil {
-		return nil
-	}
-	c, ok := p.root.(*chain)
-	if !ok || !c.oneMetric || c.fixed() || !c.pipeline.CanSumHistograms() {
-		return nil
-	}
-	c.pipeline.Histograms = true
-	if by := &c.pipeline.Aggregation.Grouping; !by.Without {
-		by.Labels = append(slices.Clip(by.Labels), buckets.LayoutLabel, buckets.PartLabel)
-	}
-	return p
-}
 
 // Scan is work for the nodes.
 type Scan struct {

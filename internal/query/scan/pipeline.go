@@ -4,15 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/prometheus/promql"
-
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
-	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
@@ -66,12 +62,14 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {
 	points := pipeline.Points{Pair: s.Pair, T: s.T, V: s.V, Skipped: s.Skipped}
 	switch bytes := decodedHistogramBytes(s); {
-	case isDelta && bytes > 0:
+	case isDelta && bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
 		return 0, kernel.ErrNeedsEngine
-	case isDelta:
+	case isDelta && bytes == 0:
 		return w.AddDeltas(ctx, points, l)
+	case bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
+		return w.addHistogramRates(ctx, s, bytes, l())
 	case bytes > 0:
-		return w.addHistograms(ctx, s, bytes, l())
+		return w.AddHistograms(ctx, s, l)
 	}
 	if len(s.Skipped) > 0 {
 		w.x.downsampled.Store(true)
@@ -113,26 +111,15 @@ func hasFloats(s raw.Series) bool {
 	return false
 }
 
-func (w *pipelineVisitor) addHistograms(ctx context.Context, s raw.Series, bytes int, l model.Labels) (int, error) {
+func (w *pipelineVisitor) addHistogramRates(ctx context.Context, s raw.Series, bytes int, l model.Labels) (int, error) {
 	// Decoding cannot pause, so a large series is left to the engine.
 	const maxBytes = 64 << 20
-	if !w.task.Pipeline.Histograms || bytes > maxBytes || hasFloats(s) {
+	if bytes > maxBytes || hasFloats(s) {
 		return 0, kernel.ErrNeedsEngine
 	}
 	if err := w.x.Grow(int64(max(0, bytes-w.paid))); err != nil {
 		return 0, err
 	}
 	w.paid = max(w.paid, bytes)
-	if s.Pair != nil {
-		windows, function := raw.NewWindows(s.Pair), pair.FunctionNamed(w.task.Pipeline.Window.Func)
-		return w.AddHistograms(ctx, func(minT, maxT int64) ([]promql.HPoint, error) {
-			window, err := windows.Between(ctx, minT, maxT, function)
-			return window.Histograms, err
-		}, l)
-	}
-	points, err := raw.Histograms(s.Samples)
-	if err != nil {
-		return 0, err
-	}
-	return w.AddHistograms(ctx, buckets.SeriesOf(points), l)
+	return w.AddHistogramRates(ctx, s, l)
 }

@@ -77,7 +77,7 @@ func (p *Pair) allInWindow() Stretch {
 	w := &p.windows
 	switch {
 	case w.all.Len() > 0:
-	case len(p.halves) == 2 && p.survey().isAllLive:
+	case len(p.halves) == 2 && p.survey().isAllLive && len(p.halves[0].stored.H)+len(p.halves[1].stored.H) == 0:
 		unite(&w.all, &p.halves[0].stored, &p.halves[1].stored)
 	default:
 		p.eachMeasured(func(h *half, at place) {

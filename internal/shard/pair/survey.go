@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec/simd"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // gaps are the extremes of the times between neighbouring points.
@@ -20,7 +21,7 @@ func (g *gaps) include(times []int64) {
 type survey struct {
 	isDone bool
 	gaps
-	// isAllLive is true only if all stored points are floats with the outcome live.
+	// isAllLive is true only if all stored points have the outcome live.
 	isAllLive bool
 }
 
@@ -33,9 +34,11 @@ func (p *Pair) survey() *survey {
 	for _, stored := range p.Halves {
 		s.include(stored.T)
 		hasFailed := p.isUp && slices.Contains(stored.V, 0)
-		if len(stored.H) > 0 || hasFailed || simd.Best().Numbers(stored.V) < stored.Len() {
+		if slices.ContainsFunc(stored.H, isStaleHistogram) || hasFailed || simd.Best().Numbers(stored.V) < stored.Len() {
 			s.isAllLive = false
 		}
 	}
 	return s
 }
+
+func isStaleHistogram(data []byte) bool { return data != nil && model.IsStaleHistogram(data) }

@@ -1,0 +1,186 @@
+package buckets
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/codec/simd"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// mostCells bounds the columns of a series, which has as many as all its points have different buckets.
+const mostCells = 4 << 20
+
+// The first columns. The buckets follow, in the order in which they were met.
+const (
+	countColumn = iota
+	sumColumn
+	zeroColumn
+)
+
+// columns holds some histograms of one series as a column of floats for each part. A bucket that a point lacks is 0 there.
+type columns struct {
+	grow func(bytes int64) error
+
+	times []int64
+	// layout has the schema, the zero threshold and the custom bounds that all the points share.
+	layout histogram.FloatHistogram
+	parts  []part
+	// Column n begins at n*stride of cells.
+	cells  []float64
+	stride int
+	// resets lists the points at which a count fell.
+	resets []int32
+
+	// point is the one last decoded, and starts has where the column of each of its buckets begins, if it has these spans.
+	point              histogram.FloatHistogram
+	positive, negative []histogram.Span
+	starts             []int
+	numbers            map[part]int
+}
+
+func (c *columns) column(n int) []float64 { return c.cells[n*c.stride:][:len(c.times)] }
+
+// fill decodes the histograms among some points. It is false if a rate of them is more than a rate of each column: if the
+// layout changes, if one is a gauge, or if a count is not that of an ordinary counter.
+func (c *columns) fill(points *chunk.Points) (ok bool, _ error) {
+	// An odd number of cache lines keeps the columns from contending for the same few places in the cache.
+	const perLine = 8
+	c.stride = (len(points.H)/perLine + 1 | 1) * perLine
+	c.times, c.parts, c.cells, c.starts = c.times[:0], c.parts[:0], c.cells[:0], c.starts[:0]
+	c.positive, c.negative = c.positive[:0], c.negative[:0]
+	clear(c.numbers)
+	for _, kind := range [...]int32{countColumn: countPart, sumColumn: sumPart, zeroColumn: zeroPart} {
+		if ok, err := c.addColumn(part{kind: kind}); !ok {
+			return false, err
+		}
+	}
+	for i, data := range points.H {
+		if data == nil {
+			continue
+		}
+		if err := model.DecodeHistogram(data, &c.point); err != nil {
+			return false, err
+		}
+		if value.IsStaleNaN(c.point.Sum) {
+			continue
+		}
+		if ok, err := c.addPoint(points.T[i]); !ok {
+			return false, err
+		}
+	}
+	return c.findResets(), nil
+}
+
+func (c *columns) addPoint(t int64) (ok bool, _ error) {
+	h := &c.point
+	if len(c.times) == 0 {
+		c.layout.Schema, c.layout.ZeroThreshold, c.layout.CustomValues = h.Schema, h.ZeroThreshold, h.CustomValues
+	}
+	hasStrayZeros := h.UsesCustomBuckets() && (h.ZeroCount != 0 || h.ZeroThreshold != 0)
+	if h.CounterResetHint == histogram.GaugeType || hasStrayZeros || !haveOneLayout(h, &c.layout) {
+		return false, nil
+	}
+	if !slices.Equal(h.PositiveSpans, c.positive) || !slices.Equal(h.NegativeSpans, c.negative) {
+		c.positive, c.negative = append(c.positive[:0], h.PositiveSpans...), append(c.negative[:0], h.NegativeSpans...)
+		c.starts = c.starts[:0]
+		if ok, err := c.placeBuckets(positivePart, c.positive); !ok {
+			return false, err
+		}
+		if ok, err := c.placeBuckets(negativePart, c.negative); !ok {
+			return false, err
+		}
+	}
+	if len(c.starts) != len(h.PositiveBuckets)+len(h.NegativeBuckets) {
+		return false, nil
+	}
+	cells := c.cells[len(c.times):]
+	cells[countColumn*c.stride], cells[sumColumn*c.stride], cells[zeroColumn*c.stride] = h.Count, h.Sum, h.ZeroCount
+	scatter(cells, c.starts, h.PositiveBuckets)
+	scatter(cells, c.starts[len(h.PositiveBuckets):], h.NegativeBuckets)
+	c.times = append(c.times, t)
+	return true, nil
+}
+
+func haveOneLayout(a, b *histogram.FloatHistogram) bool {
+	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && slices.Equal(a.CustomValues, b.CustomValues)
+}
+
+func scatter(cells []float64, places []int, counts []float64) {
+	for i, at := range places[:len(counts)] {
+		cells[at] = counts[i]
+	}
+}
+
+// placeBuckets adds to c.starts the columns of the buckets of one side.
+func (c *columns) placeBuckets(kind int32, spans []histogram.Span) (ok bool, _ error) {
+	// Prometheus's arithmetic passes over a bucket that lies within the zero bucket, or reaches into it.
+	nearZero := math.Ldexp(math.Log2(c.layout.ZeroThreshold), int(c.layout.Schema)) + 1.001
+	p := part{kind: kind}
+	for _, span := range spans {
+		p.index += span.Offset
+		for range span.Length {
+			if float64(p.index) < nearZero && !c.clearsZeroBucket(p.index) {
+				return false, nil
+			}
+			n, isKnown := c.numbers[p]
+			if !isKnown {
+				n = len(c.parts)
+				if ok, err := c.addColumn(p); !ok {
+					return false, err
+				}
+			}
+			c.starts = append(c.starts, n*c.stride)
+			p.index++
+		}
+	}
+	return true, nil
+}
+
+// clearsZeroBucket reports whether all of a bucket lies outside the zero bucket.
+func (c *columns) clearsZeroBucket(index int32) bool {
+	h := histogram.FloatHistogram{Schema: c.layout.Schema, PositiveSpans: []histogram.Span{{Offset: index, Length: 1}}, PositiveBuckets: []float64{1}}
+	it := h.PositiveBucketIterator()
+	return it.Next() && it.At().Lower >= c.layout.ZeroThreshold
+}
+
+func (c *columns) addColumn(p part) (ok bool, _ error) {
+	start, end := len(c.cells), len(c.cells)+c.stride
+	if end > mostCells {
+		return false, nil
+	}
+	if end > cap(c.cells) {
+		// A column has eight cells at least, so this also pays for its entries in the lists.
+		const bytesPerCell = 16
+		if err := c.grow(int64(bytesPerCell * (2*end - cap(c.cells)))); err != nil {
+			return false, err
+		}
+		c.cells = append(make([]float64, 0, 2*end), c.cells...)
+	}
+	c.cells = c.cells[:end]
+	clear(c.cells[start:])
+	c.numbers[p] = len(c.parts)
+	c.parts = append(c.parts, p)
+	return true, nil
+}
+
+// findResets is false if some count is negative or NaN. The least of a column is its first, or one that it fell to.
+func (c *columns) findResets() bool {
+	c.resets = c.resets[:0]
+	for n := range c.parts {
+		counts := c.column(n)
+		for i := 0; n != sumColumn && i < len(counts); i += simd.Best().Rising(counts[i:]) {
+			if !(counts[i] >= 0) {
+				return false
+			}
+			if at, isKnown := slices.BinarySearch(c.resets, int32(i)); i > 0 && !isKnown {
+				c.resets = slices.Insert(c.resets, at, int32(i))
+			}
+		}
+	}
+	return true
+}
