@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant/relabel"
 )
 
 // What happens to new series beyond MaxSeries.
@@ -50,11 +51,19 @@ type Settings struct {
 	MaxPointsPerSecond    float64  `json:"max_points_per_second"`
 	MaxLabelsPerSeries    int      `json:"max_labels_per_series"`
 	MaxLabelBytes         int      `json:"max_label_bytes"`
+	// MaxSeriesPerMetric bounds the active series of each metric. New ones beyond it get 400.
+	MaxSeriesPerMetric int `json:"max_series_per_metric"`
+	// MetricRelabelConfigs drop series as they arrive. Their senders get 2xx.
+	MetricRelabelConfigs relabel.Configs `json:"metric_relabel_configs"`
 	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
 	HAReplicaLabel string `json:"ha_replica_label"`
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
 	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
 	InfluxBucketLabel bool `json:"influx_bucket_label"`
+	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
+	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
+	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
+	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -126,12 +135,20 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+
+		OTLPTranslationStrategy:       NoTranslation,
+		OTLPPromoteResourceAttributes: []string{AllAttributes},
 	}
 }
 
 // Rejects reports whether a metric is one of RejectedMetrics.
 func (s *Settings) Rejects(metric []byte) bool {
 	return slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == string(metric) })
+}
+
+// MayRejectAny reports whether the new series of any metric may get 400 for lack of room.
+func (s *Settings) MayRejectAny() bool {
+	return s.OverSeriesLimit == Reject || s.MaxSeriesPerMetric > 0
 }
 
 // MaxPagerBytes bounds the alerts in the tenant's pager. They are all read at once, so they get a part of MaxAlertStateBytes.
@@ -188,6 +205,9 @@ func (s Settings) With(o Overrides) (Settings, error) {
 		field := reflect.ValueOf(&s).Elem().Field(i)
 		field.SetZero()
 		if err := json.Unmarshal(o[name], field.Addr().Interface()); err != nil {
+			if _, explains := field.Addr().Interface().(json.Unmarshaler); explains {
+				return s, fmt.Errorf("%s: %w", name, err)
+			}
 			return s, fmt.Errorf("%s must be %s, not %s", name, describe(field.Kind()), o[name])
 		}
 		if (field.CanInt() && field.Int() < 0) || (field.CanFloat() && field.Float() < 0) {
@@ -195,6 +215,18 @@ func (s Settings) With(o Overrides) (Settings, error) {
 		}
 	}
 	return s, s.check()
+}
+
+// CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
+// proposes a change. With leaves it out, since it is slow, and its verdict could differ between releases of Go.
+func (o Overrides) CheckPatterns() error {
+	var configs relabel.Configs
+	if json.Unmarshal(o["metric_relabel_configs"], &configs) == nil {
+		if _, err := configs.Compile(""); err != nil {
+			return fmt.Errorf("metric_relabel_configs: %w", err)
+		}
+	}
+	return nil
 }
 
 // SettingNames returns the JSON name of each field of Settings, in order.
@@ -267,6 +299,9 @@ func (s Settings) check() error {
 		return fmt.Errorf("patience_seconds must be at most %d", 7*day)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
+	}
+	if err := s.checkOTLP(); err != nil {
+		return err
 	}
 	for _, address := range s.AlertmanagerURLs {
 		if err := CheckAlertmanagerURL(address); err != nil {

@@ -56,11 +56,15 @@ type Rules struct {
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
 	ScopeLabels, BucketLabel bool
+	// Translation is for OTLP.
+	Translation Translation
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool
 	// SumsDeltas says that tallies may not be written yet.
 	SumsDeltas bool
+	// Filter, if set, drops series without an error.
+	Filter Filter
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
@@ -110,6 +114,10 @@ type findings struct {
 	Oldest, Newest int64
 	// BreaksSettings says that something was left out which other settings of the tenant might allow.
 	BreaksSettings bool
+	// Dropped is what Rules.Filter has taken out.
+	Dropped Dropped
+	// SkippedStrings counts the fields of line protocol that were passed over for being strings.
+	SkippedStrings int
 
 	bad            int
 	firstBad       string
@@ -176,6 +184,9 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 func (b *Builder) finish() {
 	b.nameHalves()
 	b.tallyDeltas()
+	if b.rules.Filter != nil {
+		b.filter()
+	}
 }
 
 // dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,
