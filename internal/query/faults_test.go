@@ -354,7 +354,7 @@ func TestABatchAnswersTheQueriesThatItCan(t *testing.T) {
 		w.Write("t", model.Series{Labels: model.FromStrings("__name__", "native"), Histograms: []model.Histogram{{T: epoch, Data: native}}})
 		w.ask("up")
 		var group []*query.Prepared
-		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sort(sum(up) or up)", "absent(down)"} {
+		for _, expr := range []string{"sum(up)", "count(2 * native)", "2 * max(up) / min(up)", "sort(sum(up) or up)", "absent(down)"} {
 			p, err := query.Prepare(expr)
 			require.NoError(w, err)
 			group = append(group, p)
