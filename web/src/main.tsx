@@ -10,6 +10,7 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Link, go, here, page, tenantID } from "./address";
 import { Alerts } from "./alerting/alerts";
+import { History } from "./alerting/history";
 import { Receivers } from "./alerting/receivers";
 import { RuleEditor } from "./alerting/rule";
 import { Silences } from "./alerting/silences";
@@ -24,6 +25,7 @@ import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
 import { ManagePage } from "./pages/manage";
+import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
@@ -108,6 +110,10 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <TenantPage live={tenant} watermark={watermark.value} />;
     case "/manage":
       return <ManagePage />;
+    case "/history":
+      return <History />;
+    case "/queries":
+      return <QueriesPage />;
     default:
       return <Explore />;
   }
