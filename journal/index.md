@@ -21,6 +21,7 @@
 - [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
+- [Making pairs cheap to read](cheap-pairs.md)
 - [Cheaper rounds of the log](cheap-rounds.md)
 - [Cheaper ingest](cheaper-ingest.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
