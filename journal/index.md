@@ -21,6 +21,7 @@
 - [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
+- [Making pairs cheap to read](cheap-pairs.md)
 - [Cheaper rounds of the log](cheap-rounds.md)
 - [Cheaper ingest](cheaper-ingest.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
@@ -106,6 +107,7 @@
 - [The promise check with real senders](promise-check-with-real-senders.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
+- [How does a team find what costs it?](query-insight-and-cost.md)
 - [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
