@@ -131,6 +131,7 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 	spellings     decode.Spellings
+	workspaces    pools[workspace]
 
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error

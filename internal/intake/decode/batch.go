@@ -28,7 +28,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
 
-// A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored.
+// A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored. It may be called
+// again with the same body and Rules, and must then give the same series in the same order.
 type Decoder func(body []byte, b *Builder) error
 
 var (
@@ -67,6 +68,9 @@ type Rules struct {
 	Filter Filter
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
+
+	// noShortcuts lets tests compare the shortcuts with the general code.
+	noShortcuts bool
 }
 
 // A Builder gathers the valid series of one request. For each series a decoder
@@ -102,10 +106,17 @@ type Builder struct {
 
 	open    pendingSeries
 	symbols [][]byte
+	shortcuts
 	wasted  int   // on the labels of series that were dropped
 	granted int   // by Reserve
 	scratch int   // what the decoder has taken for itself, and holds until it returns
 	err     error // ends the request
+}
+
+// shortcuts is the memory in which decoders keep the labels that their series have in common.
+type shortcuts struct {
+	pattern pattern
+	shared  sharedLabels
 }
 
 // findings are what a Builder knows of a request besides its series.
@@ -154,8 +165,30 @@ func (b *Builder) Reset(rules Rules) {
 		Series: b.Series, Exemplars: b.Exemplars, Metadata: b.Metadata[:0],
 		findings: findings{Oldest: rules.MaxT, Newest: rules.MinT}, rules: rules,
 		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
-		open: b.open, symbols: b.symbols[:0],
+		open: b.open, symbols: b.symbols[:0], shortcuts: b.shortcuts,
 	}
+}
+
+// Buffers is the memory that a Builder reuses from one request to the next.
+type Buffers struct {
+	series     []model.Series
+	metadata   []model.Metadata
+	labels     model.Labels
+	points     []model.Point
+	histograms []model.Histogram
+	data       []byte
+	pairs      []pair
+	symbols    [][]byte
+	shortcuts
+}
+
+// Exchange swaps b's memory with other, and so takes away its series, exemplars and metadata. Its counts and findings stay.
+func (b *Builder) Exchange(other *Buffers) {
+	own := Buffers{b.Series, b.Metadata, b.labels, b.points, b.histograms, b.data, b.open.pairs, b.symbols, b.shortcuts}
+	b.Series, b.Metadata, b.labels, b.points = other.series, other.metadata, other.labels, other.points
+	b.histograms, b.data, b.open.pairs, b.symbols = other.histograms, other.data, other.pairs, other.symbols
+	b.shortcuts = other.shortcuts
+	*other = own
 }
 
 // emptySeries drops the series and exemplars, and keeps their buffers.
@@ -461,8 +494,11 @@ func (b *Builder) close() {
 		if b.bad == 1 {
 			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.reason)
 		}
+		b.open.invalid, b.open.reason = false, ""
 	}
-	b.open = pendingSeries{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms), exemplars: len(b.Exemplars)}
+	open := &b.open
+	open.pairs, open.labels, open.size = open.pairs[:0], 0, 0
+	open.points, open.histograms, open.exemplars = len(b.points), len(b.histograms), len(b.Exemplars)
 }
 
 // encodeLabels appends the open series' labels to the arena, or else drops the series.
@@ -536,11 +572,14 @@ func disorder(pairs []pair) int {
 
 func ascii(text []byte) bool {
 	var seen uint64
-	for ; len(text) >= 8; text = text[8:] {
-		seen |= binary.LittleEndian.Uint64(text)
+	if len(text) < 8 {
+		for _, c := range text {
+			seen |= uint64(c)
+		}
+		return seen < 0x80
 	}
-	for _, c := range text {
-		seen |= uint64(c)
+	for seen = binary.LittleEndian.Uint64(text[len(text)-8:]); len(text) > 8; text = text[8:] {
+		seen |= binary.LittleEndian.Uint64(text)
 	}
 	return seen&0x8080808080808080 == 0
 }
