@@ -99,7 +99,34 @@ func startRelay(r *rig, token string) {
 
 func TestANodeIsKilled(t *testing.T) {
 	t.Parallel()
-	play(t, senders(), func(c *localcluster.Cluster) { c.Nodes[0].Kill() })
+	play(t, senders(), func(r *rig) { r.cluster.Nodes[0].Kill() })
+}
+
+// A sender of gRPC has kept to the first node, and must not be awaited as if it knew no other.
+func TestNodesAreRestartedInTurn(t *testing.T) {
+	t.Parallel()
+	play(t, senders(), func(r *rig) {
+		furthest := map[string]time.Duration{}
+		watch := func(seconds int) {
+			for range seconds {
+				time.Sleep(time.Second)
+				for _, tenant := range []string{"sdk", "collector", "datadog2"} {
+					var answer map[string]any
+					r.call(t, tenant, "GET", "/api/v1/watermark", "", &answer)
+					assert.NotContains(t, fmt.Sprint(answer), "source_", tenant)
+					furthest[tenant] = max(furthest[tenant], time.Since(time.Unix(int64(answer["watermark"].(float64)), 0)))
+				}
+			}
+		}
+		for i, n := range r.cluster.Nodes {
+			r.asked = r.cluster.Nodes[(i+1)%3]
+			n.Stop()
+			watch(15)
+			require.NoError(t, n.Restart(t.Context()))
+			watch(15)
+		}
+		t.Log("the watermarks were behind by at most", furthest)
+	})
 }
 
 // Each agent reaches its longest backoff. An SDK keeps nothing for so long.
@@ -107,16 +134,16 @@ func TestAllNodesAreDownForMinutes(t *testing.T) {
 	t.Parallel()
 	all := senders()
 	delete(all, "sdk")
-	play(t, all, func(c *localcluster.Cluster) {
-		c.Kill()
+	play(t, all, func(r *rig) {
+		r.cluster.Kill()
 		time.Sleep(150 * time.Second)
-		for _, n := range c.Nodes {
+		for _, n := range r.cluster.Nodes {
 			require.NoError(t, n.Start())
 		}
 	})
 }
 
-func play(t *testing.T, all map[string]sender, fault func(*localcluster.Cluster)) {
+func play(t *testing.T, all map[string]sender, fault func(*rig)) {
 	r := newRig(t)
 	for tenant, s := range all {
 		var issued struct{ Token string }
@@ -131,7 +158,7 @@ func play(t *testing.T, all map[string]sender, fault func(*localcluster.Cluster)
 			{alert: Passed, expr: 'vector(time()) > %d unless on() (%[1]s)', labels: {sender: %[3]s}}]}`, s.gap, running, tenant, running+170), nil)
 	}
 	time.Sleep(40 * time.Second)
-	fault(r.cluster)
+	fault(r)
 	for tenant, s := range all {
 		assert.EventuallyWithT(t, func(t *assert.CollectT) {
 			require.True(t, r.hasPaged("Passed", tenant))

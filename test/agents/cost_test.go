@@ -146,9 +146,9 @@ func processorSeconds(c *localcluster.Cluster) (total float64) {
 }
 
 type protocol struct {
-	name, url, contentType, encoding, settings string
-	client                                     *http.Client
-	encode                                     func(flush) []byte
+	name, path, contentType, encoding, settings string
+	client                                      *http.Client
+	encode                                      func(flush) []byte
 }
 
 func (p protocol) send(method, url string, body []byte) error {
@@ -159,6 +159,10 @@ func (p protocol) send(method, url string, body []byte) error {
 		return err
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get("Retry-After") != "" {
+		time.Sleep(time.Second)
+		return p.send(method, url, body)
+	}
 	if text, err := io.ReadAll(resp.Body); err != nil || resp.StatusCode/100 != 2 || resp.Header.Get("Grpc-Status") != "" {
 		return fmt.Errorf("%s %v %s %v", resp.Status, resp.Header, text, err)
 	}
@@ -168,25 +172,29 @@ func (p protocol) send(method, url string, body []byte) error {
 // BenchmarkCost gives the processor time that three nodes spend on a point of a known series, by each protocol.
 // Run it with -benchtime 1x.
 func BenchmarkCost(b *testing.B) {
-	const hosts, rounds, protobuf = 200, 40, "application/x-protobuf"
-	ports := []string{localcluster.FreeAddress(), localcluster.FreeAddress(), localcluster.FreeAddress()}
-	c := clustertest.Start(b, localcluster.Config{Nodes: 3, Partitions: 16, Args: func(i int) []string { return []string{"--grpc-listen", ports[i]} }})
+	const hosts, rounds, protobuf = 200, 30, "application/x-protobuf"
 	var unencrypted http.Protocols
 	unencrypted.SetUnencryptedHTTP2(true)
 	one, two := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: hosts}}, &http.Client{Transport: &http.Transport{Protocols: &unencrypted}}
-	base, export := c.Nodes[0].URL, "http://"+ports[0]+"/opentelemetry.proto.collector.metrics.v1.MetricsService/Export"
+	const export = "/opentelemetry.proto.collector.metrics.v1.MetricsService/Export"
 	for _, p := range []protocol{
-		{"remote-write", base + "/api/v1/write", protobuf, "snappy", "", one, flush.remoteWrite},
+		{"remote-write", "/api/v1/write", protobuf, "snappy", "", one, flush.remoteWrite},
 		{"grpc", export, "application/grpc", "", "", two, flush.grpc},
 		{"grpc-translated", export, "application/grpc", "", `, "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes"`, two, flush.grpc},
-		{"datadog-gauges", base + "/datadog/api/v2/series", protobuf, "zstd", "", one, datadogSeries(3)},
-		{"datadog-counts", base + "/datadog/api/v2/series", protobuf, "zstd", "", one, datadogSeries(1)},
-		{"datadog-json", base + "/datadog/api/v1/series", "application/json", "", "", one, flush.datadogJSON},
-		{"relay", base + "/api/v2/write", "text/plain", "gzip", "", one, flush.lines},
+		{"datadog-gauges", "/datadog/api/v2/series", protobuf, "zstd", "", one, datadogSeries(3)},
+		{"datadog-counts", "/datadog/api/v2/series", protobuf, "zstd", "", one, datadogSeries(1)},
+		{"datadog-json", "/datadog/api/v1/series", "application/json", "", "", one, flush.datadogJSON},
+		{"relay", "/api/v2/write", "text/plain", "gzip", "", one, flush.lines},
 	} {
 		b.Run(p.name, func(b *testing.B) {
+			ports := []string{localcluster.FreeAddress(), localcluster.FreeAddress(), localcluster.FreeAddress()}
+			c := clustertest.Start(b, localcluster.Config{Nodes: 3, Partitions: 16, Args: func(i int) []string { return []string{"--grpc-listen", ports[i]} }})
+			url := c.Nodes[0].URL + p.path
+			if p.path == export {
+				url = "http://" + ports[0] + export
+			}
 			settings := `{"max_points_per_second": 0, "max_new_series_per_second": 0, "lateness_seconds": 600` + p.settings + "}"
-			require.NoError(b, p.send("PUT", base+"/admin/tenants/"+p.name, []byte(settings)))
+			require.NoError(b, protocol{client: one}.send("PUT", c.Nodes[0].URL+"/admin/tenants/"+p.name, []byte(settings)))
 			var bodies [rounds + 1][hosts][]byte
 			first, points, before := time.Now().Unix()-rounds, 0, 0.0
 			for round := range bodies {
@@ -201,7 +209,7 @@ func BenchmarkCost(b *testing.B) {
 				}
 				var senders errgroup.Group
 				for _, body := range bodies[round] {
-					senders.Go(func() error { return p.send("POST", p.url, body) })
+					senders.Go(func() error { return p.send("POST", url, body) })
 				}
 				require.NoError(b, senders.Wait())
 			}

@@ -31,6 +31,7 @@ const programs, adminToken = "../../bin/agents", "an-administrators-token-of-som
 type rig struct {
 	t          *testing.T
 	cluster    *localcluster.Cluster
+	asked      *localcluster.Node
 	http, grpc string
 	paged      sync.Map
 }
@@ -44,6 +45,7 @@ func newRig(t *testing.T) *rig {
 		Nodes: 3, Partitions: 16, Alertmanagers: []string{alertmanager.URL}, ExternalURL: "http://" + r.http,
 		Args: func(i int) []string { return []string{"--grpc-listen", ports[i], "--admin-token", adminToken} },
 	})
+	r.asked = r.cluster.Nodes[2]
 	var byHTTP, byTCP string
 	for i, n := range r.cluster.Nodes {
 		byHTTP += fmt.Sprintf("  server n%d %s check inter 2s fall 8\n", i, strings.TrimPrefix(n.URL, "http://"))
@@ -115,7 +117,7 @@ func (r *rig) freeUDPAddress() string {
 }
 
 func (r *rig) call(t require.TestingT, tenant, method, path, body string, answer any) {
-	req, err := http.NewRequest(method, r.cluster.Nodes[2].URL+path, strings.NewReader(body))
+	req, err := http.NewRequest(method, r.asked.URL+path, strings.NewReader(body))
 	require.NoError(t, err)
 	req.Header = http.Header{"Authorization": {"Bearer " + adminToken}, "X-Scope-Orgid": {tenant}}
 	resp, err := http.DefaultClient.Do(req)

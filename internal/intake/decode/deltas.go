@@ -62,7 +62,7 @@ func (d *otlpDecoder) end() {
 	b := d.b
 	d.noteInfoTime()
 	switch {
-	case d.isMerged():
+	case d.isMerged(b.open.pairs, 0):
 		b.Drop("otlp_translation_strategy gives it the name and labels of another series, which was sent with other names or another unit; rename one of them")
 		b.BreaksSettings = true
 	case d.delta:
@@ -129,7 +129,8 @@ func timeOf(s *model.Series) int64 {
 
 // groupDeltas returns the deltas of each series and millisecond, in the order of the request.
 func (b *Builder) groupDeltas() (groups [][]pendingDelta) {
-	positions := map[deltaKey]int{}
+	positions := make(map[deltaKey]int, len(b.deltas))
+	groups = make([][]pendingDelta, 0, len(b.deltas))
 	for i, d := range b.deltas {
 		s := &b.Series[d.series]
 		key := deltaKey{xxh3.Hash128(s.Labels), timeOf(s)}

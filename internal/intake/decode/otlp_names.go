@@ -132,21 +132,29 @@ func (d *otlpDecoder) nameMetric(about *model.Metadata, kind uint64) {
 	about.Metric = d.name
 }
 
-// isMerged reports whether translation has made the open series the same as an earlier one of the request.
-func (d *otlpDecoder) isMerged() bool {
+// sumOfPairs returns a hash of labels that does not depend on their order, and adds up over parts of them.
+func sumOfPairs(pairs []pair) (sum uint64) {
+	for _, p := range pairs {
+		if len(p.value) > 0 {
+			sum += xxh3.HashSeed(p.value, xxh3.Hash(p.name))
+		}
+	}
+	return sum
+}
+
+// isMerged reports whether translation has made a series the same as an earlier one of the request. shared is
+// sumOfPairs of its labels that are not among own.
+func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
 	if d.names == nil {
 		return false
 	}
-	var labels uint64
-	for _, p := range d.b.open.pairs { // They are not sorted yet, so their order must not matter.
-		labels += xxh3.HashSeed(p.value, xxh3.Hash(p.name))
-	}
+	labels := shared + sumOfPairs(own)
 	spelling := d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling
 	first, seen := d.names.spellings[labels]
 	if !seen {
 		d.names.spellings[labels] = spelling
 		d.b.scratch += bytesPerSpelling
-		d.b.noteSpelling(labels, spelling)
+		d.b.noteSpelling(own, labels, spelling)
 	}
 	return seen && first != spelling
 }

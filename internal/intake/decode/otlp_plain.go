@@ -9,7 +9,7 @@ import (
 // plainFloat is a shortcut for float. It reports false, and stores nothing, unless the series is plain.
 func (d *otlpDecoder) plainFloat(suffix string, label []byte, bound, v float64) bool {
 	b := d.b
-	isUsual := d.names == nil && d.refusal == "" && len(d.exemplars) == 0
+	isUsual := d.refusal == "" && len(d.exemplars) == 0
 	if !isUsual || d.stale || len(d.name) == 0 || !d.shareLabels() {
 		return false
 	}
@@ -24,7 +24,7 @@ func (d *otlpDecoder) plainFloat(suffix string, label []byte, bound, v float64) 
 		own = append(own, pair{label, d.bound})
 	}
 	b.open.pairs = own[:0]
-	if !b.plainSeries(&b.shared, own, model.Point{T: d.t, V: v}) {
+	if d.isMerged(own, d.sharedSum) || !b.plainSeries(&b.shared, own, model.Point{T: d.t, V: v}) {
 		return false
 	}
 	d.noteInfoTime()
@@ -64,6 +64,9 @@ func (d *otlpDecoder) shareLabels() bool {
 		if len(p.value) > 0 && !b.shared.add(p, &b.rules) {
 			return false
 		}
+	}
+	if d.names != nil {
+		d.sharedSum = sumOfPairs(all)
 	}
 	d.sharing = isShared
 	return true

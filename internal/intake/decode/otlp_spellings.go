@@ -28,12 +28,12 @@ func (s *Spellings) swap(series, spelling uint64) (changed bool) {
 	return old != entry && old>>32 == entry>>32
 }
 
-// noteSpelling warns if the open series was last sent with other names. That is no error, since its program may have
+// noteSpelling warns if a series was last sent with other names. That is no error, since its program may have
 // renamed it. Two that take turns are warned of each time.
-func (b *Builder) noteSpelling(labels, spelling uint64) {
+func (b *Builder) noteSpelling(own []pair, labels, spelling uint64) {
 	t := &b.rules.Translation
 	if t.Recent != nil && t.Recent.swap(xxh3.HashStringSeed(t.Tenant, labels), spelling) && b.Respelt == "" {
 		b.Respelt = fmt.Sprintf("series %s was last sent with other names or another unit, and otlp_translation_strategy "+
-			"makes one series of both; if they measure different things, rename one", describe(b.open.pairs))
+			"makes one series of both; if they measure different things, rename one", describe(own))
 	}
 }

@@ -138,6 +138,7 @@ func fuzzShortcuts(f *testing.F, decoder Decoder, some func(testing.TB, *rand.Ra
 		var b Builder
 		for _, rules := range []Rules{
 			{MaxT: 1 << 50},
+			{MaxT: 1 << 50, ScopeLabels: true, Translation: Translation{Strategy: "UnderscoreEscapingWithSuffixes", PromotesSome: true}},
 			{MinT: 10, MaxT: 9000, MaxLabels: 5, MaxLabelBytes: 128, PartBytes: 100},
 			{MinT: 10, MaxT: 9000, MaxLabels: 9, MaxLabelBytes: 300, ReplicaLabel: "__replica__", ScopeLabels: true, BucketLabel: true},
 		} {
