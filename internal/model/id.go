@@ -28,6 +28,11 @@ const (
 // series that has none of them is a target by itself.
 func (id SeriesID) TargetHash() uint16 { return uint16(id.Hi) }
 
+// IsTargetLabel reports whether a label is one of those.
+func IsTargetLabel(name []byte) bool {
+	return string(name) == "host" || string(name) == "instance" || string(name) == "pod"
+}
+
 // IsDelta reports whether each of the series' points is the change since the one before. See TemporalityLabel.
 func (id SeriesID) IsDelta() bool { return id.Hi&deltaBit != 0 }
 
@@ -82,15 +87,15 @@ func (h Hasher) ID(l Labels) SeriesID {
 	id := SeriesID{Hi: sum.Hi &^ (halfBit | deltaBit), Lo: sum.Lo}
 	target := h.seed
 	for name, value, rest, ok := l.Next(); ok; name, value, rest, ok = rest.Next() {
-		switch string(name) {
-		case "host", "instance", "pod":
+		switch {
+		case IsTargetLabel(name):
 			target = xxh3.HashSeed(value, target)
 			id.Hi = id.Hi&^targetBits | target&targetBits
-		case TemporalityLabel:
+		case string(name) == TemporalityLabel:
 			if string(value) == Delta {
 				id.Hi |= deltaBit
 			}
-		case HalfLabel:
+		case string(name) == HalfLabel:
 			id = h.ID(l.WithoutHalf())
 			id.Hi = id.Hi&^rankBits | xxh3.HashSeed(value, h.seed)&rankBits | halfBit
 			id.Lo ^= id.scrambledRank()

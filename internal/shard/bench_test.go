@@ -271,24 +271,13 @@ func BenchmarkNode(b *testing.B) {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
 		b.ReportMetric(float64(st.PointBytes+st.LabelBytes+st.BlockBytes)/float64(st.DiskPoints), "disk-B/point")
-		b.ReportMetric(float64(st.BlockBytes)/float64(max(1, n.sealedPoints())), "block-B/point")
 		b.ReportMetric(creating, "create-cpu-ns/series")
 		b.ReportMetric(n.snapshotting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
 		b.ReportMetric(n.compacting/float64(st.DiskPoints), "leader-cpu-ns/point")
 	})
+	b.Run("blocks", n.benchmarkBlocks)
 	b.Run("append", n.benchmarkAppend)
 	b.Run("restart", n.benchmarkRestart)
-}
-
-func (n *node) sealedPoints() (points uint64) {
-	for p := 0; p < len(n.shards); p += 2 {
-		for _, b := range n.shards[p].served.Blocks {
-			for _, share := range b.Tenants {
-				points += share.Points
-			}
-		}
-	}
-	return points
 }
 
 // benchmarkAppend takes encoded batches through the leader's lookup, and then applies them. Each step has a whole round of
@@ -381,7 +370,8 @@ func (n *node) benchmarkRestart(b *testing.B) {
 
 func (n *node) benchmarkQueries(b *testing.B) {
 	largest := n.fleet.Tenants[0]
-	anyHost := func() *fleet.Host { return n.fleet.Hosts[rand.IntN(len(n.fleet.Hosts))] }
+	rng := rand.New(rand.NewPCG(1, 3))
+	anyHost := func() *fleet.Host { return n.fleet.Hosts[rng.IntN(len(n.fleet.Hosts))] }
 	ofService := func(span time.Duration, metric string) Selection {
 		h := anyHost()
 		return n.selection(h.Tenant, span, "__name__", metric, "service", h.Service.Name)
@@ -401,6 +391,7 @@ func (n *node) benchmarkQueries(b *testing.B) {
 			return n.selection(h.Tenant, time.Hour, "__name__", "node_cpu_seconds_total", "host", h.Name)
 		}},
 		{"service-1h", func() Selection { return ofService(time.Hour, "http_requests_total") }},
+		{"gauge-1h", func() Selection { return n.selection(largest, time.Hour, "__name__", "node_load1") }},
 		{"regexp-1h", func() Selection {
 			sel := n.selection(largest, time.Hour, "__name__", "http_requests_total")
 			sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "service", "api-.*"))

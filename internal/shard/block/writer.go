@@ -53,8 +53,12 @@ func DownsampledKey(raw chunkfile.Key) chunkfile.Key {
 }
 
 // NewWriter begins a block for the tenants of one retention. Series with serial numbers above sealedSerial count as new.
-func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled bool) *Writer {
+// A compact block stores a target's times and labels once, and needs cluster version 9.
+func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled, compact bool) *Writer {
 	t := table.NewWriter(out, chunkfile.Format())
+	if compact {
+		t.MarkCompact()
+	}
 	return &Writer{
 		out: out, table: t, chunks: chunkfile.NewWriter(t), sealedSerial: sealedSerial,
 		meta: Meta{MinT: math.MaxInt64, MaxT: math.MinInt64, Retention: retention, Downsampled: downsampled},
@@ -63,7 +67,7 @@ func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uin
 
 // NewLossWriter begins a block that is a Meta.LossRecord.
 func NewLossWriter(out *blockstore.Writer, retention time.Duration) *Writer {
-	w := NewWriter(out, retention, math.MaxUint64, false)
+	w := NewWriter(out, retention, math.MaxUint64, false, false)
 	w.meta.LossRecord = true
 	return w
 }
@@ -103,7 +107,9 @@ func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labe
 	if len(w.series) == 0 {
 		return nil
 	}
-	if err := w.writeIndex(ctx, tenant, labelsOf, scratch); err != nil {
+	index := diskindex.NewSpillingWriter(w.table, scratch)
+	defer index.Close()
+	if err := w.writeIndex(ctx, tenant, labelsOf, index); err != nil {
 		return err
 	}
 	w.table.Add(append(table.AppendTenant(nil, tenant), table.TenantNameRow), []byte(name))
@@ -114,6 +120,9 @@ func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labe
 			w.table.Add(key[:], rows.Bytes())
 		}
 	}
+	w.chunks.EndTenant()
+	w.table.SetFormat(w.indexFormat())
+	index.AddTargets()
 	w.table.SetFormat(chunkfile.Format()) // This ends the tenant's last page, so that it counts in its share.
 
 	w.meta.Tenants = append(w.meta.Tenants, Share{Tenant: tenant, Bytes: w.table.Offset() - w.start, Points: w.points})
@@ -124,10 +133,15 @@ func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labe
 	return nil
 }
 
-func (w *Writer) writeIndex(ctx context.Context, tenant uint32, labelsOf LabelsOf, scratch diskindex.Scratch) (err error) {
-	w.table.SetFormat(diskindex.Format())
-	index := diskindex.NewSpillingWriter(w.table, scratch)
-	defer index.Close()
+func (w *Writer) indexFormat() table.Format {
+	if w.table.IsCompact() {
+		return diskindex.CompactFormat()
+	}
+	return diskindex.Format()
+}
+
+func (w *Writer) writeIndex(ctx context.Context, tenant uint32, labelsOf LabelsOf, index *diskindex.SpillingWriter) (err error) {
+	w.table.SetFormat(w.indexFormat())
 	for _, e := range w.series {
 		s := *e.series
 		s.Lifetime = e.lifetime

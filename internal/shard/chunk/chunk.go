@@ -39,6 +39,9 @@ const (
 
 // An Encoder holds buffers. The zero Encoder is ready.
 type Encoder struct {
+	// Times, if set, takes the place of AppendTimes.
+	Times func(dst []byte, times []int64) []byte
+
 	column            columnEncoder
 	ints, corrections []int64
 	plain, packed     []byte
@@ -58,7 +61,11 @@ func (e *Encoder) Append(dst []byte, p *Points, from int, baseTime int64) (out [
 	dst = binary.AppendUvarint(dst, uint64(len(ts)-1)<<2|uint64(k))
 	dst = binary.AppendVarint(dst, ts[0]-baseTime)
 	dst = binary.AppendUvarint(dst, uint64(ts[len(ts)-1]-ts[0]))
-	dst = e.column.append(dst, ts)
+	if e.Times != nil {
+		dst = e.Times(dst, ts)
+	} else {
+		dst = e.AppendTimes(dst, ts)
+	}
 	if k == histograms {
 		return e.appendHistograms(dst, p.H[from:to]), to
 	}
@@ -147,6 +154,9 @@ func (e *Encoder) appendHistograms(dst []byte, hs [][]byte) []byte {
 type Summary struct {
 	Points     int
 	MinT, MaxT int64
+	// Borrows says that its times are stored elsewhere, and Lender is then what AppendLender was given.
+	Borrows bool
+	Lender  int64
 }
 
 // Summarize reads a chunk's header.
@@ -154,7 +164,9 @@ func Summarize(data []byte, baseTime int64) Summary {
 	c := cursor{data: data}
 	header := c.uvarint()
 	minT := baseTime + c.varint()
-	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(c.uvarint())}
+	s := Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(c.uvarint())}
+	s.Lender, s.Borrows = c.lender(s.Points)
+	return s
 }
 
 // Rebase appends a copy of a chunk whose times are relative to another base time.
@@ -165,7 +177,10 @@ func Rebase(dst, data []byte, from, to int64) []byte {
 }
 
 // Decode appends a chunk's points to p. After an error p must be Reset.
-func Decode(p *Points, data []byte, baseTime int64) error {
+func Decode(p *Points, data []byte, baseTime int64) error { return DecodeWith(p, data, baseTime, nil) }
+
+// DecodeWith is Decode for a chunk that may borrow the given column of times.
+func DecodeWith(p *Points, data []byte, baseTime int64, times []byte) error {
 	r := &cursor{data: data}
 	header := r.uvarint()
 	first := baseTime + r.varint()
@@ -181,7 +196,7 @@ func Decode(p *Points, data []byte, baseTime int64) error {
 	}
 	// The room past the timestamps serves for the values while they are integers.
 	p.T, p.V = slices.Grow(p.T, 2*n)[:at+n], slices.Grow(p.V, n)[:at+n]
-	readColumn(r, p.T[at:], first)
+	readTimes(r, p.T[at:], first, times)
 	if last := p.T[at+n-1]; last != first+span || last < first {
 		r.fail()
 	}

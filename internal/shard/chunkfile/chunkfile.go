@@ -34,13 +34,27 @@ type Writer struct {
 	buf      []byte
 	baseTime int64
 	begun    bool
+	times    knownTimes
+	// These are of the series that is being added.
+	tenant uint32
+	serial uint64
 }
 
-// NewWriter writes to an empty table.
-func NewWriter(t *table.Writer) *Writer { return &Writer{table: t} }
+// NewWriter writes to an empty table. If that is compact, chunks may borrow their times. The Writer then needs EndTenant, and
+// Merge cannot read the result.
+func NewWriter(t *table.Writer) *Writer {
+	w := &Writer{table: t}
+	w.encoder.Times = w.appendTimes
+	return w
+}
 
 // Add appends normalized points. They follow, by key and then by time, all that were added before.
 func (w *Writer) Add(key []byte, p *chunk.Points) {
+	if tenant := binary.BigEndian.Uint32(key); tenant != w.tenant {
+		w.EndTenant()
+		w.tenant = tenant
+	}
+	w.serial = serialOf(key)
 	for from, to := 0, 0; from < p.Len(); from = to {
 		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.baseTimeFor(p.T[from]))
 		w.table.Add(key, w.buf)
@@ -73,8 +87,8 @@ func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT,
 		s := chunk.Summarize(c.Value(), file.BaseTime())
 		if s.MinT <= maxT && s.MaxT >= minT {
 			known := len(p.H)
-			if err := chunk.Decode(p, c.Value(), file.BaseTime()); err != nil {
-				c.Fail(err)
+			if err := decode(p, c, &s, file.BaseTime()); err != nil {
+				return err
 			}
 			if err := p.Meter.Add(int(s.Points), p.HistogramBytes(known)); err != nil {
 				return err

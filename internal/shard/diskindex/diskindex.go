@@ -21,7 +21,12 @@ import (
 )
 
 // Format is a compromise between the size of a file and the cost of one look-up.
-func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
+func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compression: table.S2} }
+
+// CompactFormat is Format for a compact table.
+func CompactFormat() table.Format {
+	return table.Format{PageBytes: 8 << 10, Compression: table.Zstandard}
+}
 
 // A Series is one incarnation of a series.
 type Series struct {
@@ -45,6 +50,7 @@ type Writer struct {
 	tenant     uint32
 	postings   map[string]*postings
 	heldBytes  int
+	targets    *targets // nil unless the index is compact
 	key, value []byte
 }
 
@@ -68,7 +74,11 @@ func (w *Writer) Add(tenant uint32, s Series) {
 	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), table.SeriesRow), s.Key)
 	v := model.AppendID(w.value[:0], s.ID)
 	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Lifetime.First)), int64(s.Lifetime.Last))
-	w.value = append(v, s.Labels...)
+	if w.targets != nil {
+		w.value = w.targets.appendLabels(v, &s)
+	} else {
+		w.value = append(v, s.Labels...)
+	}
 	w.table.Add(w.key, w.value)
 	minT, maxT := s.Lifetime.Bounds()
 	w.table.Extend(1, minT, maxT)
@@ -96,11 +106,15 @@ func (w *Writer) Flush() { w.flushTo(w.table) }
 
 func (w *Writer) flushTo(t *table.Writer) {
 	pairs := slices.Sorted(maps.Keys(w.postings))
+	perRow := 1
+	if w.targets != nil {
+		perRow = postingsPerRow
+	}
 	for _, pair := range pairs {
 		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), table.PostingRow), pair...)
-		for _, key := range w.postings[pair].keys {
-			w.key = appendKey(prefix, key)
-			t.Add(w.key, nil)
+		for keys := range slices.Chunk(w.postings[pair].keys, perRow) {
+			w.key, w.value = appendKey(prefix, keys[len(keys)-1]), appendEarlierKeys(w.value[:0], keys)
+			t.Add(w.key, w.value)
 		}
 	}
 	w.addLabelRows(t, pairs)

@@ -33,6 +33,7 @@ type Search struct {
 	key             []byte
 	keys, others    []seriestable.Key
 	values          []string
+	labels          model.Labels
 }
 
 // Once no more series than this are left, reading them is cheaper than another list.
@@ -65,7 +66,7 @@ func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found fun
 	s.key = appendKey(prefix, s.lowest)
 	for c.Seek(s.key); ; c.Next() {
 		key, ok := s.under(prefix)
-		if !ok {
+		if !ok || key > s.highest {
 			return c.Err()
 		}
 		if err := s.try(ctx, q, key, found); err != nil {
@@ -74,14 +75,13 @@ func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found fun
 	}
 }
 
-// under returns the series of the cursor's row, if the row is under prefix and within the metric.
+// under returns the series of the cursor's row, if the row is under prefix.
 func (s *Search) under(prefix []byte) (seriestable.Key, bool) {
 	rest, ok := bytes.CutPrefix(s.cursor.Key(), prefix)
 	if !s.cursor.Valid() || !ok || len(rest) != 8 {
 		return 0, false
 	}
-	key := seriestable.Key(binary.BigEndian.Uint64(rest))
-	return key, key <= s.highest
+	return seriestable.Key(binary.BigEndian.Uint64(rest)), true
 }
 
 func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found func(Series) error) error {
@@ -98,6 +98,10 @@ func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found fu
 	}
 	if !row.Lifetime.Overlaps(q.During) {
 		return ctx.Err()
+	}
+	var err error
+	if row.Labels, err = s.labelsOf(key, row.Labels); err != nil {
+		return err
 	}
 	for i := range q.Matchers {
 		m := &q.Matchers[i]
@@ -164,7 +168,9 @@ func (s *Search) readPostings(tenant uint32, name, value string) {
 		if !ok {
 			return
 		}
-		s.others = append(s.others, key)
+		if s.others = s.appendPosted(s.others, key); key >= s.highest {
+			return
+		}
 	}
 }
 
@@ -192,7 +198,7 @@ func (s *Search) tryValues(ctx context.Context, tenant uint32, m *regex.Matcher)
 			}
 		}
 		if accepted {
-			s.keys = append(s.keys, seriestable.Key(binary.BigEndian.Uint64(key)))
+			s.keys = s.appendPosted(s.keys, seriestable.Key(binary.BigEndian.Uint64(key)))
 		}
 	}
 	slices.Sort(s.keys)

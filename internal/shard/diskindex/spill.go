@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -31,9 +32,13 @@ type run struct {
 	level int
 }
 
-// NewSpillingWriter adds to a table that has no index rows of the tenant yet.
+// NewSpillingWriter adds to a table that has no index rows of the tenant yet. If the table is compact, so is the index.
 func NewSpillingWriter(t *table.Writer, scratch Scratch) *SpillingWriter {
-	return &SpillingWriter{writer: NewWriter(t), scratch: scratch}
+	w := &SpillingWriter{writer: NewWriter(t), scratch: scratch}
+	if t.IsCompact() {
+		w.writer.targets = &targets{serials: map[uint64]uint64{}, labels: map[uint64]model.Labels{}}
+	}
+	return w
 }
 
 // Add appends a series. They must come in order of key.
@@ -57,6 +62,13 @@ func (w *SpillingWriter) Flush(ctx context.Context) error {
 		return err
 	}
 	return mergeRuns(ctx, w.writer.table, w.runs)
+}
+
+// AddTargets must follow Flush, once the tenant's rows of all lower kinds have been added.
+func (w *SpillingWriter) AddTargets() {
+	if w.writer.targets != nil {
+		w.writer.targets.addRows(w.writer.table, w.writer.tenant)
+	}
 }
 
 // Close removes the runs.

@@ -16,8 +16,14 @@ const serialBits = 48
 
 // NewKey returns the key of the shard's nth series.
 func NewKey(metric []byte, serial uint64) Key {
-	return Key(xxh3.Hash(metric)<<serialBits | serial)
+	return JoinKey(uint16(xxh3.Hash(metric)), serial)
 }
+
+// JoinKey returns the key with a Metric and a Serial.
+func JoinKey(metric uint16, serial uint64) Key { return Key(uint64(metric)<<serialBits | serial) }
+
+// Metric is the hash of the series' metric.
+func (k Key) Metric() uint16 { return uint16(k >> serialBits) }
 
 // KeysOf returns the lowest and highest keys that a metric's series can have.
 func KeysOf(metric []byte) (lowest, highest Key) {

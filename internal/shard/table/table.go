@@ -31,9 +31,11 @@ var ErrDamaged = errors.New("damaged file")
 var ErrBadPage = errors.New("wrong checksum")
 
 const (
-	magic        = "TMTB"
-	version      = 1
-	trailerBytes = 4 + 4 + 4 // the footer's length and checksum, then the magic
+	magic   = "TMTB"
+	version = 1
+	// compactVersion is that of a table whose rows may refer to others, and which the last release would misread.
+	compactVersion = 2
+	trailerBytes   = 4 + 4 + 4 // the footer's length and checksum, then the magic
 )
 
 // checksum depends on the offset too, so that good bytes in the wrong place fail it.
@@ -54,6 +56,8 @@ const (
 	LabelRow
 	TenantNameRow
 	DownsampledRow
+	TimesRow
+	TargetRow
 )
 
 // An Extent is one tenant's part of a table.
@@ -196,7 +200,11 @@ func (t *Table) readFooter() error {
 
 func (t *Table) decodeFooter(footer []byte) error {
 	r := codec.NewReader(footer)
-	r.Version(version)
+	if bytes.HasPrefix(footer, []byte{version}) {
+		r.Version(version)
+	} else {
+		r.Version(compactVersion)
+	}
 	t.baseTime, t.twoLevel = r.Varint(), r.Bool()
 	t.extents = make([]Extent, r.Count(5))
 	for i := range t.extents {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"math"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -22,16 +20,14 @@ const (
 	// without it the directory of some tables would be as large as all their rows.
 	minKeysPerPage     = 16
 	directoryPageBytes = 4 << 10
-	// A page that compresses further is stored plain, which bounds what a reader allocates.
-	maxRatio = 256
 	// Syncing as it goes keeps a large file from holding up the log's syncs behind its own.
 	syncBytes = 8 << 20
 )
 
 // A Format suits a table's pages to how its rows are read.
 type Format struct {
-	PageBytes int
-	Compress  bool
+	PageBytes   int
+	Compression Compression
 }
 
 // A Writer makes a table. Its first error sticks, and Finish returns it.
@@ -46,6 +42,7 @@ type Writer struct {
 	offset   int64
 	synced   int64
 	baseTime int64
+	version  byte
 	page     []byte
 	packed   []byte
 	lastKey  []byte
@@ -75,7 +72,7 @@ type Destination interface {
 
 // NewWriter begins a table in a file that the caller owns. It is completed by End, and not by Finish.
 func NewWriter(dest Destination, format Format) *Writer {
-	return &Writer{format: format, dest: dest, out: bufio.NewWriterSize(dest, 128<<10)}
+	return &Writer{version: version, format: format, dest: dest, out: bufio.NewWriterSize(dest, 128<<10)}
 }
 
 // SetFormat ends the page, and uses another format for the pages that follow.
@@ -83,6 +80,12 @@ func (w *Writer) SetFormat(format Format) {
 	w.endPage()
 	w.format = format
 }
+
+// MarkCompact says that the table may have what only cluster version 9 can read.
+func (w *Writer) MarkCompact() { w.version = compactVersion }
+
+// IsCompact reports whether it has been marked so.
+func (w *Writer) IsCompact() bool { return w.version == compactVersion }
 
 // Offset is the size of the pages that have been ended.
 func (w *Writer) Offset() int64 { return w.offset }
@@ -137,16 +140,14 @@ func (w *Writer) endPage() {
 	if len(w.page) == 0 {
 		return
 	}
-	stored := w.page
-	compressed := false
-	if w.format.Compress {
-		w.packed = s2.EncodeBetter(w.packed[:cap(w.packed)], w.page)
+	stored, compression := w.page, Plain
+	if w.format.Compression != Plain {
+		w.packed = w.format.Compression.compress(w.packed, w.page)
 		if len(w.packed) < len(w.page) && len(w.packed)*maxRatio >= len(w.page) {
-			stored = w.packed
-			compressed = true
+			stored, compression = w.packed, w.format.Compression
 		}
 	}
-	stored = codec.AppendBool(stored, compressed)
+	stored = append(stored, byte(compression))
 	stored = binary.LittleEndian.AppendUint32(stored, checksum(stored, w.offset))
 	w.pages.add(w.lastKey, pageHandle{w.offset, uint32(len(stored))})
 	w.write(stored)
@@ -223,7 +224,7 @@ func (w *Writer) footer(twoLevel bool) []byte {
 	for _, n := range w.rowBytes {
 		total += n
 	}
-	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.baseTime), twoLevel)
+	b := codec.AppendBool(binary.AppendVarint([]byte{w.version}, w.baseTime), twoLevel)
 	b = codec.AppendCount(b, len(w.extents))
 	for i, e := range w.extents {
 		share := min(float64(w.rowBytes[i])/float64(total)*float64(w.offset), math.MaxUint32)
