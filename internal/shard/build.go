@@ -302,8 +302,17 @@ func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
 }
 
 func (c *compaction) sourceOf(inputs []*sealedBlock, replaced []*block.Meta) *blockSource {
-	return &blockSource{compaction: c, inputs: inputs, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs)), replaced: replaced}
+	s := &blockSource{compaction: c, inputs: inputs, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs)), replaced: replaced}
+	for i, b := range inputs {
+		if !b.bytes.IsLocal() {
+			s.cursors[i].KeepReferred(maxKeptTimesBytes / len(inputs))
+		}
+	}
+	return s
 }
+
+// maxKeptTimesBytes bounds the shared times that a blockSource holds, so as not to fetch them from the bucket for every metric.
+const maxKeptTimesBytes = 128 << 20
 
 func (s *blockSource) periods() block.Periods { return block.PeriodsOf(s.replaced) }
 

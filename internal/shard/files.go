@@ -21,7 +21,7 @@ const (
 func (k fileKind) String() string { return [...]string{"chunks", "index", "labels"}[k] }
 
 func (k fileKind) format() table.Format {
-	return [...]table.Format{chunkfile.Format(), diskindex.Format(), {PageBytes: 128 << 10, Compression: table.S2}}[k]
+	return [...]table.Format{chunkfile.Format(), diskindex.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
 }
 
 // files lists a shard's files of each kind, oldest first. Once a shard has it, it

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
@@ -135,8 +134,7 @@ func (l *seriesList) spillLabels() error {
 
 // addFrom adds all that an on-disk index has of a tenant.
 func (l *seriesList) addFrom(ctx context.Context, index *table.Table, tenant uint32) error {
-	all := diskindex.Query{Tenant: tenant, During: seriestable.Between(math.MinInt64, math.MaxInt64)}
-	return new(diskindex.Search).Find(ctx, index, all, func(s diskindex.Series) error {
+	return diskindex.All(ctx, index, tenant, func(s diskindex.Series) error {
 		return cmp.Or(l.add(s), ctx.Err())
 	})
 }

@@ -121,7 +121,7 @@ func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labe
 		}
 	}
 	w.chunks.EndTenant()
-	w.table.SetFormat(w.indexFormat())
+	w.table.SetFormat(diskindex.Format())
 	index.AddTargets()
 	w.table.SetFormat(chunkfile.Format()) // This ends the tenant's last page, so that it counts in its share.
 
@@ -133,15 +133,8 @@ func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labe
 	return nil
 }
 
-func (w *Writer) indexFormat() table.Format {
-	if w.table.IsCompact() {
-		return diskindex.CompactFormat()
-	}
-	return diskindex.Format()
-}
-
 func (w *Writer) writeIndex(ctx context.Context, tenant uint32, labelsOf LabelsOf, index *diskindex.SpillingWriter) (err error) {
-	w.table.SetFormat(w.indexFormat())
+	w.table.SetFormat(diskindex.Format())
 	for _, e := range w.series {
 		s := *e.series
 		s.Lifetime = e.lifetime

@@ -3,7 +3,8 @@
 //
 // There are three kinds of row for each tenant: one for each series, a posting for each label of
 // each series, and one for each distinct label and name, by which those are listed. Keys put the
-// series of a metric together, both among the series and under each label.
+// series of a metric together, both among the series and under each label. In a compact
+// table a row has many postings (postings.go), and a fourth kind has a target's labels (targets.go).
 package diskindex
 
 import (
@@ -21,12 +22,7 @@ import (
 )
 
 // Format is a compromise between the size of a file and the cost of one look-up.
-func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compression: table.S2} }
-
-// CompactFormat is Format for a compact table.
-func CompactFormat() table.Format {
-	return table.Format{PageBytes: 8 << 10, Compression: table.Zstandard}
-}
+func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
 
 // A Series is one incarnation of a series.
 type Series struct {

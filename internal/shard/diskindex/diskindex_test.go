@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -61,6 +62,41 @@ func TestAMergedFileFindsWhatHasNotExpired(t *testing.T) {
 		require.NoError(t, Merge(t.Context(), to, files, func(tenant uint32) int64 { return horizons[tenant] }))
 	})
 
+	requireFinds(t, merged, kept)
+}
+
+func TestACompactIndexFindsEverySeriesWithItsLabels(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	all := generate(0, 1500)
+	for i := range all {
+		b := labels.NewBuilder(all[i].Labels.Prometheus())
+		for _, name := range []string{"A", "a", "host", "j", "pod", "y", "z"} {
+			b.Set(name, []string{"", "", "1", "1", "5", strings.Repeat("1", 200)}[rng.IntN(6)])
+		}
+		all[i].Labels = model.FromPrometheus(b.Labels())
+	}
+	scratch := func(fill func(*table.Writer) error) (*table.Table, func(), error) {
+		return create(t, vfstest.NewMemory(), func(w *table.Writer) { require.NoError(t, fill(w)) }), func() {}, nil
+	}
+	file := create(t, vfstest.NewMemory(), func(to *table.Writer) {
+		to.MarkCompact()
+		for tenant := range uint32(3) {
+			w := NewSpillingWriter(to, scratch)
+			for i, s := range all {
+				require.NoError(t, w.Add(t.Context(), tenant, s))
+				if tenant == 1 && i%400 == 9 {
+					w.writer.heldBytes, w.writer.targets.bytes = maxHeldBytes, maxTargetBytes
+				}
+			}
+			require.NoError(t, w.Flush(t.Context()))
+			w.AddTargets()
+		}
+	})
+	requireFinds(t, file, [][]Series{all, all, all})
+}
+
+// requireFinds puts random queries to a file, given the series of each of its three tenants.
+func requireFinds(t *testing.T, file *table.Table, kept [][]Series) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	names := []string{"__name__", "id", "seven", "odd", "none"}
 	values := []string{"", "1", "m1", "m2|m3", "1|5|777", "1|", ".+", "1.*", ".*99"}
@@ -70,14 +106,14 @@ func TestAMergedFileFindsWhatHasNotExpired(t *testing.T) {
 		for range rng.IntN(4) {
 			q.Matchers = append(q.Matchers, regex.NewMatcher(labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))])))
 		}
-		var want, got []model.SeriesID
+		var want, got []string
 		for _, s := range kept[q.Tenant] {
 			if s.Lifetime.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m regex.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
-				want = append(want, s.ID)
+				want = append(want, string(model.AppendID(slices.Clip(s.Labels), s.ID)))
 			}
 		}
-		require.NoError(t, search.Find(t.Context(), merged, q, func(s Series) error {
-			got = append(got, s.ID)
+		require.NoError(t, search.Find(t.Context(), file, q, func(s Series) error {
+			got = append(got, string(model.AppendID(slices.Clip(s.Labels), s.ID)))
 			return nil
 		}))
 		require.True(t, slices.Equal(want, got), "%+v", q)
@@ -116,10 +152,12 @@ func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
 
 func FuzzRows(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x00\x01"), []byte("0123456789abcdef\x00\x02\x01a\x01b"), []byte("\x01\x01a\x01b\x00\x00\x00\x00\x00\x00\x00\x01"))
+	f.Add([]byte("\x01\x00\x00\x00\x00\x00\x00\x00\x01"), []byte("0123456789abcdef\x00\x02\x00\x00\x00\x00\x01"), []byte("\x02\x01a\x01b\x00\x00\x00\x00\x00\x00\x00\x01"))
 	f.Fuzz(func(t *testing.T, key, value, posting []byte) {
 		file := create(t, vfstest.NewMemory(), func(w *table.Writer) {
 			w.Add(append(table.AppendTenant(nil, 0), key...), value)
-			w.Add(append(table.AppendTenant(nil, 0), posting...), nil)
+			w.Add(append(table.AppendTenant(nil, 0), posting...), value)
+			w.Add(appendTargetKey(nil, 0, 1), posting[min(1, len(posting)):])
 		})
 		for how := range labels.MatchType(4) {
 			q := Query{During: seriestable.Lifetime{Last: 5}, Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how]))}}

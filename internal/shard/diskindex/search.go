@@ -75,6 +75,13 @@ func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found fun
 	}
 }
 
+// All calls found, as Find does, for every series of a tenant. It reads each target's labels only once.
+func All(ctx context.Context, file *table.Table, tenant uint32, found func(Series) error) error {
+	var s Search
+	s.cursor.KeepReferred(2 * maxTargetBytes)
+	return s.Find(ctx, file, Query{Tenant: tenant, During: seriestable.Between(math.MinInt64, math.MaxInt64)}, found)
+}
+
 // under returns the series of the cursor's row, if the row is under prefix.
 func (s *Search) under(prefix []byte) (seriestable.Key, bool) {
 	rest, ok := bytes.CutPrefix(s.cursor.Key(), prefix)

@@ -19,7 +19,8 @@ type Cursor struct {
 	behind  []byte // no row before the cursor has a higher key
 	valid   bool
 	err     error
-	aside   *Cursor
+
+	referred *referred
 }
 
 // Use turns the cursor to a table. If it is there already it stays in its place.
@@ -29,23 +30,6 @@ func (c *Cursor) Use(t *Table) {
 		c.valid = false
 		c.err = nil
 	}
-}
-
-// Referred returns the value of a row to which the cursor's row refers, and leaves the cursor in its place. The value is valid
-// until the next call. It is quickest if the keys rise from call to call.
-func (c *Cursor) Referred(key []byte) ([]byte, error) {
-	if c.aside == nil {
-		c.aside = new(Cursor)
-	}
-	aside := c.aside
-	aside.Use(c.table)
-	isThere := func() bool { return aside.valid && bytes.Equal(aside.Key(), key) }
-	if !isThere() {
-		if aside.Seek(key); !isThere() && aside.err == nil {
-			aside.Fail(errors.New("a row refers to another that is missing"))
-		}
-	}
-	return aside.Value(), aside.err
 }
 
 // Valid reports whether the cursor is on a row.

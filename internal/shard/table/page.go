@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/klauspost/compress/s2"
 )
 
 var errBadRow = errors.New("malformed row")
@@ -42,11 +44,13 @@ func (p *page) open(offset int64) error {
 		return ErrBadPage
 	}
 	p.rows = p.stored[:n-1]
-	compression := Compression(p.stored[n-1])
-	if compression == Plain {
+	if p.stored[n-1] == 0 {
 		return nil
 	}
-	plain, err := compression.decompress(p.plain, p.rows)
+	if size, err := s2.DecodedLen(p.rows); err != nil || size > len(p.rows)*maxRatio {
+		return errors.New("bad compressed length")
+	}
+	plain, err := s2.Decode(p.plain[:cap(p.plain)], p.rows)
 	if err == nil {
 		p.plain, p.rows = plain, plain
 	}

@@ -77,6 +77,33 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 	}
 }
 
+func TestRowsThatAreKeptAreNotReadAgainNorTakenForAnotherTables(t *testing.T) {
+	dirs := []*vfstest.Memory{vfstest.NewMemory(), vfstest.NewMemory()}
+	keyOf := func(n int) []byte { return append(AppendTenant(nil, 1), byte(n)) }
+	var c Cursor
+	c.KeepReferred(1 << 20)
+	for which, dir := range dirs {
+		w, err := Create(dir, "t", Format{PageBytes: 100})
+		require.NoError(t, err)
+		for n := range 200 {
+			w.Add(keyOf(n), fmt.Append(nil, which, n))
+		}
+		table, err := w.Finish()
+		require.NoError(t, err)
+		c.Use(table)
+		require.True(t, c.Seek(keyOf(7)))
+		for range 2 {
+			for n := range 200 {
+				value, err := c.Referred(keyOf(n))
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprint(which, n), string(value))
+			}
+			require.NoError(t, dir.Truncate("t", 5))
+		}
+		require.Equal(t, keyOf(7), c.Key())
+	}
+}
+
 func verifyInSteps(table *Table) (err error) {
 	for key := []byte{}; key != nil && err == nil; {
 		key, _, err = table.Verify(key, 200)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -20,14 +22,16 @@ const (
 	// without it the directory of some tables would be as large as all their rows.
 	minKeysPerPage     = 16
 	directoryPageBytes = 4 << 10
+	// A page that compresses further is stored plain, which bounds what a reader allocates.
+	maxRatio = 256
 	// Syncing as it goes keeps a large file from holding up the log's syncs behind its own.
 	syncBytes = 8 << 20
 )
 
 // A Format suits a table's pages to how its rows are read.
 type Format struct {
-	PageBytes   int
-	Compression Compression
+	PageBytes int
+	Compress  bool
 }
 
 // A Writer makes a table. Its first error sticks, and Finish returns it.
@@ -140,14 +144,16 @@ func (w *Writer) endPage() {
 	if len(w.page) == 0 {
 		return
 	}
-	stored, compression := w.page, Plain
-	if w.format.Compression != Plain {
-		w.packed = w.format.Compression.compress(w.packed, w.page)
+	stored := w.page
+	compressed := false
+	if w.format.Compress {
+		w.packed = s2.EncodeBetter(w.packed[:cap(w.packed)], w.page)
 		if len(w.packed) < len(w.page) && len(w.packed)*maxRatio >= len(w.page) {
-			stored, compression = w.packed, w.format.Compression
+			stored = w.packed
+			compressed = true
 		}
 	}
-	stored = append(stored, byte(compression))
+	stored = codec.AppendBool(stored, compressed)
 	stored = binary.LittleEndian.AppendUint32(stored, checksum(stored, w.offset))
 	w.pages.add(w.lastKey, pageHandle{w.offset, uint32(len(stored))})
 	w.write(stored)
