@@ -54,16 +54,17 @@ type Index struct {
 
 // An version is an index's contents between two copies.
 type version struct {
-	users    atomic.Int32 // the Index while it is current, and each View
-	docs     []doc
-	owners   []uint32 // by Doc: its partition plus one, or zero once removed
-	forward  []byte   // for each doc in turn, the numbers of its pairs as varints
-	pairs    []pair
-	openings []opening // by pair
-	text     []byte    // the pairs, as they appear in model.Labels
-	byText   hashtab.Table
-	lists    arena.Arena
-	removed  int
+	users     atomic.Int32 // the Index while it is current, and each View
+	docs      []doc
+	owners    []uint32 // by Doc: its partition plus one, or zero once removed
+	forward   []byte   // for each doc in turn, the numbers of its pairs as varints
+	pairs     []pair
+	openings  []opening // by pair
+	text      []byte    // the pairs, as they appear in model.Labels
+	byText    hashtab.Table
+	lists     arena.Arena
+	removed   int
+	lastPairs []uint32 // of the last doc
 }
 
 type doc struct {
@@ -135,21 +136,45 @@ func (ix *Index) add(e *version, owner uint32, entry Entry) {
 	e.docs = slab.Append(ix.pool, e.docs, doc{entry.Key, entry.Slot, uint32(len(e.forward))})
 	e.owners = slab.Append(ix.pool, e.owners, owner)
 	var buf [128]byte
-	numbers := buf[:0]
-	for l := entry.Labels; len(l) > 0; {
-		name, _, rest, _ := l.Next()
-		id, isNew := ix.intern(e, l[:len(l)-len(rest)])
-		if isNew {
-			var buf [64]byte
-			nameID, _ := ix.intern(e, model.AppendLabel(buf[:0], name, nil))
-			e.pairs[id].name = nameID
-			e.pairs[nameID].add(ix.pool, &e.lists, id)
+	numbers, ids := buf[:0], make([]uint32, 0, 32)
+	for l, likely := entry.Labels, e.lastPairs; len(l) > 0; {
+		_, _, rest, _ := l.Next()
+		text := l[:len(l)-len(rest)]
+		var id uint32
+		if i := e.positionOf(text, likely); i >= 0 {
+			id, likely = likely[i], likely[i+1:]
+		} else {
+			id = ix.internPair(e, text)
 		}
 		e.pairs[id].add(ix.pool, &e.lists, d)
-		numbers = binary.AppendUvarint(numbers, uint64(id))
+		numbers, ids = binary.AppendUvarint(numbers, uint64(id)), append(ids, id)
 		l = rest
 	}
 	e.forward = slab.Append(ix.pool, e.forward, numbers...)
+	e.lastPairs = append(e.lastPairs[:0], ids...)
+}
+
+// positionOf looks for a label among the first few of some pairs, and returns -1 if it is not there. A target's series come
+// together, so most labels are those of the series before, and need no hashing.
+func (e *version) positionOf(text []byte, pairs []uint32) int {
+	for i, id := range pairs[:min(len(pairs), 4)] {
+		if int(e.pairs[id].size) == len(text) && string(e.textOf(id)) == string(text) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (ix *Index) internPair(e *version, text model.Labels) uint32 {
+	id, isNew := ix.intern(e, text)
+	if isNew {
+		var buf [64]byte
+		name, _, _, _ := text.Next()
+		nameID, _ := ix.intern(e, model.AppendLabel(buf[:0], name, nil))
+		e.pairs[id].name = nameID
+		e.pairs[nameID].add(ix.pool, &e.lists, id)
+	}
+	return id
 }
 
 func (ix *Index) hash(text []byte) uint32 { return uint32(xxh3.HashSeed(text, ix.seed)) }

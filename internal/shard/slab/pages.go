@@ -15,7 +15,7 @@ const (
 	// The first few frames stay in small pages, so that a node with little data takes little memory.
 	smallFrames = 4
 	// At most one page is kept for reuse for every so many in use.
-	spareShare = 16
+	spareShare = 64
 )
 
 // pages hands out the pages of Lists. They are all of one size, so they fill frames without gaps, and a frame can be a huge
