@@ -280,21 +280,19 @@ func (r *Replica) applyForget(body []byte) error {
 	return nil
 }
 
-// Capture implements multiraft.StateMachine.
+// Capture implements multiraft.StateMachine. No entry is applied meanwhile, so whatever is large is encoded only by write.
 func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	snapshot := &partitionpb.Snapshot{
 		Fences:         r.fences.snapshot(),
 		Watermark:      r.watermark.Snapshot(),
 		Usage:          r.usage.Snapshot(),
-		Rules:          r.rules.SnapshotWithRemovals(),
-		Metadata:       r.metadata.Snapshot(),
-		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
 		SaveMarks:      r.saves.snapshot(),
 		Leaps:          r.snapshotLeaps(),
 		RecoveredAt:    r.RecoveredAt(),
 		Deleters:       r.snapshotDeleters(),
 	}
+	encodeRules, encodeMetadata, encodePagers := r.rules.Capture(), r.metadata.Capture(), r.pagers.Capture()
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
 	encodeDashboards := r.dashboards.Capture()
@@ -305,6 +303,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 			return multiraft.Snapshot{}, err
 		}
 		snapshot.Shard = shardState
+		snapshot.Rules, snapshot.Metadata, snapshot.Pagers = encodeRules(), encodeMetadata(), encodePagers()
 		snapshot.Dashboards, err = encodeDashboards()
 		if err != nil {
 			return multiraft.Snapshot{}, err

@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +135,7 @@ func busy(t testing.TB) (*solo, multiraft.Snapshot) {
 	require.NoError(t, err)
 	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(oneDescription)))
 	write := s.Capture()
+	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(strings.Replace(oneDescription, "\x08\x02", "\x08\x01", 1))))
 	s.tick(1_001_000)
 	s.write(t, point(8, "b", true, 600))
 	s.ProposeForget(5, func(any, error) {})

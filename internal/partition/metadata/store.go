@@ -17,8 +17,6 @@ package metadata
 import (
 	"bytes"
 	"container/list"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -135,14 +133,26 @@ func (s *Store) has(tenant string, d model.Metadata) bool {
 }
 
 // Snapshot encodes the whole store. Equal stores give equal bytes.
-func (s *Store) Snapshot() []byte {
+func (s *Store) Snapshot() []byte { return s.Capture()() }
+
+// Capture only lists the descriptions. The function that it returns gives what Snapshot would now.
+func (s *Store) Capture() func() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	var snapshot metadatapb.Snapshot
-	for _, tenant := range slices.Sorted(maps.Keys(s.tenants)) {
-		snapshot.Entries = append(snapshot.Entries, encode(tenant, s.tenants[tenant].lookup("")))
+	byTenant := make(map[string][]*list.Element, len(s.tenants))
+	for tenant, c := range s.tenants {
+		all := make([]*list.Element, 0, c.byAge.Len())
+		for e := c.byAge.Front(); e != nil; e = e.Next() {
+			all = append(all, e)
+		}
+		byTenant[tenant] = all
 	}
-	return marshal(&snapshot)
+	return func() []byte {
+		return marshal(&metadatapb.Snapshot{Entries: codec.ConvertMap(byTenant, func(tenant string, all []*list.Element) []byte {
+			// An element keeps its value, even once it has been removed.
+			return encode(tenant, codec.Convert(all, func(e *list.Element) model.Metadata { return e.Value.(model.Metadata) }))
+		})})
+	}
 }
 
 // Restore fills an empty store from a snapshot.

@@ -166,13 +166,17 @@ func (s *State) News(c *Change) []*Alert {
 }
 
 // Snapshot encodes the whole state. Equal states give equal bytes.
-func (s *State) Snapshot() []byte {
+func (s *State) Snapshot() []byte { return s.Capture()() }
+
+// Capture only lists what the state holds. The function that it returns gives what Snapshot would now.
+func (s *State) Capture() (encode func() []byte) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	fences := codec.ConvertMap(s.fences, func(id string, epoch uint64) *Tenant { return &Tenant{Id: id, Epoch: epoch} })
-	return codec.AppendProto(nil, &pb.Snapshot{Fences: fences, Tenants: codec.ConvertMap(s.tenants, func(id string, t *tenantState) *Tenant {
+	m := &pb.Snapshot{Fences: fences, Tenants: codec.ConvertMap(s.tenants, func(id string, t *tenantState) *Tenant {
 		return &Tenant{Id: id, Epoch: t.epoch, Alerts: t.alerts.sorted(), Silences: t.silences.sorted(), Records: t.records.sorted()}
-	})})
+	})}
+	return func() []byte { return codec.AppendProto(nil, m) }
 }
 
 // Restore gives an empty State what Snapshot encoded.

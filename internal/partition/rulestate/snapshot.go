@@ -15,11 +15,30 @@ import (
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return codec.AppendProto(nil, s.toProto())
+	return s.capture(s.toProto())()
 }
 
+// capture returns a function that encodes a message of toProto, and with it the groups and pages as they are now. Those are
+// nearly all of a state. They are immutable, so that work can be done beside Apply.
+func (s *State) capture(m *rulestatepb.Snapshot) (encode func() []byte) {
+	rest := slices.Clip(codec.AppendProto(nil, m))
+	groups, ahead := maps.Clone(s.groups), maps.Clone(s.ahead)
+	pages := make(map[string]map[uint64]*Page, len(s.outbox.pages))
+	for tenant, own := range s.outbox.pages {
+		pages[tenant] = maps.Clone(own)
+	}
+	return func() []byte {
+		m := &rulestatepb.Snapshot{Groups: codec.ConvertMap(groups, func(id uint64, g *Group) *rulestatepb.Group { return g.toProto(ahead[id]) })}
+		for _, tenant := range slices.Sorted(maps.Keys(pages)) {
+			m.Pages = append(m.Pages, codec.ConvertMap(pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
+		}
+		return codec.AppendProto(rest, m) // Messages that follow one another decode as one.
+	}
+}
+
+// toProto leaves out the groups and the pages.
 func (s *State) toProto() *rulestatepb.Snapshot {
-	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
+	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
 	m.Turns = s.turnsToProto()
 	m.Outages = codec.ConvertMap(s.outages, func(tenant string, spans []watermark.Span) *rulestatepb.Outages {
@@ -27,9 +46,6 @@ func (s *State) toProto() *rulestatepb.Snapshot {
 	})
 	m.Askers = codec.Convert(s.askers, Asker.message)
 	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
-	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
-		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
-	}
 	return m
 }
 
@@ -73,11 +89,11 @@ func Restore(snapshot []byte) (*State, error) {
 	return s, nil
 }
 
-func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
+func (g *Group) toProto(ahead *Ahead) *rulestatepb.Group {
 	return &rulestatepb.Group{
-		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
+		Id: g.ID, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
-		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(), Of: g.Of, Names: g.Members.Names,
+		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: ahead.toProto(), Of: g.Of, Names: g.Members.Names,
 		DoubtedUntil: g.DoubtedUntil,
 	}
 }

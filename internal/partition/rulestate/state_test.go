@@ -68,6 +68,19 @@ func TestAPageOutlivesItsGroupUntilDiscarded(t *testing.T) {
 	require.Empty(t, s.Paging())
 }
 
+func TestACaptureIsUntouchedByLaterEntries(t *testing.T) {
+	s := New()
+	var want [][]byte
+	var captures []func() []byte
+	for _, op := range []Op{define, fire, deliver, resolve, Remove{Group: 5, Catalog: 6, Expect: resolve.Next}} {
+		want, captures = append(want, s.SnapshotWithRemovals()), append(captures, s.Capture())
+		require.Equal(t, []bool{true}, s.Apply(Entry(op)))
+	}
+	for i, encode := range captures {
+		require.Equal(t, want[i], encode())
+	}
+}
+
 func TestARestoredStateCarriesOnAlike(t *testing.T) {
 	s := stateAfter(t, define, fire, deliver)
 	restored, err := Restore(s.Snapshot())
