@@ -109,15 +109,17 @@ func (t *Task) advance(on *trip) (steppedAside bool) {
 type Convoy struct{ tasks []*Task }
 
 // Start runs the tasks in the background, and empties the Convoy.
-func (c *Convoy) Start() {
+func (c *Convoy) Start() { c.start(patience) }
+
+func (c *Convoy) start(patience time.Duration) {
 	if len(c.tasks) == 0 {
 		return
 	}
 	r := &trip{tasks: c.tasks}
 	c.tasks = nil
-	r.overdue = time.AfterFunc(patience, r.scatter)
 	r.pending.Store(int64(len(r.tasks)))
 	r.alarm = time.AfterFunc(nap, r.endNap)
+	r.overdue = time.AfterFunc(patience, r.scatter) // It may fire at once, so it comes last.
 	for range (len(r.tasks) + tasksPerDriver - 1) / tasksPerDriver {
 		go r.drive()
 	}

@@ -72,6 +72,19 @@ func TestABlockedTaskDelaysTheOthersOnlyBriefly(t *testing.T) {
 	}
 }
 
+// A thread may lose its core for longer than patience, in the middle of Start.
+func TestAConvoyMayBeOverdueBeforeItHasStarted(t *testing.T) {
+	var p Pool
+	defer p.Close()
+	for range 20_000 {
+		var c Convoy
+		done := make(chan struct{})
+		p.Add(&c, func(*Task) { close(done) })
+		c.start(0)
+		<-done
+	}
+}
+
 func TestAWaitEndsWithItsContext(t *testing.T) {
 	inBubble(t, func(t *testing.T, p *Pool) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
