@@ -175,6 +175,9 @@ func (r *read) probe(ctx context.Context) (err error) {
 // fetch runs the tasks on all of the tenant's partitions. For each task it
 // returns the results of the nodes. It adds their lagging series to the coverage.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
+	if r.tenant == nil && tenant.IsSeveral(r.id) {
+		return r.fetchAcrossTenants(ctx, tasks)
+	}
 	return r.options.Filter.fetch(tasks, r.replicaLabel(), func(tasks []scan.Task) ([][][]byte, error) {
 		results, lagging, err := r.fetchWithLagging(ctx, tasks)
 		if err != nil {

@@ -69,6 +69,7 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 			for scope, token := range only {
 				assert.Equal(t, scope != need, status(bearer(token)...) == http.StatusForbidden, "%s with %s", pattern, scope)
 				assert.Equal(t, http.StatusForbidden, status(bearer(token, "X-Scope-OrgID", "b")...), pattern)
+				assert.Equal(t, http.StatusForbidden, status(bearer(token, "X-Scope-OrgID", "a|b")...), pattern)
 			}
 		}
 	}

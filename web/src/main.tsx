@@ -30,6 +30,7 @@ import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
+import { ProviderSignIn, finishSignIn } from "./signin";
 
 const pages: Record<string, string> = {
   "/": "Explore",
@@ -133,6 +134,7 @@ function SignIn({ denial }: { denial: Failure }) {
       <p>
         A tenant's token with the read scope shows that tenant. An administrator's shows all of them, and the cluster.
       </p>
+      <ProviderSignIn />
       <form class="row" onSubmit={submit}>
         <input
           type="password"
@@ -161,4 +163,6 @@ if (location.pathname === "/graph") history.replaceState(null, "", fromPrometheu
 const [, silence] = location.hash.split("#/silences/new?");
 if (silence)
   history.replaceState(null, "", page("/silences", { matchers: new URLSearchParams(silence).getAll("filter") }));
-render(<App />, document.body);
+const start = () => render(<App />, document.body);
+if (location.pathname === "/signed-in") finishSignIn().then(start);
+else start();

@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -67,6 +68,9 @@ type Authorizer struct {
 	// expired only by Latest is told to try again. Both go by the clock's date unless they are replaced.
 	Latest func() time.Time
 	Ago    func(time.Duration) int64
+
+	// Provider, if set, vouches for the JWTs of people who have signed in.
+	Provider *Provider
 
 	adminHash []byte
 	catalog   Catalog
@@ -121,7 +125,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		return Caller{}, nil
 	}
 	named := r.Header.Get("X-Scope-OrgID")
-	token, denial := a.identify(r)
+	token, denial := a.identify(r, need, named)
 	if denial != nil {
 		switch expired := denial.expired; {
 		case need != rest.Write || rest.IsBackfill(r):
@@ -142,8 +146,11 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		return Caller{}, deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
 			token.Tenant)
 	}
-	id := cmp.Or(token.Tenant, named, tenant.Default)
-	if err := tenant.CheckID(id); err != nil {
+	id, err := tenant.Canonical(cmp.Or(token.Tenant, named, tenant.Default))
+	if err == nil && need == rest.Write && tenant.IsSeveral(id) {
+		err = errors.New("a write is for one tenant")
+	}
+	if err != nil {
 		return Caller{}, deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
 	}
 	return Caller{Tenant: id, token: token}, nil
@@ -172,7 +179,7 @@ func (a *Authorizer) reportRetry(r *http.Request, named, why string) {
 	}
 }
 
-func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
+func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (catalog.Token, *Denial) {
 	administrator := catalog.Token{Name: "--admin-token", Scopes: []string{string(rest.Admin)}}
 	if a.adminHash == nil {
 		administrator.Name = "anyone"
@@ -189,6 +196,9 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	}
 	if a.catalog == nil {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "a node without a cluster takes only its --admin-token")
+	}
+	if a.Provider != nil && isJWT(offered) {
+		return a.identifyPerson(r, need, named)
 	}
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
 	token, known := a.catalog.Token(id)

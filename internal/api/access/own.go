@@ -85,8 +85,11 @@ func (g Grant) checkSelector() error {
 }
 
 // Confine binds a request to its token's selector, if it has one. A route that cannot narrow its answer is closed to
-// such a token, so a new route gives nothing away by default.
+// such a token, so a new route gives nothing away by default. Likewise a route takes one tenant, unless it says otherwise.
 func Confine(r *http.Request, c Caller, route rest.Route) (*http.Request, *Denial) {
+	if tenant.IsSeveral(c.Tenant) && !route.TakesTenants {
+		return r, deny(http.StatusBadRequest, "X-Scope-OrgID names several tenants, and this call is for one")
+	}
 	if c.token.Selector == "" {
 		return r, nil
 	}

@@ -191,7 +191,7 @@ func (g Grant) check() error {
 		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics or admin")
 	}
 	for _, scope := range g.Scopes {
-		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Dashboards, rest.Delete, rest.Manage}, rest.Scope(scope)) {
+		if !slices.Contains(rest.TenantScopes(), rest.Scope(scope)) {
 			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics and admin", scope)
 		}
 	}

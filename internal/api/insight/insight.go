@@ -141,7 +141,7 @@ var errStopped = fmt.Errorf("%w: it was stopped by DELETE /api/v1/status/active_
 func (t *Tracker) track(
 	ctx context.Context, id, expr string, q *running, run func(context.Context) (*query.Answer, error),
 ) (answer *query.Answer, err error) {
-	if err := t.CheckBlocked(id, expr); err != nil {
+	if err := t.checkBlocked(id, expr); err != nil {
 		return nil, err
 	}
 	// The context must outlast the query, since it holds the answer's memory. It ends with the request's.
@@ -183,8 +183,15 @@ func (t *Tracker) finish(key uint64, q *running, answer *query.Answer, err error
 	}
 }
 
-// CheckBlocked returns an error if a query is one of its tenant's blocked_queries.
-func (t *Tracker) CheckBlocked(id, expr string) error {
+// checkBlocked returns an error if a query is one of its tenant's blocked_queries.
+func (t *Tracker) checkBlocked(id, expr string) error {
+	if tenant.IsSeveral(id) {
+		for _, one := range tenant.Split(id) {
+			if err := t.checkBlocked(one, expr); err != nil {
+				return err
+			}
+		}
+	}
 	found, ok := t.cfg.Catalog.Tenant(id)
 	if !ok || len(found.Settings.BlockedQueries) == 0 {
 		return nil

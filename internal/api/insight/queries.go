@@ -30,9 +30,9 @@ const (
 // Routes returns the endpoints. Their answers are in VictoriaMetrics's formats.
 func (t *Tracker) Routes() []rest.Route {
 	return []rest.Route{
-		{Pattern: "GET /api/v1/status/active_queries", Scope: rest.Read, Serve: t.listActive},
-		{Pattern: "DELETE /api/v1/status/active_queries/{id}", Scope: rest.Manage, Serve: t.stop},
-		{Pattern: "GET /api/v1/status/top_queries", Scope: rest.Read, Serve: t.listTop},
+		{Pattern: "GET /api/v1/status/active_queries", Scope: rest.Read, Serve: t.listActive, TakesTenants: true},
+		{Pattern: "DELETE /api/v1/status/active_queries/{id}", Scope: rest.Manage, Serve: t.stop, TakesTenants: true},
+		{Pattern: "GET /api/v1/status/top_queries", Scope: rest.Read, Serve: t.listTop, TakesTenants: true},
 	}
 }
 

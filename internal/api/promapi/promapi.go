@@ -83,6 +83,7 @@ func Routes(cfg Config) []rest.Route {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			routes = append(routes, rest.Route{
 				Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve), TakesFilters: true,
+				TakesTenants: slices.Contains([]string{"query", "query_range", "series", "labels", "label/{name}/values", "status/buildinfo"}, e.path),
 			})
 		}
 	}

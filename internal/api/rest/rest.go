@@ -31,6 +31,9 @@ const (
 	Admin      Scope = "admin"
 )
 
+// TenantScopes returns those that concern one tenant.
+func TenantScopes() []Scope { return []Scope{Write, Read, Rules, Dashboards, Delete, Manage} }
+
 // Route is one endpoint.
 type Route struct {
 	// Pattern is as http.ServeMux takes it, with a method: "GET /api/v1/query".
@@ -40,6 +43,8 @@ type Route struct {
 	// TakesFilters says that the route deals with all the parameters that narrow a request, and with SelectorOf.
 	// TakesMatch says that it honours Match. See CheckNarrowing.
 	TakesFilters, TakesMatch bool
+	// TakesTenants says that the route's tenant may stand for several, as "a|b" does.
+	TakesTenants bool
 }
 
 // ReadJSON decodes a small body into v. It refuses a field that v does not have.

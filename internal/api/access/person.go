@@ -1,0 +1,81 @@
+package access
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A person's rights are groups or roles of the forms tidemark:TENANT:SCOPE and tidemark:admin.
+const rightPrefix, adminRight = "tidemark:", "tidemark:admin"
+
+// A person is whoever a Provider has signed in, as its claims describe them.
+type person struct {
+	Subject string `json:"sub"`
+	Email   string `json:"email"`
+	Groups  names  `json:"groups"`
+	Roles   names  `json:"roles"`
+}
+
+// names is a list, which some providers give as a bare string if it has one item.
+type names []string
+
+func (n *names) UnmarshalJSON(data []byte) error {
+	if one := ""; json.Unmarshal(data, &one) == nil {
+		*n = names{one}
+		return nil
+	}
+	return json.Unmarshal(data, (*[]string)(n))
+}
+
+// identifyPerson is identify for a JWT. It returns a token with the person's rights in the tenants that a request names.
+func (a *Authorizer) identifyPerson(r *http.Request, need rest.Scope, named string) (catalog.Token, *Denial) {
+	// Nothing would hold the watermark for an agent while its sign-in had expired, or the provider was down.
+	if need == rest.Write && !rest.IsBackfill(r) {
+		return catalog.Token{}, deny(http.StatusForbidden, "a sign-in cannot write live points; give the sender a token from tidemark token create")
+	}
+	conntrack.MarkSeen(r.Context())
+	who, denial := a.Provider.identify(r.Context(), credential(r))
+	if denial != nil {
+		return catalog.Token{}, denial
+	}
+	token := who.tokenFor(named)
+	if len(token.Scopes) == 0 {
+		return token, deny(http.StatusForbidden, "%s has no rights here; ask for a group such as %s%.200s:read",
+			token.Name, rightPrefix, cmp.Or(named, "TENANT"))
+	}
+	return token, nil
+}
+
+// tokenFor has the scopes that the person has in all the named tenants. If none is named, it is for their first.
+func (p person) tokenFor(named string) catalog.Token {
+	token := catalog.Token{Name: cmp.Or(p.Email, p.Subject)}
+	rights := slices.Sorted(slices.Values(slices.Concat(p.Groups, p.Roles)))
+	if slices.Contains(rights, adminRight) {
+		token.Scopes = []string{string(rest.Admin)}
+		return token
+	}
+	token.Tenant = named
+	for _, right := range rights {
+		if id, _, ok := strings.Cut(strings.TrimPrefix(right, rightPrefix), ":"); ok && strings.HasPrefix(right, rightPrefix) {
+			token.Tenant = cmp.Or(token.Tenant, id)
+		}
+	}
+	if _, err := tenant.Canonical(token.Tenant); err != nil {
+		return token
+	}
+	for _, scope := range rest.TenantScopes() {
+		lacks := func(id string) bool { return !slices.Contains(rights, rightPrefix+id+":"+string(scope)) }
+		if !slices.ContainsFunc(tenant.Split(token.Tenant), lacks) {
+			token.Scopes = append(token.Scopes, string(scope))
+		}
+	}
+	return token
+}

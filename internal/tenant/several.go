@@ -1,0 +1,36 @@
+package tenant
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// separator joins the names of tenants that are read together. No name has it.
+	separator  = "|"
+	maxSeveral = 64
+)
+
+// IsSeveral reports whether an ID stands for several tenants, as "a|b" does.
+func IsSeveral(id string) bool { return strings.Contains(id, separator) }
+
+// Split returns the tenants that an ID stands for, in order and each once.
+func Split(id string) []string { return slices.Compact(slices.Sorted(strings.SplitSeq(id, separator))) }
+
+// Canonical returns the one way to write an ID that may stand for several tenants, or an error if it is not valid.
+func Canonical(id string) (string, error) {
+	if !IsSeveral(id) {
+		return id, CheckID(id)
+	}
+	if strings.Count(id, separator) >= maxSeveral {
+		return "", fmt.Errorf("a request may name %d tenants at most", maxSeveral)
+	}
+	names := Split(id)
+	for _, name := range names {
+		if err := CheckID(name); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(names, separator), nil
+}
