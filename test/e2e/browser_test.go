@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,8 @@ type browser struct {
 	node string
 }
 
-func startBrowser(t *testing.T, node string) *browser {
+// startBrowser fails the test if a page asks for anything but the node's own addresses, or those that begin as some others do.
+func startBrowser(t *testing.T, node string, others ...string) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(program(t, "chromium", "chromium-browser", "google-chrome")),
 		chromedp.WindowSize(1280, 900), chromedp.WSURLReadTimeout(waitLimit), chromedp.DisableGPU,
@@ -42,7 +44,8 @@ func startBrowser(t *testing.T, node string) *browser {
 		switch e := event.(type) {
 		case *network.EventRequestWillBeSent:
 			// The browser's own controls have their icons at data: addresses.
-			if !strings.HasPrefix(e.Request.URL, node+"/") && !strings.HasPrefix(e.Request.URL, "data:") {
+			isAt := func(prefix string) bool { return strings.HasPrefix(e.Request.URL, prefix) }
+			if !isAt(node+"/") && !isAt("data:") && !slices.ContainsFunc(others, isAt) {
 				t.Errorf("the page asked for %s", e.Request.URL)
 			}
 		case *runtime.EventExceptionThrown:

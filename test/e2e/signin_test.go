@@ -39,7 +39,7 @@ func TestAPersonSignsInAndUsesTheirTeamsPages(t *testing.T) {
 
 	groups := []string{"tidemark:default:read", "tidemark:default:write", "tidemark:other:read"}
 	provider.QueueUser(&mockoidc.MockUser{Subject: "ann", Email: "ann@example.com", Groups: groups})
-	b := startBrowser(t, node)
+	b := startBrowser(t, node, provider.AuthorizationEndpoint())
 	b.open("/signed-in", "code", "planted", "state", "planted")
 	b.sees("main", "not begun in this tab")
 	b.open("/history", "tenant", "default")
