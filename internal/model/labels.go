@@ -109,6 +109,21 @@ func (l Labels) WithoutHalf() Labels {
 
 // Compare orders label sets as Prometheus does.
 func (l Labels) Compare(other Labels) int {
+	// Neighbours in a sorted list share most of their labels, which are passed over eight bytes at a time.
+	same := 0
+	for same+8 <= min(len(l), len(other)) && binary.LittleEndian.Uint64(l[same:]) == binary.LittleEndian.Uint64(other[same:]) {
+		same += 8
+	}
+	start := 0
+	for next := 0; next < same && l[next] < 0x80; {
+		start = next
+		value := next + 1 + int(l[next])
+		if value >= same || l[value] >= 0x80 {
+			break
+		}
+		next = value + 1 + int(l[value])
+	}
+	l, other = l[start:], other[start:]
 	for {
 		name, value, rest, ok := l.Next()
 		otherName, otherValue, otherRest, otherOK := other.Next()
