@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,9 +120,16 @@ func sequence[T any](e *encoder, opening string, items []T, encode func(*encoder
 	e.raw(closing)
 }
 
+var mayNeedEscape = func() (table [256]bool) {
+	for c := range table {
+		table[c] = c < ' ' || c > '~' || strings.ContainsRune(`"\<`, rune(c))
+	}
+	return table
+}()
+
 func (e *encoder) text(s string) {
 	for i := range len(s) {
-		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' {
+		if mayNeedEscape[s[i]] {
 			e.any(s)
 			return
 		}
@@ -177,9 +185,9 @@ func (e *encoder) encodedLabels(l model.Labels) { e.labels(l.Prometheus()) }
 func (e *encoder) value(v parser.Value) {
 	switch v := v.(type) {
 	case promql.Matrix:
-		e.matrix(v)
+		list(e, v, sizeOfSeries, (*encoder).series)
 	case promql.Vector:
-		array(e, v, (*encoder).sample)
+		list(e, v, sizeOfSample, (*encoder).sample)
 	case promql.Scalar:
 		e.point(promql.FPoint{T: v.T, F: v.V})
 	case promql.String:
@@ -189,6 +197,21 @@ func (e *encoder) value(v parser.Value) {
 		e.text(v.V)
 		e.raw("]")
 	}
+}
+
+// pointsPerHistogram is about how many floats take as much JSON as one histogram.
+const pointsPerHistogram = 20
+
+func sizeOfSeries(s promql.Series) int {
+	return int(s.Metric.ByteSize()) + bytesPerPoint*(len(s.Floats)+pointsPerHistogram*len(s.Histograms))
+}
+
+func sizeOfSample(s promql.Sample) int {
+	size := int(s.Metric.ByteSize()) + 2*bytesPerPoint
+	if s.H != nil {
+		size += 2 * bytesPerPoint * (len(s.H.PositiveBuckets) + len(s.H.NegativeBuckets))
+	}
+	return size
 }
 
 func (e *encoder) series(s promql.Series) {

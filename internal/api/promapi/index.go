@@ -47,12 +47,13 @@ func (a api) labelValues(q *request) (*response, error) {
 	return listed(list, err, (*encoder).text)
 }
 
-func listed[T any](list *query.List[T], err error, encode func(*encoder, T)) (*response, error) {
+func listed[T ~string | ~[]byte](found *query.List[T], err error, encode func(*encoder, T)) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &response{coverage: &list.Coverage, data: func(e *encoder) { array(e, list.Items, encode) }}
-	if list.Truncated {
+	size := func(item T) int { return len(item) + len(`"",`) }
+	r := &response{coverage: &found.Coverage, data: func(e *encoder) { list(e, found.Items, size, encode) }}
+	if found.Truncated {
 		r.warnings = []string{truncated}
 	}
 	return r, nil

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/prometheus/prometheus/promql"
 )
 
 const (
@@ -104,20 +103,21 @@ func (s *stream) write(b []byte) {
 	}
 }
 
-func (e *encoder) matrix(m promql.Matrix) {
-	if firstPiece(m) == len(m) {
-		array(e, m, (*encoder).series)
+// list is array for an answer's own items, which may be many. size estimates the JSON of one.
+func list[T any](e *encoder, items []T, size func(T) int, encode func(*encoder, T)) {
+	if firstPiece(items, size) == len(items) {
+		array(e, items, encode)
 		return
 	}
 	s := e.out
 	e.raw("[")
 	e.flush()
 	var ahead []chan *encoder
-	for len(ahead) > 0 || (len(m) > 0 && s.err == nil) {
-		if len(ahead) < piecesAhead && len(m) > 0 && s.err == nil {
-			n := firstPiece(m)
-			ahead = append(ahead, s.start(m[:n], n < len(m)))
-			m = m[n:]
+	for len(ahead) > 0 || (len(items) > 0 && s.err == nil) {
+		if len(ahead) < piecesAhead && len(items) > 0 && s.err == nil {
+			n := firstPiece(items, size)
+			ahead = append(ahead, startPiece(s, items[:n], n < len(items), encode))
+			items = items[n:]
 			continue
 		}
 		piece, ok := <-ahead[0]
@@ -131,21 +131,21 @@ func (e *encoder) matrix(m promql.Matrix) {
 	e.raw("]")
 }
 
-// firstPiece counts the series that fill one piece.
-func firstPiece(m promql.Matrix) (n int) {
-	for size := 0; n < len(m) && size < pieceSize; n++ {
-		size += int(m[n].Metric.ByteSize()) + bytesPerPoint*(len(m[n].Floats)+20*len(m[n].Histograms))
+// firstPiece counts the items that fill one piece.
+func firstPiece[T any](items []T, size func(T) int) (n int) {
+	for bytes := 0; n < len(items) && bytes < pieceSize; n++ {
+		bytes += size(items[n])
 	}
 	return n
 }
 
-// start has a helper make a piece, or makes it at once if all are busy.
-func (s *stream) start(some promql.Matrix, more bool) chan *encoder {
+// startPiece has a helper make a piece, or makes it at once if all are busy.
+func startPiece[T any](s *stream, some []T, more bool, encode func(*encoder, T)) chan *encoder {
 	done := make(chan *encoder, 1)
 	work := func() {
 		piece := encoders.Get().(*encoder)
-		for i, series := range some {
-			piece.series(series)
+		for i, item := range some {
+			encode(piece, item)
 			if more || i+1 < len(some) {
 				piece.raw(",")
 			}
