@@ -99,6 +99,7 @@ type Engine struct {
 	promEngine *promengine.Engine
 	sandboxes  *sandboxes
 	costs      costCache
+	recent     recentPlans
 	cache      *resultcache.Cache
 	queues     queues
 	memory     *budget.Pool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -46,8 +47,13 @@ func (e *Engine) prepare(ctx context.Context, tenant, expr string, o *Options) (
 	if o.Background {
 		return Prepare(expr)
 	}
+	if p := e.recent.get(tenant, expr); p != nil {
+		return p, nil
+	}
 	err = e.Parsing(ctx, tenant, o, []string{expr}, func() (err error) {
-		p, err = Prepare(expr)
+		if p, err = Prepare(strings.Clone(expr)); err == nil { // The text may be a small part of a large request.
+			e.recent.put(tenant, p)
+		}
 		return err
 	})
 	return p, err

@@ -176,6 +176,9 @@ func (r *run[R]) callWithFailover(ctx context.Context, c Call, tried []rpc.NodeI
 // callWithHedge returns the call's result, or that of its hedge if the hedge serves every partition first. If a
 // hedge was started and has not won, the returned function waits for its result.
 func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) (_ Result[R], hedge func() Result[R]) {
+	if c.Node == r.cfg.Self && !r.hasOtherReplica(c) {
+		return r.do(ctx, c), nil // Waking two goroutines is a tenth of a small query.
+	}
 	began := r.cfg.Clock.Mono()
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
@@ -208,6 +211,12 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 			}
 		}
 	}
+}
+
+// hasOtherReplica is false if no hedge could ever serve the whole call.
+func (r *run[R]) hasOtherReplica(c Call) bool {
+	nodes, _ := r.job.Replicas.Candidates(nil, c.Partitions[0])
+	return len(nodes) > 1
 }
 
 func (r *run[R]) do(ctx context.Context, c Call) Result[R] {

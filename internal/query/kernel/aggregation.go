@@ -56,6 +56,9 @@ func (f Aggregation) Valid() bool {
 
 func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" || f.Op == "limitk" }
 
+// HasGroups reports whether the entries of its Aggregator are groups, and not series.
+func (f Aggregation) HasGroups() bool { return f.Op != "" && !f.ranks() }
+
 // An Aggregator applies an Aggregation to rows. A row has the value of one series at each step of the query, or
 // [Absent] where it has none. Each node aggregates the series that it stores, and the query merges their states.
 //
@@ -75,6 +78,8 @@ type Aggregator interface {
 	Rows(ctx context.Context) ([]Row, error)
 	// Size is about the bytes held.
 	Size() int64
+	// Release, if it is called, lets other aggregators reuse the memory. It spares what the other methods have returned.
+	Release()
 }
 
 // NewAggregator returns an empty Aggregator for a valid Aggregation.
@@ -130,6 +135,8 @@ func (a *list) Merge(r *codec.Reader) error {
 func (a *list) Rows(context.Context) ([]Row, error) { return a.rows, nil }
 
 func (a *list) Size() int64 { return a.size }
+
+func (*list) Release() {}
 
 // Sorted sorts rows by their labels.
 func Sorted(ctx context.Context, rows []Row) ([]Row, error) {

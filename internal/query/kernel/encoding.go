@@ -25,10 +25,25 @@ func (r Row) Encode() EncodedRow {
 func ReadRow(r *codec.Reader, steps int) EncodedRow {
 	l := r.Bytes()
 	column := *r
+	if skipColumn(r, steps); r.Err() != nil {
+		return EncodedRow{}
+	}
+	return EncodedRow{Labels: l, Column: column.Take(column.Len() - r.Len())}
+}
+
+// SkipGroup passes over an entry of an Aggregation that HasGroups.
+func SkipGroup(r *codec.Reader, steps int) {
+	r.Bytes()
+	for range r.Count(1) {
+		skipColumn(r, steps)
+	}
+}
+
+func skipColumn(r *codec.Reader, steps int) {
 	for steps > 0 {
 		n, repeats := readRunHeader(r, steps)
 		if n == 0 {
-			return EncodedRow{}
+			return
 		}
 		steps -= n
 		if repeats {
@@ -36,7 +51,6 @@ func ReadRow(r *codec.Reader, steps int) EncodedRow {
 		}
 		r.Take(8 * n)
 	}
-	return EncodedRow{Labels: l, Column: column.Take(column.Len() - r.Len())}
 }
 
 // Decode fills a row that has the length given to ReadRow.

@@ -51,6 +51,7 @@ type groups struct {
 	initial []float64
 
 	states map[string][]float64
+	slabs  slabs
 	size   int64
 	key    model.Labels
 	other  []float64
@@ -64,7 +65,7 @@ func newGroups(f Aggregation, steps int) *groups {
 func (t *groups) state(key model.Labels) []float64 {
 	state, ok := t.states[string(key)]
 	if !ok {
-		state = make([]float64, len(t.initial)*t.steps)
+		state = t.slabs.take(len(t.initial) * t.steps)
 		for i, v := range t.initial {
 			if v != 0 {
 				Fill(state[i*t.steps:][:t.steps], v)
@@ -129,12 +130,17 @@ func (t *groups) Rows(ctx context.Context) ([]Row, error) {
 			return nil, err
 		}
 		t.finish(state, t.steps)
-		rows = append(rows, Row{model.Labels(key), state[:t.steps]})
+		rows = append(rows, Row{model.Labels(key), slices.Clone(state[:t.steps])})
 	}
 	return Sorted(ctx, rows)
 }
 
 func (t *groups) Size() int64 { return t.size }
+
+func (t *groups) Release() {
+	t.states = nil
+	t.slabs.release()
+}
 
 // addCounts adds the first column of other to that of state.
 func addCounts(state, other []float64, steps int) {

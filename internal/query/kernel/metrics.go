@@ -29,19 +29,21 @@ func SplitMetric(l, metric, rest model.Labels) (_, _ model.Labels) {
 
 // AppendWith appends a copy of l in which a label has the given value. An empty value removes it.
 func AppendWith(dst, l model.Labels, name string, value []byte) model.Labels {
-	for n, v := range l.All() {
-		if string(n) >= name && len(value) > 0 {
-			dst = model.AppendLabel(dst, []byte(name), value)
-			value = nil
+	before, after := l, model.Labels(nil)
+	for rest := l; len(rest) > 0; {
+		n, _, next, ok := rest.Next()
+		if !ok || string(n) >= name {
+			if before, after = l[:len(l)-len(rest)], rest; string(n) == name {
+				after = next
+			}
+			break
 		}
-		if string(n) != name {
-			dst = model.AppendLabel(dst, n, v)
-		}
+		rest = next
 	}
-	if len(value) > 0 {
+	if dst = append(dst, before...); len(value) > 0 {
 		dst = model.AppendLabel(dst, []byte(name), value)
 	}
-	return dst
+	return append(dst, after...)
 }
 
 // HasMetric reports whether any of the labels describes a metric.

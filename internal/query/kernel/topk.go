@@ -238,3 +238,5 @@ func (t *topK) Rows(ctx context.Context) (rows []Row, err error) {
 }
 
 func (t *topK) Size() int64 { return t.size }
+
+func (*topK) Release() {}

@@ -39,6 +39,7 @@ type Run struct {
 	memory  Memory
 	indexes []*partnerIndex // by stage
 	workers []*Worker
+	buffers Buffers
 	shared  *[sharedAggregators]sharedAggregator // nil while there is one worker
 }
 
@@ -273,7 +274,10 @@ func (r *Run) Finish(ctx context.Context, selected int) ([][]byte, error) {
 		}
 	}
 	for _, a := range aggregators {
-		encoding, err := a.AppendTo(ctx, nil)
+		buffer := takeBuffer(int(a.Size()))
+		r.buffers = append(r.buffers, buffer)
+		encoding, err := a.AppendTo(ctx, *buffer)
+		a.Release()
 		if err := cmp.Or(err, r.memory.ReserveResult(len(encoding))); err != nil {
 			return nil, err
 		}
@@ -282,8 +286,15 @@ func (r *Run) Finish(ctx context.Context, selected int) ([][]byte, error) {
 	return pieces, nil
 }
 
+// Buffers returns those that hold the pieces which Finish has returned.
+func (r *Run) Buffers() Buffers { return r.buffers }
+
 func mergeInto(ctx context.Context, a, other kernel.Aggregator) error {
-	encoding, err := other.AppendTo(ctx, nil)
+	// Only a list keeps parts of what it merges, and workers have none.
+	buffer := takeBuffer(int(other.Size()))
+	defer releaseBuffer(buffer)
+	encoding, err := other.AppendTo(ctx, *buffer)
+	other.Release()
 	for r := codec.NewReader(encoding); err == nil && r.Len() > 0; {
 		err = cmp.Or(a.Merge(r), ctx.Err())
 	}

@@ -151,6 +151,7 @@ func (f *aggregation) evaluate(e *evaluation) ([]kernel.Row, error) {
 		return nil, err
 	}
 	table := kernel.NewAggregator(f.spec, e.Grid.Count)
+	defer table.Release()
 	for _, r := range rows {
 		if err := e.take(table, func() error { return table.Add(r.Labels, r.Values) }); err != nil {
 			return nil, err

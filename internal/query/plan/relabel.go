@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -52,14 +50,10 @@ func (p *Plan) relabel(n node, call *parser.Call, r *pipeline.Relabel) node {
 	return &labelReplace{r, n}
 }
 
-// without differs from a Grouping in keeping the metric's name.
-func without(l model.Labels, names ...string) (rest model.Labels) {
-	for name, value := range l.All() {
-		if !slices.Contains(names, string(name)) {
-			rest = model.AppendLabel(rest, name, value)
-		}
+func dropName(l model.Labels) model.Labels {
+	if !kernel.HasMetric(l) {
+		return l
 	}
+	_, rest := kernel.SplitMetric(l, nil, nil)
 	return rest
 }
-
-func dropName(l model.Labels) model.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }

@@ -17,10 +17,6 @@ import (
 const (
 	// maxBroadcastBytes bounds the partners that are sent to one node.
 	maxBroadcastBytes = 32 << 20
-	// rowBytesPerMillisecond is about how fast a core takes encoded rows through a pipeline.
-	rowBytesPerMillisecond = 512 << 10
-	// manyEntries are so many rows or groups that merging them on one core takes longer than the nodes took to make them.
-	manyEntries = 10_000
 	// bytesPerEncodedRow is the size of a kernel.EncodedRow, with the spare room of its slice.
 	bytesPerEncodedRow = 64
 )
@@ -36,25 +32,7 @@ func (c *chain) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if c.fixed() {
 		steps = 1
 	}
-	merger := kernel.NewAggregator(c.pipeline.Aggregation, steps)
-	entries := 0
-	err = eachEntry(results, func(r *codec.Reader) error {
-		entries++
-		return e.take(merger, func() error { return merger.Merge(r) })
-	})
-	if err != nil {
-		return nil, err
-	}
-	e.out.Gathered = e.out.Gathered || entries > manyEntries
-	rows, err := merger.Rows(e.ctx)
-	// The nodes' rows come in any order. Those of another source keep theirs, which may be a ranking.
-	if err == nil && c.givesSeries() {
-		rows, err = kernel.Sorted(e.ctx, rows)
-	}
-	if err != nil {
-		return nil, err
-	}
-	rows, err = e.distinct(rows)
+	rows, err := c.merge(e, results, steps)
 	if err != nil || !c.fixed() {
 		return rows, err
 	}
@@ -248,7 +226,7 @@ func (e *evaluation) runHere(p *pipeline.Pipeline, rows []kernel.EncodedRow) (pi
 		return pipeline.Result{}, err
 	}
 	input, _ := p.InputGrid()
-	milliseconds := len(rows) * rowBytes(input) / rowBytesPerMillisecond
+	milliseconds := millisecondsFor(len(rows), input.Count)
 	workers := make([]*pipeline.Worker, e.Coordinator.Workers(e.ctx, milliseconds))
 	for i := range workers {
 		workers[i], err = run.NewWorker()

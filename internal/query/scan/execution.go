@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -47,6 +48,8 @@ type execution struct {
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 	omitted omission
+	// finished holds the results of the pipelines so far.
+	finished pipeline.Buffers
 }
 
 // begin returns an execution, and the context for its work.

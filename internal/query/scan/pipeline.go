@@ -42,6 +42,7 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { x.finished = append(x.finished, run.Buffers()...) }()
 	return run.Finish(ctx, set.Len())
 }
 

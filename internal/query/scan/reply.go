@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -40,6 +41,9 @@ type Reply struct {
 	Work Work
 	// Results has one for each task.
 	Results [][]byte
+
+	// buffers hold the results that are yet to be encoded.
+	buffers pipeline.Buffers
 }
 
 // A Recovery is a partition that has been recovered by force, and when.
@@ -104,6 +108,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 			b = append(b, piece...)
 		}
 	}
+	p.buffers.Release()
 	return b, nil
 }
 

@@ -222,7 +222,7 @@ func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, r
 
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {
 	ctx, x := s.begin(ctx, q, partitions, lease)
-	defer func() { reply.Work = x.end() }()
+	defer func() { reply.Work, reply.buffers = x.end(), x.finished }()
 	if err := lease.Grow(int64(q.bytes)); err != nil {
 		return nil, err
 	}
