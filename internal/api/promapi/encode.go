@@ -185,7 +185,6 @@ func (e *encoder) encodedLabels(l model.Labels) { e.labels(l.Prometheus()) }
 func (e *encoder) value(v parser.Value) {
 	switch v := v.(type) {
 	case promql.Matrix:
-		e.out.isGraph = true
 		list(e, v, sizeOfSeries, (*encoder).series)
 	case promql.Vector:
 		list(e, v, sizeOfSample, (*encoder).sample)

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/flate"
-
-	"github.com/harborlight/tidemark/internal/api/jsonflate"
 )
 
 const (
@@ -36,7 +34,6 @@ type stream struct {
 	w       http.ResponseWriter
 	helpers chan struct{} // has an element for each goroutine that is helping any answer
 	gzip    bool
-	isGraph bool
 
 	started        bool
 	checksum, size uint32
@@ -60,9 +57,7 @@ var deflaters = sync.Pool{New: func() any {
 
 // pack readies what e holds for send. It is safe for concurrent use.
 func (s *stream) pack(e *encoder) {
-	if s.gzip && s.isGraph {
-		e.packed = jsonflate.Append(e.packed[:0], e.buf)
-	} else if s.gzip {
+	if s.gzip {
 		packed := bytes.NewBuffer(e.packed[:0])
 		w := deflaters.Get().(*flate.Writer)
 		w.Reset(packed)
@@ -91,7 +86,7 @@ func (s *stream) send(e *encoder) {
 
 // finish sends the last piece.
 func (s *stream) finish(e *encoder) {
-	s.gzip = s.gzip && (s.started || (s.isGraph && len(e.buf) >= 4096))
+	s.gzip = s.gzip && s.started
 	s.pack(e)
 	s.send(e)
 	if s.gzip {
