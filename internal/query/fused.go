@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
@@ -19,11 +20,18 @@ import (
 
 // evaluatePlan answers a query without Prometheus's engine.
 func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
-	best := p.plan.PushedDown()
-	if key, ok := r.cacheKey(p, s); ok {
-		err = r.evaluateCached(ctx, key, best, s, a)
-	} else {
-		err = r.runPlan(ctx, best, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
+	evaluate := func(variant *plan.Plan) error {
+		if key, ok := r.cacheKey(p, s); ok {
+			return r.evaluateCached(ctx, key, variant, s, a)
+		}
+		return r.runPlan(ctx, variant, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
+	}
+	// Whoever gives an outlook must hear of every lagging series that the expression's own selectors match.
+	if narrowed := p.plan.Narrowed(r.replicaLabel()); narrowed == nil || r.writesV8 || r.options.Outlook != nil {
+		err = evaluate(p.plan.PushedDown())
+	} else if err = evaluate(narrowed); errors.Is(err, plan.ErrKeysRepeat) || isOverCount(err) {
+		r.stats.Series, r.stats.Points, r.moved = 0, 0, 0
+		err = evaluate(p.plan.PushedDown())
 	}
 	if err != nil {
 		p.points.Store(math.MaxInt64)
@@ -32,6 +40,12 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer)
 	p.points.Store(r.stats.Points)
 	r.stats.Path = a.Stats.Path
 	return nil
+}
+
+// isOverCount reports whether a narrowed plan may have met a limit only because it has some series or matchers twice.
+func isOverCount(err error) bool {
+	excess, ok := errors.AsType[*budget.Excess](err)
+	return ok && (excess.Limit == "max_query_series" || excess.Limit == "regex_size")
 }
 
 // runPlan has the nodes do their part of a plan. It then does the rest on a core, where it also calls use.
@@ -153,6 +167,9 @@ func tasksOf(p *plan.Plan, g kernel.Grid, lookback time.Duration) []scan.Task {
 
 func taskOf(s *plan.Scan) scan.Task {
 	t := scan.Task{Kind: scan.Pipeline, Matchers: s.Matchers, Pipeline: &s.Pipeline, DeferAbove: s.DeferAbove}
+	if len(s.KeysOn) > 0 {
+		t = scan.Task{Kind: scan.Keys, Matchers: s.Matchers, KeysOn: s.KeysOn}
+	}
 	t.MinT, t.MaxT = s.Pipeline.Span(s.Pipeline.Grid)
 	return t
 }

@@ -97,7 +97,7 @@ func TestNoNewPlanReachesTheNodesDuringAnUpgrade(t *testing.T) {
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
 	compareOn(t, cluster, dice{rand.New(rand.NewPCG(1, 0))}, 150, func(d dice) question {
 		q := d.question()
-		q.expr = d.rarer()
+		q.expr = d.of(d.rarer(), d.rarer(), d.rarer(), `odd{host="h1"} * on (host) cpu.load`)
 		rule, err := query.Prepare(q.expr)
 		require.NoError(t, err)
 		cluster.Nodes[0].EvaluateBatch(t.Context(), "t", []query.Request{{Expr: rule, Start: q.start, End: q.start}}, asRule)

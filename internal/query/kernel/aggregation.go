@@ -56,6 +56,11 @@ func (f Aggregation) Valid() bool {
 
 func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" || f.Op == "limitk" }
 
+// Keeps reports whether rows still have a label as they had it, unless that describes the metric.
+func (f Aggregation) Keeps(name string) bool {
+	return !f.HasGroups() || (f.Op != CountValues && f.Picks([]byte(name)))
+}
+
 // HasGroups reports whether the entries of its Aggregator are groups, and not series.
 func (f Aggregation) HasGroups() bool { return f.Op != "" && !f.ranks() }
 

@@ -57,6 +57,14 @@ func (s Stage) KeepsName() bool {
 	return s.Op.KeepsName()
 }
 
+// Keeps reports whether rows still have a label as they had it, unless that describes the metric.
+func (s Stage) Keeps(name string) bool {
+	if s.Join != nil {
+		return s.Join.filters() || s.Join.keepsOwn([]byte(name))
+	}
+	return s.Relabel == nil || s.Relabel.Label != name
+}
+
 // Subquery applies a window to a row, as if the row's values were points.
 type Subquery struct {
 	Window kernel.Window

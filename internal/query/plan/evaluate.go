@@ -56,6 +56,11 @@ func (p *Plan) Evaluate(ctx context.Context, in Input) (_ Output, err error) {
 	if err := e.grow(p.regexSize * regex.BytesPerStep); err != nil {
 		return Output{}, err
 	}
+	for _, keys := range in.Results[len(p.leaves):] {
+		if err := e.checkKeys(keys); err != nil {
+			return Output{}, err
+		}
+	}
 	e.out.Rows, err = p.root.evaluate(e)
 	if err == nil && p.order != nil && in.Grid.Count == 1 {
 		err = p.order.sort(e, e.out.Rows)

@@ -47,6 +47,12 @@ type Plan struct {
 	canRelabelOnNodes, relabelsOnNodes bool
 	pushedDown                         *Plan
 
+	// If matchers could be copied across some join, narrowed is the plan that narrows. It too Fits the same grids.
+	copied    []*labels.Matcher
+	narrows   bool
+	narrowed  *Plan
+	keyChecks []keyCheck
+
 	// planner is set only while the plan is being compiled.
 	planner *Planner
 }
@@ -61,8 +67,8 @@ func New(expr parser.Expr) *Plan {
 	if !slices.ContainsFunc(p.leaves, func(c *chain) bool { return !c.fixed() }) {
 		return nil // The engine may then sort at one step only, and not warn that a graph cannot be sorted.
 	}
-	for _, either := range []*Plan{p, p.PushedDown()} {
-		either.order, either.sortedAt = order, new(unwrapParens(expr).PositionRange())
+	for _, variant := range []*Plan{p, p.PushedDown(), cmp.Or(p.narrowed, p)} {
+		variant.order, variant.sortedAt = order, new(unwrapParens(expr).PositionRange())
 	}
 	return p
 }
@@ -95,10 +101,12 @@ type Scan struct {
 	Pipeline pipeline.Pipeline
 	// DeferAbove, unless 0, asks a node that has more series than this only to count them.
 	DeferAbove int
+	// KeysOn, unless it is empty, asks only for a hash of these labels of each series that the pipeline would select.
+	KeysOn []string
 }
 
 // Leaves counts the plan's scans.
-func (p *Plan) Leaves() int { return len(p.leaves) }
+func (p *Plan) Leaves() int { return len(p.leaves) + len(p.keyChecks) }
 
 // RegexSize is the size, as package regex counts it, of the patterns that Evaluate compiles.
 func (p *Plan) RegexSize() int { return p.regexSize }
@@ -120,6 +128,9 @@ func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	scans := make([]Scan, len(p.leaves))
 	for i, c := range p.leaves {
 		scans[i] = c.firstScan(c.selector.grid(g), lookback)
+	}
+	for _, k := range p.keyChecks {
+		scans = append(scans, k.scan(g, lookback))
 	}
 	return scans
 }
@@ -357,6 +368,7 @@ func (p *Plan) betweenVectors(e *parser.BinaryExpr, op kernel.Op) node {
 	if left == nil || right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
 		return nil
 	}
+	p.narrowSides(e, left, right)
 	on := kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}
 	switch {
 	case e.Op == parser.LOR:

@@ -38,15 +38,19 @@ func (pl *Planner) Plan(expr parser.Expr) *Plan {
 }
 
 func (pl *Planner) plan(expr parser.Expr) *Plan {
-	p := pl.compile(expr, false)
+	p := pl.compile(expr, &Plan{})
 	if p != nil && p.canRelabelOnNodes && p.regexSize <= regex.Small {
-		p.pushedDown = pl.compile(expr, true)
+		p.pushedDown = pl.compile(expr, &Plan{relabelsOnNodes: true})
+	}
+	if p != nil && len(p.PushedDown().copied) > 0 {
+		p.narrowed = pl.compile(expr, &Plan{relabelsOnNodes: p.pushedDown != nil, narrows: true})
 	}
 	return p
 }
 
-func (pl *Planner) compile(expr parser.Expr, relabelsOnNodes bool) *Plan {
-	p := &Plan{relabelsOnNodes: relabelsOnNodes, planner: pl}
+// compile fills in a plan that says only which variant it is, or returns nil.
+func (pl *Planner) compile(expr parser.Expr, p *Plan) *Plan {
+	p.planner = pl
 	p.root = p.compile(expr)
 	p.planner = nil
 	if p.root == nil || len(p.leaves) == 0 {

@@ -199,7 +199,7 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 		}
 		if isRead && n.cluster.cfg.Version == release.V8 {
 			q, err := scan.DecodeRequest(body)
-			if err != nil || slices.ContainsFunc(q.Tasks, func(t scan.Task) bool { return t.Pipeline != nil && !t.Pipeline.RunsOnV8() }) {
+			if err != nil || slices.ContainsFunc(q.Tasks, func(t scan.Task) bool { return t.Kind == scan.Keys || (t.Pipeline != nil && !t.Pipeline.RunsOnV8()) }) {
 				n.cluster.t.Errorf("a request that the last release cannot run: %q", body)
 			}
 		}

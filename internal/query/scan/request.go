@@ -102,6 +102,7 @@ const (
 	Halves                  // a batch of package raw, with the halves of pairs as they are stored
 	Instants                // Points, but a pair has the points that an instant selector sees
 	Windows                 // Points, but a pair comes as its halves, with their history
+	Keys                    // eight bytes of a hash of some labels, for each series that may have points
 	kinds
 )
 
@@ -109,9 +110,10 @@ const (
 type Task struct {
 	Kind       Kind
 	Matchers   []*labels.Matcher
-	MinT, MaxT int64  // inclusive
-	Label      string // for LabelValues
-	Limit      int    // of a list's length; 0 is none
+	MinT, MaxT int64    // inclusive
+	Label      string   // for LabelValues
+	Limit      int      // of a list's length; 0 is none
+	KeysOn     []string // the labels of Keys
 
 	// For a Pipeline:
 	Pipeline *pipeline.Pipeline
@@ -229,6 +231,9 @@ func appendTask(b []byte, t Task) []byte {
 	for _, m := range t.Matchers {
 		b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 	}
+	if t.Kind == Keys {
+		b = codec.AppendList(b, t.KeysOn, codec.AppendString)
+	}
 	if t.Kind == Pipeline {
 		b = codec.AppendUvarints(pipeline.Append(b, t.Pipeline), uint64(t.Split.From), uint64(t.Split.To), uint64(t.DeferAbove))
 	}
@@ -253,6 +258,9 @@ func readTask(r *codec.Reader) Task {
 		}
 		matchers[i] = labels.Matcher{Type: kind, Name: name, Value: value}
 		t.Matchers[i] = &matchers[i]
+	}
+	if t.Kind == Keys {
+		t.KeysOn = codec.ReadList(r, (*codec.Reader).Text)
 	}
 	if t.Kind == Pipeline {
 		t.Pipeline = pipeline.Read(r)

@@ -31,6 +31,8 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 			results[i], err = x.collect(ctx, t, seriesLister(t))
 		case Halves:
 			results[i], err = x.collect(ctx, t, halvesLister(t))
+		case Keys:
+			results[i], err = x.listKeys(ctx, t)
 		case Cardinality:
 			results[i], err = x.cardinality(ctx)
 		default:
