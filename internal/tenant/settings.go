@@ -69,6 +69,8 @@ type Settings struct {
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
 	PatienceSeconds     float64 `json:"patience_seconds"`
 	RetentionDays       float64 `json:"retention_days"`
+	// RetentionRules keep some series for less time than that.
+	RetentionRules RetentionRules `json:"retention_rules"`
 	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
 	LossAcceptedUntil int64 `json:"loss_accepted_until"`
 	// RestoredLossAt is in Unix seconds, or 0. It is the time of a recovery in the cluster that the tenant was restored from,
@@ -83,6 +85,8 @@ type Settings struct {
 	MaxQueryPoints       int64   `json:"max_query_points"`
 	MaxQuerySeconds      float64 `json:"max_query_seconds"`
 	MaxConcurrentQueries int     `json:"max_concurrent_queries"`
+	// BlockedQueries are the operator's, and then the team's own.
+	BlockedQueries BlockedQueries `json:"blocked_queries"`
 
 	MaxRules int `json:"max_rules"`
 	// MaxRuleBytes bounds the memory of all the tenant's rule groups, once they are parsed.
@@ -140,6 +144,8 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+		BlockedQueries:        BlockedQueries{},
+		RetentionRules:        RetentionRules{},
 		OwnLimits:             Overrides{},
 
 		OTLPTranslationStrategy:       NoTranslation,
@@ -229,11 +235,18 @@ func (s Settings) With(o Overrides) (Settings, error) {
 // CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
 // proposes a change. With leaves it out, since it is slow, and its verdict could differ between releases of Go.
 func (o Overrides) CheckPatterns() error {
-	var configs relabel.Configs
-	if json.Unmarshal(o["metric_relabel_configs"], &configs) == nil {
-		if _, err := configs.Compile(""); err != nil {
-			return fmt.Errorf("metric_relabel_configs: %w", err)
-		}
+	s, err := Defaults().With(o.Merge(nil))
+	if err != nil {
+		return err
+	}
+	if _, err := s.MetricRelabelConfigs.Compile(""); err != nil {
+		return fmt.Errorf("metric_relabel_configs: %w", err)
+	}
+	if err := s.BlockedQueries.checkPatterns(); err != nil {
+		return fmt.Errorf("blocked_queries: %w", err)
+	}
+	if err := s.RetentionRules.checkPatterns(); err != nil {
+		return fmt.Errorf("retention_rules: %w", err)
 	}
 	return nil
 }

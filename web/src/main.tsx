@@ -24,7 +24,9 @@ import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
+import { CostPage } from "./pages/cost";
 import { ManagePage } from "./pages/manage";
+import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
@@ -111,6 +113,10 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <ManagePage />;
     case "/history":
       return <History />;
+    case "/queries":
+      return <QueriesPage />;
+    case "/cost":
+      return <CostPage />;
     default:
       return <Explore />;
   }
