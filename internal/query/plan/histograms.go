@@ -79,7 +79,7 @@ func (n *nativeQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	milliseconds := len(parts) * rowBytes(e.Grid) / rowBytesPerMillisecond
+	milliseconds := millisecondsFor(len(parts), e.Grid.Count)
 	rows, notes := make([]kernel.Row, len(groups)), make([]annotations.Annotations, e.Coordinator.Workers(e.ctx, milliseconds))
 	err = e.divide(len(groups), len(notes), milliseconds, func(ctx context.Context, worker, from, to int) (err error) {
 		for i := from; i < to && err == nil; i++ {
