@@ -49,6 +49,8 @@ type Request struct {
 	Addressing heartbeat.Addressing
 	// MayDrop is as in model.SourceMayDrop.
 	MayDrop bool
+	// Pace is what the sender needs of its tenant's settings.
+	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
@@ -128,9 +130,12 @@ type Intake struct {
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
+	spellings     decode.Spellings
+	workspaces    pools[workspace]
 
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
+	allowFor     func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 }
 
 // A request is a Request that is being served.
@@ -140,6 +145,8 @@ type request struct {
 	watch  watch
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
+	// respelt is as in decode.Builder.
+	respelt string
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -162,8 +169,10 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
 		reached -= r.FirstAge(ctx)
 	}
-	written, err := in.accept(ctx, &request{Request: r, reached: reached})
+	served := &request{Request: r, reached: reached}
+	written, err := in.accept(ctx, served)
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
+	written.Warning = cmp.Or(written.Warning, served.respelt)
 	return written, err
 }
 
@@ -202,7 +211,7 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
 	}
-	if err := r.readPrefix(); err != nil {
+	if err := in.prepare(ctx, r); err != nil {
 		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)
