@@ -134,6 +134,7 @@
 - [One program, one Raft log for each partition](shape.md)
 - [Timelines in place of tiles](shared-timelines.md)
 - [A shorter CI](shorter-ci.md)
+- [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
