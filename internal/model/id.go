@@ -28,9 +28,11 @@ const (
 // series that has none of them is a target by itself.
 func (id SeriesID) TargetHash() uint16 { return uint16(id.Hi) }
 
-// IsTargetLabel reports whether a label is one of those.
+const hostLabel, instanceLabel, podLabel = "host", "instance", "pod"
+
+// IsTargetLabel reports whether a label is one of those that TargetHash goes by.
 func IsTargetLabel(name []byte) bool {
-	return string(name) == "host" || string(name) == "instance" || string(name) == "pod"
+	return string(name) == hostLabel || string(name) == instanceLabel || string(name) == podLabel
 }
 
 // IsDelta reports whether each of the series' points is the change since the one before. See TemporalityLabel.
@@ -86,16 +88,30 @@ func (h Hasher) ID(l Labels) SeriesID {
 	sum := xxh3.Hash128Seed(l, h.seed)
 	id := SeriesID{Hi: sum.Hi &^ (halfBit | deltaBit), Lo: sum.Lo}
 	target := h.seed
-	for name, value, rest, ok := l.Next(); ok; name, value, rest, ok = rest.Next() {
-		switch {
-		case IsTargetLabel(name):
+	// This runs for every point. Next would take longer than the hashes, so it is left for the labels that are long.
+	for at := 0; at < len(l); {
+		var name, value []byte
+		valueAt := at + 2 + int(l[at])
+		if valueAt <= len(l) && l[at]|l[valueAt-1] < 0x80 && valueAt+int(l[valueAt-1]) <= len(l) {
+			end := valueAt + int(l[valueAt-1])
+			name, value, at = l[at+1:valueAt-1], l[valueAt:end], end
+		} else {
+			var rest Labels
+			var ok bool
+			if name, value, rest, ok = l[at:].Next(); !ok {
+				break
+			}
+			at = len(l) - len(rest)
+		}
+		switch string(name) {
+		case hostLabel, instanceLabel, podLabel:
 			target = xxh3.HashSeed(value, target)
 			id.Hi = id.Hi&^targetBits | target&targetBits
-		case string(name) == TemporalityLabel:
+		case TemporalityLabel:
 			if string(value) == Delta {
 				id.Hi |= deltaBit
 			}
-		case string(name) == HalfLabel:
+		case HalfLabel:
 			id = h.ID(l.WithoutHalf())
 			id.Hi = id.Hi&^rankBits | xxh3.HashSeed(value, h.seed)&rankBits | halfBit
 			id.Lo ^= id.scrambledRank()

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
 // Each worker has an aggregator of its own, which needs no lock. If that grows beyond ownSize there are many
@@ -39,6 +40,7 @@ type Run struct {
 	memory  Memory
 	indexes []*partnerIndex // by stage
 	workers []*Worker
+	buffers Buffers
 	shared  *[sharedAggregators]sharedAggregator // nil while there is one worker
 }
 
@@ -73,9 +75,10 @@ type Worker struct {
 	// deltaSums is made when the first series of deltas comes.
 	deltaSums *kernel.WindowEvaluator
 	// splitter is made when the first native histogram comes.
-	splitter *buckets.Splitter
-	row      []float64
-	stages   []stageState
+	splitter  *buckets.Splitter
+	flattened chunk.Points
+	row       []float64
+	stages    []stageState
 	// maskAt is the stage before which the run's Mask applies.
 	maskAt int
 	effort int
@@ -109,6 +112,9 @@ func (r *Run) NewWorker() (*Worker, error) {
 	// A step of a window takes its value, its bounds, and in a subquery its time and the window's own buffers.
 	const bytesPerStep, bytesPerSubqueryStep = 16, 64
 	w := &Worker{run: r, stages: make([]stageState, len(r.Stages)), maskAt: r.afterSubqueries()}
+	if r.takesTotals() {
+		w.maskAt = max(w.maskAt, 1) // A histogram has no row until then.
+	}
 	g := r.Grid
 	for i, stage := range slices.Backward(r.Stages) {
 		s := &w.stages[i]
@@ -273,7 +279,10 @@ func (r *Run) Finish(ctx context.Context, selected int) ([][]byte, error) {
 		}
 	}
 	for _, a := range aggregators {
-		encoding, err := a.AppendTo(ctx, nil)
+		buffer := takeBuffer(int(a.Size()))
+		r.buffers = append(r.buffers, buffer)
+		encoding, err := a.AppendTo(ctx, *buffer)
+		a.Release()
 		if err := cmp.Or(err, r.memory.ReserveResult(len(encoding))); err != nil {
 			return nil, err
 		}
@@ -282,8 +291,15 @@ func (r *Run) Finish(ctx context.Context, selected int) ([][]byte, error) {
 	return pieces, nil
 }
 
+// Buffers returns those that hold the pieces which Finish has returned.
+func (r *Run) Buffers() Buffers { return r.buffers }
+
 func mergeInto(ctx context.Context, a, other kernel.Aggregator) error {
-	encoding, err := other.AppendTo(ctx, nil)
+	// Only a list keeps parts of what it merges, and workers have none.
+	buffer := takeBuffer(int(other.Size()))
+	defer releaseBuffer(buffer)
+	encoding, err := other.AppendTo(ctx, *buffer)
+	other.Release()
 	for r := codec.NewReader(encoding); err == nil && r.Len() > 0; {
 		err = cmp.Or(a.Merge(r), ctx.Err())
 	}
