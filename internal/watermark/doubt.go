@@ -104,6 +104,7 @@ func (s *State) beginDoubt(t *team, d *doubt) {
 		}
 	}
 	t.addDoubt(d)
+	s.wake(t)
 }
 
 // doubtSource begins the wait for a source that has fallen silent.

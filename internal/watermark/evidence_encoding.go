@@ -52,6 +52,7 @@ func (d *decoder) serialReports(numbers []uint64, now int64) (reports []SerialRe
 		d.fail("reports of %d numbers in all", len(numbers))
 		return nil
 	}
+	reports = slices.Grow(reports, len(numbers)/numbersPerReport)
 	for n := range slices.Chunk(numbers, numbersPerReport) {
 		h := Heard{At: now - int64(n[1]), Age: int64(uint32(n[2])) * second, Target: uint32(n[3]), Home: uint32(n[4])}
 		reports = append(reports, SerialReport{n[0], h})
@@ -100,7 +101,7 @@ func momentFromProto(m *watermarkpb.Moment) moment { return moment{at: m.GetAt()
 
 func (e *evidence) toProto() *watermarkpb.Evidence {
 	return &watermarkpb.Evidence{
-		Open: e.open, Rough: codec.Convert(e.rough, (*roughSpan).toProto), Hindered: e.hindered.toProto(),
+		Open: e.open, Rough: codec.Convert(e.rough, e.roughSpanToProto), Hindered: e.hindered.toProto(),
 		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial, SignAt: e.signAt,
 		Teams: codec.ConvertMap(e.teams, func(_ string, t *team) *watermarkpb.Team { return t.toProto() }),
 	}
@@ -110,38 +111,41 @@ func (d *decoder) evidence(m *watermarkpb.Evidence) evidence {
 	e := newEvidence(m.GetLastSerial())
 	e.open, e.hindered = m.GetOpen(), momentFromProto(m.GetHindered())
 	e.way, e.closedAt, e.signAt = d.way(m.GetWay()), m.GetClosedAt(), m.GetSignAt()
-	e.rough = codec.Convert(m.GetRough(), d.roughSpan)
+	for _, saved := range m.GetRough() {
+		e.rough = append(e.rough, d.roughSpan(saved, &e))
+	}
 	for _, saved := range m.GetTeams() {
-		t := d.team(saved, e.sources)
-		if e.teams[t.Tenant] = t; len(t.doubts) > 0 {
-			e.doubting = append(e.doubting, t)
-		}
+		e.addTeam(d.team(saved, e.sources))
 	}
 	return e
 }
 
-func (r *roughSpan) toProto() *watermarkpb.RoughSpan {
+func (e *evidence) roughSpanToProto(r *roughSpan) *watermarkpb.RoughSpan {
+	inherited := map[string]ceiling{}
+	for tenant, heir := range e.heirs {
+		if c := r.inheritedBy(heir); c != unlimited() {
+			inherited[tenant] = c
+		}
+	}
 	return &watermarkpb.RoughSpan{
 		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut, Hanging: r.hanging,
 		Clock: r.clock, Began: r.began, End: r.end.toProto(),
-		Inherited: codec.ConvertMap(r.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
+		Inherited: codec.ConvertMap(inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
 			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
 		}),
 	}
 }
 
-func (d *decoder) roughSpan(m *watermarkpb.RoughSpan) *roughSpan {
+func (d *decoder) roughSpan(m *watermarkpb.RoughSpan, e *evidence) *roughSpan {
 	if m.Cause > uint32(maybeSplit) {
 		d.fail("a rough span of unknown cause %d", m.Cause)
 	}
 	r := &roughSpan{
-		cause: roughCause(
-			m.Cause,
-		), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
-		clock: m.Clock, began: m.Began, end: momentFromProto(m.End), inherited: map[string]ceiling{},
+		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
+		clock: m.Clock, began: m.Began, end: momentFromProto(m.End),
 	}
 	for _, h := range m.Inherited {
-		r.inherited[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
+		e.bequeath(r, string(h.Tenant), ceilingFromProto(h.Ceiling))
 	}
 	return r
 }

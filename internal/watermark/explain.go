@@ -193,7 +193,7 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 // explainRough gives the earliest span of each intake, and of the way as a whole.
 func (s *State) explainRough(t Terms) (causes []Cause) {
 	split := false
-	for r := range s.roughHolding(t) {
+	for r, from := range s.roughHolding(t) {
 		cause := r.cause
 		if split = split || cause == maybeSplit; split && cause == intakeSilent {
 			cause = maybeSplit // That is why the wait goes on.
@@ -202,7 +202,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 		if r.intake != 0 {
 			intake = describe(r.intake, r.name)
 		}
-		c := Cause{Reason: ReasonIntakeLost, Since: r.clock, Intake: r.intake, Ceiling: r.ceiling(t.Tenant).watermark(t)}
+		c := Cause{Reason: ReasonIntakeLost, Since: r.clock, Intake: r.intake, Ceiling: from.watermark(t)}
 		if r.cause == probesFailed || r.cause == probesHang {
 			c.Reason = ReasonLoadBalancer
 		}

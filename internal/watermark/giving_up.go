@@ -10,6 +10,7 @@ import (
 
 // giveUp ends at once those of a tenant's doubts that match.
 func (s *State) giveUp(t *team, matches func(*doubt) bool) {
+	s.wake(t)
 	waits := s.waitsOf(t, matches)
 	for i := range waits {
 		waits[i].Until = s.now
@@ -41,6 +42,7 @@ func (s *State) applyGivenUp(serials []uint64) {
 		if c == nil || c.team.openDoubt(c) == nil {
 			continue
 		}
+		s.wake(c.team)
 		if named := c.team.source(c.name, ""); named != nil && c.team.openDoubt(named) != nil {
 			s.giveUpSource(c.team, c.name)
 		} else { // Other senders of the source get through, and this one may just have been given a new token.
@@ -54,7 +56,11 @@ func (s *State) applyGivenUp(serials []uint64) {
 func (s *State) Hopeless(patienceOf func(tenant string) int64, isDeleted func(token string) bool) (serials []uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, t := range s.doubting {
+	for _, a := range s.agenda {
+		if !a.silent {
+			continue
+		}
+		t := a.team
 		for _, d := range t.doubts {
 			c := d.source
 			if c != nil && !d.closed && (d.waited >= patienceOf(t.Tenant) || (c.token != "" && isDeleted(c.token))) {

@@ -109,9 +109,13 @@ func (s *State) applyReports(tick *Tick) {
 	}
 	slices.SortStableFunc(tick.SerialReports, func(a, b SerialReport) int { return cmp.Compare(a.At, b.At) })
 	for _, r := range tick.SerialReports {
-		if c := s.sources[r.Serial]; c != nil && c.token != "" {
+		c := s.sources[r.Serial]
+		if c == nil {
+			continue
+		}
+		if s.wake(c.team); c.token != "" {
 			s.noteExpiredToken(c, r.Heard)
-		} else if c != nil {
+		} else {
 			s.noteHeard(c, r.Heard)
 			s.noteHeard(c.team.whole(), r.Heard)
 		}

@@ -23,7 +23,7 @@ func (d *doubt) isAboutANode() bool {
 func (s *State) acquitRoamers(shard Shard, recount bool) {
 	isDue := func(d *doubt) bool { return d.isAboutANode() && (recount || d.began == s.now) }
 	var selections []Selection
-	for _, t := range s.doubting {
+	for _, t := range s.awake {
 		if !slices.ContainsFunc(t.doubts, isDue) {
 			continue
 		}

@@ -58,15 +58,29 @@ type roughSpan struct {
 	// clock is the partition's when the span began, and began the time of that tick. end is its last sign.
 	clock, began int64
 	end          moment
-	// inherited has the tenants whose troubles began earlier. The span may have failed the retries that those awaited.
-	inherited map[string]ceiling
+	// inherited has the ceilings of the tenants whose troubles began earlier, since the span may have failed the retries
+	// that those awaited. It goes by evidence.heirs, so that a tenant is looked up once for any number of spans.
+	inherited []ceiling
 }
 
-func (r *roughSpan) ceiling(tenant string) ceiling {
-	if inherited, ok := r.inherited[tenant]; ok {
-		return inherited.lower(clockCeiling(r.clock))
+// inheritedBy takes the number of an heir, or zero for any other tenant.
+func (r *roughSpan) inheritedBy(heir int) ceiling {
+	if heir == 0 || heir > len(r.inherited) {
+		return unlimited()
 	}
-	return clockCeiling(r.clock)
+	return r.inherited[heir-1]
+}
+
+func (e *evidence) bequeath(r *roughSpan, tenant string, c ceiling) {
+	heir := e.heirs[tenant]
+	if heir == 0 {
+		heir = len(e.heirs) + 1
+		e.heirs[tenant] = heir
+	}
+	for len(r.inherited) < heir {
+		r.inherited = append(r.inherited, unlimited())
+	}
+	r.inherited[heir-1] = c
 }
 
 func (r *roughSpan) isOutage() bool { return r.shut && r.end.at-r.clock > 2*minOutage }
@@ -88,7 +102,7 @@ func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 	}
 	if r.began == 0 {
 		r.cause, r.shut, r.clock, r.began = cause, shut, s.Clock(), s.now
-		r.inherited = s.passedOnByTroubles(shut)
+		s.passOnTroubles(r)
 	}
 	r.end, r.hanging = s.thisMoment(), cause == intakeSilent
 	s.rough = append(s.rough, r)
@@ -110,19 +124,17 @@ func (s *State) takeOngoingSpan(cause roughCause, shut, lastingSign bool) *rough
 	return nil
 }
 
-func (s *State) passedOnByTroubles(shut bool) map[string]ceiling {
-	inherited := map[string]ceiling{}
+func (s *State) passOnTroubles(r *roughSpan) {
 	for tenant, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
-			if shut { // Nobody can have got through, however long ago the trouble began.
+			if r.shut { // Nobody can have got through, however long ago the trouble began.
 				c = c.lower(t.from)
 			}
 			c = c.lower(t.passedOn(s.Clock()))
 		}
-		inherited[tenant] = c
+		s.bequeath(r, tenant, c)
 	}
-	return inherited
 }
 
 // A timer tells which failures have had their retries. It is good until the state changes.
@@ -158,15 +170,16 @@ func (s *State) isFirstRetry(failure moment, horizon int64) bool {
 // awaits reports whether a request that failed at a moment may still have to be tried again.
 func (t timer) awaits(failure moment) bool { return failure.at > t.at && failure.open > t.open }
 
-// roughHolding yields the spans that keep a tenant back, the latest first.
-func (s *State) roughHolding(t Terms) iter.Seq[*roughSpan] {
-	return func(yield func(*roughSpan) bool) {
-		timer := s.timer(t.Horizon)
+// roughHolding yields the spans that keep a tenant back, the latest first, each with the ceiling that it sets.
+func (s *State) roughHolding(t Terms) iter.Seq2[*roughSpan, ceiling] {
+	return func(yield func(*roughSpan, ceiling) bool) {
+		timer, heir, released := s.timer(t.Horizon), s.heirs[t.Tenant], s.releases[t.Tenant]
 		for _, r := range slices.Backward(s.rough) {
 			if !timer.awaits(r.end.after(lastRefusal)) {
 				return
 			}
-			if timer.awaits(r.lastFailure(t.Horizon)) && r.began > s.releases[t.Tenant] && !yield(r) {
+			if timer.awaits(r.lastFailure(t.Horizon)) && r.began > released &&
+				!yield(r, r.inheritedBy(heir).lower(clockCeiling(r.clock))) {
 				return
 			}
 		}
@@ -177,8 +190,8 @@ func (s *State) roughHolding(t Terms) iter.Seq[*roughSpan] {
 // gets one retry, unless an outage has left all senders with long backoffs.
 func (s *State) addRough(o Outlook, t Terms) Outlook {
 	rough := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit}
-	for r := range s.roughHolding(t) {
-		span := Span{From: r.ceiling(t.Tenant).watermark(t) + 1, To: r.end.at + loadBalancerDelay}
+	for r, from := range s.roughHolding(t) {
+		span := Span{From: from.watermark(t) + 1, To: r.end.at + loadBalancerDelay}
 		rough.Tenant = min(rough.Tenant, span.From-1)
 		if r.isOutage() || s.isFirstRetry(r.lastFailure(t.Horizon), t.Horizon) {
 			rough.Unseen = min(rough.Unseen, span.From-1)
@@ -200,6 +213,9 @@ func (s *State) addRough(o Outlook, t Terms) Outlook {
 func (s *State) expireRough(longestHorizon int64) {
 	timer := s.timer(longestHorizon)
 	s.rough = slices.DeleteFunc(s.rough, func(r *roughSpan) bool { return !timer.awaits(r.end) })
+	if len(s.rough) == 0 {
+		clear(s.heirs)
+	}
 }
 
 // A Way is what the intakes' probes of --external-url say of the senders' way to the cluster.

@@ -39,6 +39,8 @@ type team struct {
 	givenUp      []Wait
 	// failed is when one of its requests was last seen to fail.
 	failed moment
+	// place is that of its appointment.
+	place int
 }
 
 func (t *team) whole() *source { return t.sources[0] }
@@ -180,9 +182,9 @@ func (c *source) learnGap(h Heard) {
 // dueBy is when the source's next request is overdue. Four fifths of the lateness are left for the age of its points.
 func (c *source) dueBy() int64 { return c.last + c.gap + c.team.Lateness/5 }
 
-func (c *source) isOverdue(clock int64) bool {
-	return clock > c.dueBy() && c.last-c.first >= followedAfter
-}
+func (c *source) isFollowed() bool { return c.last-c.first >= followedAfter }
+
+func (c *source) isOverdue(clock int64) bool { return clock > c.dueBy() && c.isFollowed() }
 
 // runningSince is the earliest that a series was last written, if it was running when the source was last heard.
 func (c *source) runningSince() int64 { return c.last - max(c.gap, Recent) }
@@ -199,14 +201,15 @@ func (c *source) onlyNode() uint32 {
 
 func (c *source) isRelayed() bool { return c.name != "" && c.home == 0 }
 
-// teamOf returns a tenant's record, with the given terms if it is new.
+// teamOf returns a tenant's record for a change, with the given terms if it is new.
 func (s *State) teamOf(terms Terms) *team {
 	t := s.teams[terms.Tenant]
 	if t == nil {
 		t = &team{Terms: terms}
-		s.teams[terms.Tenant] = t
+		s.addTeam(t)
 		s.sourceOf(t, "", "")
 	}
+	s.wake(t)
 	return t
 }
 
@@ -259,6 +262,6 @@ func (s *State) deleteTeam(tenant string) {
 		for _, c := range t.sources {
 			delete(s.sources, c.serial)
 		}
-		delete(s.teams, tenant)
+		s.removeTeam(t)
 	}
 }

@@ -24,6 +24,8 @@ type host struct {
 	stopped bool
 	// roams says that no header shows a load balancer, and that it comes to a different intake each time.
 	roams bool
+	// home is the address of the only intake that it knows, or zero.
+	home uint32
 	// written and via are what the shard remembers.
 	written int64
 	via     uint32
@@ -111,7 +113,7 @@ func (r *rig) pass(d int64) {
 			if h.stopped || r.way == WayClosed || (r.now/second+int64(i))%5 != 0 {
 				continue
 			}
-			reports = append(reports, &Report{h.Source, Heard{At: r.now, Age: h.backlog(r.now), Target: uint32(i + 2)}})
+			reports = append(reports, &Report{h.Source, Heard{At: r.now, Age: h.backlog(r.now), Target: uint32(i + 2), Home: h.home}})
 			if h.roams {
 				reports[len(reports)-1].Home = AddressOf(r.beats[1+r.now/second%4].Name)
 			}

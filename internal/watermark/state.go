@@ -114,6 +114,8 @@ type evidence struct {
 	// open is the clock that stands still in shut time.
 	open  int64
 	rough []*roughSpan // by their ends
+	// heirs numbers the tenants that have inherited anything in those.
+	heirs map[string]int
 	// hindered is the last sign of rough time, or the return of a lost intake if that is later.
 	hindered   moment
 	way        Way
@@ -124,15 +126,17 @@ type evidence struct {
 	signAt int64
 
 	// These follow from the above.
-	sources  map[uint64]*source // by serial number
-	vacant   map[uint32]*Intake // by address
-	doubting []*team            // in no order, as of the last tick
-	turnout  Turnout
-	shut     bool // during a tick, whether its time is
+	sources       map[uint64]*source // by serial number
+	vacant        map[uint32]*Intake // by address
+	agenda        []appointment      // one for each team, in no order
+	awake         []*team            // those that the last tick looked at
+	circumstances circumstances      // of the last tick
+	turnout       Turnout
+	shut          bool // during a tick, whether its time is
 }
 
 func newEvidence(lastSerial uint64) evidence {
-	return evidence{teams: map[string]*team{}, sources: map[uint64]*source{}, lastSerial: lastSerial}
+	return evidence{heirs: map[string]int{}, teams: map[string]*team{}, sources: map[uint64]*source{}, lastSerial: lastSerial}
 }
 
 // New returns the state of a partition that has heard nothing yet.
@@ -213,8 +217,8 @@ func (s *State) ceiling(t Terms) ceiling {
 	for l := range s.lossesHolding(t) {
 		c = c.lower(l.ceiling(t.Tenant))
 	}
-	for r := range s.roughHolding(t) {
-		c = c.lower(r.ceiling(t.Tenant))
+	for _, from := range s.roughHolding(t) {
+		c = c.lower(from)
 	}
 	for _, d := range s.doubtsOf(t.Tenant) {
 		c = c.lower(d.from)

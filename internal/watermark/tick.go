@@ -36,10 +36,10 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.noteCutoff()
 	s.doubtUnsteered()
 	next, _ := s.nextClock(t.Now)
-	s.judgeSources(next, t.MostStopped)
-	s.noteRemoved(t.Removed)
 	recount := s.now/recountEvery != before/recountEvery
-	s.countSeries(s.doubting, shard, recount)
+	s.judgeSources(t, next, recount)
+	s.noteRemoved(t.Removed)
+	s.countSeries(s.awake, shard, recount)
 	s.acquitRoamers(shard, recount)
 	s.awaitBacklogs(shard)
 
@@ -49,8 +49,11 @@ func (s *State) tick(t *Tick, shard Shard) {
 	}
 	s.open += open
 	s.advance(t.Now)
-	for _, team := range s.doubting {
-		s.passTime(team, open)
+	for _, team := range s.awake {
+		if len(team.doubts) > 0 {
+			s.passTime(team, open)
+		}
+		s.makeAppointment(team)
 	}
 	s.expireTroubles()
 	if s.now/minute != before/minute {
@@ -97,25 +100,6 @@ func (s *State) noteSplit(heartbeats []Heartbeat) {
 	isSplit := slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split })
 	if isSplit && !s.isProbed() && slices.ContainsFunc(s.intakes, func(in Intake) bool { return in.LostAt != 0 }) {
 		s.noteRough(maybeSplit, nil, false)
-	}
-}
-
-// judgeSources looks at every source once, and lists the tenants that have doubts.
-func (s *State) judgeSources(next int64, mostStopped bool) {
-	s.doubting, s.turnout = s.doubting[:0], Turnout{}
-	for _, t := range s.teams {
-		for _, c := range t.sources {
-			s.judgeSilence(c, next, mostStopped)
-		}
-		if len(t.doubts) > 0 {
-			s.doubting = append(s.doubting, t)
-		}
-		if whole := t.whole(); next < whole.dueBy()+Recent {
-			s.turnout.Tenants++
-			if whole.isOverdue(next) {
-				s.turnout.Overdue = append(s.turnout.Overdue, t.Tenant)
-			}
-		}
 	}
 }
 

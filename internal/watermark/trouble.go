@@ -133,8 +133,8 @@ func (s *State) passedOnByFailures(terms Terms, kinds ...Kind) ceiling {
 			c = c.lower(t.passedOn(s.Clock()))
 		}
 	}
-	for r := range s.roughHolding(terms) {
-		c = c.lower(r.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
+	for r, from := range s.roughHolding(terms) {
+		c = c.lower(from.notBefore(s.Clock() - reachBack))
 		if r.isOutage() || s.isFirstRetry(r.lastFailure(terms.Horizon), terms.Horizon) {
 			c = c.lower(clockCeiling(r.clock))
 		}
