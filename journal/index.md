@@ -9,6 +9,7 @@
 - [One admission controller](admission.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
+- [A first attempt at cheaper writes and reads, whose code was lost](an-attempt-that-was-lost.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
 - [Backlogs, overload and who is to blame for a page](backlogs-and-overload.md)
 - [A backup is files, a restore is writes](backups.md)
@@ -24,6 +25,7 @@
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
 - [Whose connection is closed?](connections.md)
+- [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)
 - [What a small rule costs](cost-of-a-rule.md)
 - [What the bug fixes cost in speed](cost-of-the-fixes.md)
