@@ -173,6 +173,10 @@ func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) 
 // about to lead.
 func addReports(messages map[rpc.NodeID]*message, reports []pendingReport, placement Placement) {
 	var touched []*message
+	for _, m := range messages { // A tenant's replicas are on about two dozen nodes.
+		share := min(len(reports), 24*len(reports)/len(messages))
+		m.reports, m.reportTargets = slices.Grow(m.reports, share), slices.Grow(m.reportTargets, 5*share)
+	}
 	for _, r := range reports {
 		touched = touched[:0]
 		for _, p := range r.partitions {

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,6 +42,10 @@ type Watermarks struct {
 
 	mu      sync.Mutex
 	highest map[watermark.Terms]peak // by tenant
+	// failedAt is when each node last gave no recent reading, by the monotonic clock, unless it has since.
+	failedAt map[rpc.NodeID]time.Duration
+	// usual is how long the other answers have lately taken.
+	usual time.Duration
 }
 
 // A peak is a watermark that was returned, and the wall clock less the monotonic one at that time.
@@ -48,7 +53,7 @@ type peak struct{ mark, offset int64 }
 
 // NewWatermarks returns a Watermarks, which also answers other nodes.
 func NewWatermarks(cfg WatermarksConfig) *Watermarks {
-	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}}
+	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}, failedAt: map[rpc.NodeID]time.Duration{}}
 	cfg.Network.Handle(methodMarks, w.serveMarks)
 	cfg.Network.Handle(methodExplain, w.serveExplain)
 	cfg.Network.Handle(methodRelease, w.serveRelease)
@@ -71,7 +76,11 @@ func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([
 	if err != nil {
 		return nil, err
 	}
-	var readings []reading
+	count := 0
+	for _, q := range questions {
+		count += len(q.Partitions)
+	}
+	readings := make([]reading, 0, count)
 	for _, q := range questions {
 		for _, p := range q.Partitions {
 			readings = append(readings, w.read(p, q.Terms))
@@ -114,7 +123,11 @@ func (w ByTerms) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []water
 func anyTerms(t *tenant.Tenant) watermark.Terms { return watermark.Terms{Tenant: t.ID, Lateness: -1} }
 
 func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key func(*tenant.Tenant) watermark.Terms) []watermark.Outlook {
-	var slots []slot
+	count := 0
+	for _, t := range tenants {
+		count += len(t.Layout.Partitions())
+	}
+	slots := make([]slot, 0, count)
 	for _, t := range tenants {
 		terms := watermark.TermsOf(t)
 		for _, p := range t.Layout.Partitions() {
@@ -181,11 +194,22 @@ func (w *Watermarks) improve(ctx context.Context, slots []slot) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
+	hedge := w.hedge()
+	others := map[model.Partition][]rpc.NodeID{}
+	isSelf := func(id rpc.NodeID) bool { return id == w.cfg.Network.Self() }
 	scatter.Gather[*slot, []reading]{
 		Replicas: func(s *slot) []rpc.NodeID {
-			return slices.DeleteFunc(slices.Clone(w.cfg.Placement.Replicas(s.partition)), func(id rpc.NodeID) bool { return id == w.cfg.Network.Self() })
+			if _, ok := others[s.partition]; !ok {
+				others[s.partition] = w.answeringFirst(slices.DeleteFunc(slices.Clone(w.cfg.Placement.Replicas(s.partition)), isSelf))
+			}
+			return others[s.partition]
 		},
-		Ask: w.askReadings,
+		Ask: func(ctx context.Context, node rpc.NodeID, slots []*slot) ([]reading, error) {
+			began := w.cfg.Clock.Mono()
+			readings, err := w.askReadings(ctx, node, slots)
+			w.noteAnswer(node, began, err == nil && readings[0].Tick >= recent)
+			return readings, err
+		},
 		Take: func(asked []*slot, readings []reading) {
 			for i, s := range asked {
 				if readings[i].after(s.reading) {
@@ -194,8 +218,34 @@ func (w *Watermarks) improve(ctx context.Context, slots []slot) {
 			}
 		},
 		Quality: func(s *slot) scatter.Quality { return scatter.QualityOf(s.Tick != 0, s.Tick >= recent) },
-		Hedge:   hedgeAfter, Timeout: settleAfter,
+		Hedge:   hedge, Timeout: hedge + settleAfter - hedgeAfter,
 	}.Run(ctx, stale)
+}
+
+func (w *Watermarks) noteAnswer(node rpc.NodeID, askedAt time.Duration, recent bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if recent {
+		delete(w.failedAt, node)
+		w.usual += (w.cfg.Clock.Mono() - askedAt - w.usual) / 8
+	} else {
+		w.failedAt[node] = w.cfg.Clock.Mono()
+	}
+}
+
+// hedge is longer while all nodes are slow. Asking every replica would then triple the work that they are short of time for.
+func (w *Watermarks) hedge() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return min(max(hedgeAfter, 3*w.usual), giveUpAfter/2)
+}
+
+// answeringFirst sorts nodes in place, so that one which is dead or behind costs a hedge only once.
+func (w *Watermarks) answeringFirst(nodes []rpc.NodeID) []rpc.NodeID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slices.SortStableFunc(nodes, func(a, b rpc.NodeID) int { return cmp.Compare(w.failedAt[a], w.failedAt[b]) })
+	return nodes
 }
 
 // askReadings returns one reading for each slot.

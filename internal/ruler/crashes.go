@@ -15,12 +15,15 @@ import (
 
 // guarded names a part of the step's work. A change of the group makes it other work, which is tried at once.
 func (s *step) guarded(kind, part string) crashguard.Work {
-	name := fmt.Sprint("group ", s.id)
-	if len(s.listed) > 0 {
+	switch {
+	case s.name != "":
+	case len(s.listed) == 0:
+		s.name = fmt.Sprint("group ", s.id)
+	default:
 		source := s.listed.newest()
-		name = fmt.Sprintf("%.100s/%.100s, revision %d", source.Namespace, source.Name, s.listed.changed())
+		s.name = fmt.Sprintf("%.100s/%.100s, revision %d", source.Namespace, source.Name, s.listed.changed())
 	}
-	return crashguard.Work{Kind: kind, Tenant: s.tenantID, Name: name + part}
+	return crashguard.Work{Kind: kind, Tenant: s.tenantID, Name: s.name + part}
 }
 
 func (s *step) runGuarded(ctx context.Context) (due int64, err error) {

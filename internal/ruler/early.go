@@ -32,6 +32,8 @@ type earlyWork struct {
 	limitDue, unseenDue int64
 	// retryAt is the monotonic time at which to look for awaited series again, or zero if none is.
 	retryAt time.Duration
+	// asleep says that the last such look found no news.
+	asleep bool
 	// restedAt is the monotonic time at which the group has rested from its last pass.
 	restedAt time.Duration
 }
@@ -47,15 +49,20 @@ func (w *earlyWork) goesFirst(due int64, o *watermark.Outlook, now time.Duration
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
 func (w *earlyWork) mayBeDue(o *watermark.Outlook, now time.Duration) bool {
-	return o.Limit > w.limitDue || o.Unseen > w.unseenDue || w.retryDue(now)
+	// Nothing wakes a sleeping rule while no sender gets through.
+	return w.hasNewWindow(o) || (w.retryDue(now) && !(w.asleep && o.IsUnheard()))
+}
+
+func (w *earlyWork) hasNewWindow(o *watermark.Outlook) bool {
+	return o.Limit > w.limitDue || o.Unseen > w.unseenDue
 }
 
 // due reports whether a pass is worth running. If only a retry is due and there is no news, it puts that off.
 func (w *earlyWork) due(o *watermark.Outlook, now time.Duration) bool {
 	if w.retryDue(now) && !w.progress.HasNews(o) {
-		w.retryAt = now + earlyRetry
+		w.retryAt, w.asleep = now+earlyRetry, true
 	}
-	return w.mayBeDue(o, now)
+	return w.hasNewWindow(o) || w.retryDue(now)
 }
 
 func (w *earlyWork) retryDue(now time.Duration) bool { return w.retryAt != 0 && now >= w.retryAt }
@@ -98,6 +105,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
 		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(),
+		ForNotice: isNoticeNear(&s.outlook, s.work.group.Interval),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
@@ -108,14 +116,14 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
-	if len(s.outlook.Waits) > 0 {
+	if pass.ForNotice {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
 	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
-	work.retryAt = 0
+	work.retryAt, work.asleep = 0, false
 	if work.progress.Waiting() {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
 	}

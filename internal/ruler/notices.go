@@ -40,6 +40,18 @@ const (
 
 func urgentNoticeAfter(horizon int64) int64 { return min(horizon, latestUrgentNotice.Milliseconds()) }
 
+// isNoticeNear reports whether a group's early pass may be its last before a notice is due. Finding what would fire
+// takes all its rules, where paging early takes few, and most waits are over long before anybody is told.
+func isNoticeNear(o *watermark.Outlook, interval time.Duration) bool {
+	const slack = 15 * time.Second
+	since := o.Tenant + o.Lateness // A new silence may yet turn out to continue an earlier one.
+	for _, w := range o.Waits {
+		since = min(since, w.Since)
+	}
+	nextPass := o.Limit + o.Lateness + (interval + slack).Milliseconds()
+	return len(o.Waits) > 0 && nextPass >= since+urgentNoticeAfter(o.Horizon)
+}
+
 // A herald sends the notices.
 type herald struct {
 	// These are what the present round has found.

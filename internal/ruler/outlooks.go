@@ -15,7 +15,12 @@ import (
 
 // outlookEvery is how old the outlook of a tenant whose windows are overdue may get all the same. It is far less than
 // a retry horizon, so that no trouble goes unseen.
-const outlookEvery = 10 * time.Second
+func outlookEvery(t *tenant.Tenant) time.Duration {
+	return min(max(t.Settings.RetryHorizon()/3, 10*time.Second), 30*time.Second)
+}
+
+// longestUnseen, in milliseconds, is how long a tenant with no window due goes without a look. Its lateness may be lowered.
+const longestUnseen = 5000
 
 // followWatermarks asks for the outlooks that may make a job ready.
 func (s *Scheduler) followWatermarks(ctx context.Context) {
@@ -27,6 +32,9 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 	}
 	s.followedAt = now
 	for id, l := range s.tenants {
+		if l.restsBy != nil && l.restsBy.Clock() <= l.restsUntil {
+			continue
+		}
 		if l.jobs == 0 && l.running == [tiers]int{} {
 			delete(s.tenants, id)
 			continue
@@ -82,8 +90,11 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	case len(l.ready[early])+len(l.ready[old]) > 0 && moved && limit > l.nextTurn:
 		return true
 	case limit <= j.due:
+		if len(l.waiting) == l.jobs {
+			l.restsBy, l.restsUntil = j.owner.Replica, clock+min(j.due-limit, longestUnseen, t.Settings.RetryHorizon().Milliseconds()/12)
+		}
 		return l.mayMissOutage(j.owner, t)
-	case now-l.askedAt >= outlookEvery:
+	case now-l.askedAt >= outlookEvery(t):
 		return true
 	case j == catchingUp:
 		return moved

@@ -65,6 +65,10 @@ const (
 // A tenantQueue is one tenant's jobs on this node, earliest first. They share a
 // watermark, so a tick has to look only at the first.
 type tenantQueue struct {
+	// While all its jobs wait for windows to come, a tick passes over the tenant until restsBy's clock passes restsUntil.
+	restsBy    Replica
+	restsUntil int64
+
 	tenant string
 	known  *tenant.Tenant
 	// waiting has the jobs that wait for the watermark, and ready those that wait for a place.
@@ -152,7 +156,7 @@ func untilBatch(wall time.Time, phase time.Duration) time.Duration {
 
 // enqueue has a job wait until the watermark has passed a time, and then for a place.
 func (l *tenantQueue) enqueue(j *job, due int64) {
-	j.due, j.hasTurn = due, false
+	j.due, j.hasTurn, l.restsBy = due, false, nil
 	if due < l.outlook.Tenant {
 		l.makeReady(j, tierOf(due, j.work.group, &l.outlook))
 		return
@@ -171,6 +175,7 @@ func (l *tenantQueue) makeReady(j *job, t tier) {
 
 // remove takes a job out of the queue. It reports false for one that is under way.
 func (l *tenantQueue) remove(j *job) bool {
+	l.restsBy = nil
 	if j.heap != nil {
 		heap.Remove(j.heap, j.index)
 		j.heap = nil

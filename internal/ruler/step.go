@@ -90,6 +90,8 @@ type step struct {
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
 	streak streak
 
+	// name is the group's for the guard, once that has needed it.
+	name   string
 	tenant *tenant.Tenant
 	view   *query.View
 	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.

@@ -113,7 +113,7 @@ func TestATickLooksOnlyAtTheTenantsThatWereHeard(t *testing.T) {
 
 	r.pass(5 * minute)
 	r.way = WayClosed
-	r.pass(2 * second)
+	r.pass(2 * Recent)
 	r.pass(recountEvery - r.now%recountEvery + second)
 	require.Empty(t, r.state.awake, "without a load balancer")
 }

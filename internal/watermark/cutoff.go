@@ -141,6 +141,7 @@ func (s *State) noteCutoff() {
 
 // stillAway returns those of the nodes that have not returned, been replaced or removed, or been declared dead.
 func (s *State) stillAway(lost *cutoff) (away []*Intake) {
+	away = make([]*Intake, 0, len(lost.nodes))
 	for _, id := range lost.nodes {
 		if i, ok := s.find(id); ok && s.intakes[i].LostAt != 0 {
 			away = append(away, &s.intakes[i])
@@ -166,7 +167,9 @@ func (s *State) isZoneLost(zone string) bool {
 }
 
 func (s *State) describeCutoff(lost *cutoff) (nodes, zones []string) {
-	for _, in := range s.stillAway(lost) {
+	away := s.stillAway(lost)
+	nodes = slices.Grow(nodes, len(away))
+	for _, in := range away {
 		nodes = append(nodes, in.Name)
 		if !slices.Contains(zones, in.Zone) && s.isZoneLost(in.Zone) {
 			zones = append(zones, in.Zone)

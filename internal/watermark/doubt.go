@@ -299,8 +299,7 @@ func (s *State) hasMoved(c *source, silent int) bool {
 
 // sizeSources counts the series of each named source that is heard.
 func (s *State) sizeSources(shard Shard) {
-	var selections []Selection
-	var sources []*source
+	selections, sources := make([]Selection, 0, len(s.teams)), make([]*source, 0, len(s.teams))
 	for _, c := range s.sources {
 		if c.name != "" && c.token == "" && c.verdict == unjudged {
 			selections = append(
@@ -338,6 +337,7 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		return o
 	}
 	own := Outlook{Tenant: o.Limit, Unseen: o.Limit, Limit: o.Limit, GivenUp: t.givenUp}
+	own.Troubles = make([]Trouble, 0, len(t.doubts))
 	for _, d := range t.doubts {
 		awaited := d.trouble(terms, s.Clock())
 		mark := awaited.From - 1

@@ -66,7 +66,8 @@ type SerialReport struct {
 func (s *State) AddReports(tick *Tick, reports []*Report) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	places := map[uint64]int{}
+	places := make(map[uint64]int, len(reports))
+	tick.SerialReports = slices.Grow(tick.SerialReports, len(reports))
 	for _, report := range reports {
 		r := *report
 		r.At = min(r.At, tick.Now)

@@ -90,6 +90,11 @@ func (o *Outlook) Strangers() int64 {
 	return mark
 }
 
+// IsUnheard reports whether none of the tenant's senders gets through.
+func (o *Outlook) IsUnheard() bool {
+	return slices.ContainsFunc(o.Waits, func(w Wait) bool { return w.Reason == ReasonSourceSilent && w.Source == "" })
+}
+
 // Merge returns the outlook of a reader who depends on both o and other.
 func (o Outlook) Merge(other Outlook) Outlook {
 	refusal := cmp.Or(o.Refusal, other.Refusal)
@@ -103,7 +108,7 @@ func (o Outlook) Merge(other Outlook) Outlook {
 		Limit:    min(o.Limit, other.Limit),
 		Lateness: max(o.Lateness, other.Lateness),
 		Horizon:  max(o.Horizon, other.Horizon),
-		Troubles: union(slices.Concat(o.Troubles, other.Troubles)),
+		Troubles: mergeTroubles(o.Troubles, other.Troubles),
 		Refused:  withRefusals(o.Refused, other.Refused),
 		Waits:    mergeWaits(o.Waits, other.Waits),
 		GivenUp:  mergeWaits(o.GivenUp, other.GivenUp),
@@ -138,6 +143,17 @@ func withRefusals(known, more []Refusal) []Refusal {
 		}
 	}
 	return known
+}
+
+// mergeTroubles changes nothing in place. Most often all of a tenant's partitions know of the same one trouble.
+func mergeTroubles(known, more []Trouble) []Trouble {
+	switch {
+	case len(known) <= 1 && (len(more) == 0 || slices.Equal(known, more)):
+		return slices.Clip(known)
+	case len(known) == 0 && len(more) == 1:
+		return slices.Clip(more)
+	}
+	return union(slices.Concat(known, more))
 }
 
 // union joins the troubles that touch and differ in nothing but their spans, in place.

@@ -70,7 +70,7 @@ func mergeWaits(known, more []Wait) []Wait {
 	if len(more) == 0 {
 		return known
 	}
-	known = slices.Clone(known)
+	known = append(make([]Wait, 0, max(len(known), len(more))), known...)
 	for _, w := range more {
 		i, found := slices.BinarySearchFunc(known, w, Wait.compareCause)
 		if !found {
@@ -87,7 +87,16 @@ func mergeWaits(known, more []Wait) []Wait {
 }
 
 func sortedUnion(a, b []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	isSet := true
+	for i := 1; i < len(a); i++ {
+		isSet = isSet && a[i-1] < a[i]
+	}
+	if isSet && (len(b) == 0 || slices.Equal(a, b)) {
+		return a
+	}
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // WithPatience completes the waits of an outlook that has been merged from all of a tenant's partitions.
@@ -115,6 +124,9 @@ func (s *State) waitsOf(t *team, matches func(*doubt) bool) (waits []Wait) {
 		if !d.closed && matches(d) {
 			waits = append(waits, s.waitOf(d, t.Terms))
 		}
+	}
+	if len(waits) <= 1 {
+		return waits
 	}
 	slices.SortStableFunc(waits, Wait.compareCause)
 	return mergeWaits(nil, waits)

@@ -50,6 +50,8 @@ type EarlyPass struct {
 	DroppedGaps []ShortOutput
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
+	// ForNotice says that the tenant is to be told what would fire, so alerts are evaluated even if none can be decided.
+	ForNotice bool
 	// OnlyAlerts keeps recording rules from writing ahead.
 	OnlyAlerts bool
 	// EditedAt is a time by which the latest edits of this group, and of those that it may read, have shown in their series.
@@ -249,8 +251,8 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		return 0, false
 	}
 	last = e.lastBehind(r.analysis.reach(o))
-	if len(o.Waits) > 0 && !r.Recording {
-		last = e.lastBehind(o.Limit) // The tenant is to be told what would fire.
+	if e.ForNotice && !r.Recording {
+		last = e.lastBehind(o.Limit)
 	}
 	if e.EndedAt != 0 && !e.Lasting[r.Key] {
 		last = min(last, e.lastBehind(e.EndedAt+e.Wait))

@@ -39,7 +39,7 @@ func (e *EarlyPass) Withheld(progress *EarlyProgress) (all []Unpaged) {
 
 // withheld returns what the replay has kept back, given the transitions that it has committed.
 func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
-	if len(e.Outlook.Waits) == 0 {
+	if !e.ForNotice {
 		return nil
 	}
 	paged := e.pagedBefore()
