@@ -7,6 +7,7 @@
 - [For how long is a late page shown?](a-committed-turn.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [One admission controller](admission.md)
+- [Letting in the agents that teams already run](agents.md)
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [A first attempt at cheaper writes and reads, whose code was lost](an-attempt-that-was-lost.md)
@@ -91,6 +92,7 @@
 - [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [How does a pair of Prometheus servers count once?](pairs.md)
+- [Panels of a held tenant](panels-of-a-held-tenant.md)
 - [What a surge of writes does to readers](peak-ingest.md)
 - [The promise check after the fixes](promise-check-after-the-fixes.md)
 - [The promise check at version 4](promise-check-at-version-4.md)
@@ -119,16 +121,19 @@
 - [Scheduling 400,000 rules](scheduling-rules.md)
 - [Attacking the safety fixes afresh](second-attack.md)
 - [Telling a sender that its value was not kept](second-values.md)
+- [How does a team change its settings without raising its own limits?](self-service.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
 - [One program, one Raft log for each partition](shape.md)
+- [Timelines in place of tiles](shared-timelines.md)
 - [A shorter CI](shorter-ci.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
+- [Serving small writes in sweeps](sweeps.md)
 - [Taking stock](taking-stock.md)
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -63,16 +64,22 @@ type Request struct {
 	Age func(context.Context) time.Duration
 	// FirstAge, if set, is Age for the part of a large request that had come before any of it was read.
 	FirstAge func(context.Context) time.Duration
+	// Task, unless nil, is the task in which Accept is called.
+	Task *convoy.Task
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
 	Encoding decode.Encoding
 	Decoder  decode.Decoder
+	// ReadPrefix, unless nil, reads what precedes Body, and returns what is to replace Length and Encoding.
+	ReadPrefix func() (int64, decode.Encoding, error)
 }
 
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms, Exemplars int
+	// SkippedStrings is as in decode.Builder.
+	SkippedStrings int
 	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
 	Warning string
 	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
@@ -194,6 +201,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
+	}
+	if err := r.readPrefix(); err != nil {
+		return Written{}, err
 	}
 	j, err := in.admitAndDecode(ctx, r)
 	if j != nil {

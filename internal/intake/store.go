@@ -57,6 +57,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		return Written{}, limited
 	}
 	all.Dropped = j.builder.Dropped
+	all.SkippedStrings = j.builder.SkippedStrings
 	return all, final
 }
 
@@ -126,6 +127,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 	// The job is pooled, and must not keep the request alive.
 	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
 	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
+	j.request.Task = r.Task
 	if !j.covered {
 		// A retry is known by its first series.
 		r.notePoints(&j.builder)

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -84,25 +86,15 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
-	a, err := e.evaluateOnce(ctx, tenant, p, s, o)
-	if err != nil || o.Background || o.Outlook != nil {
-		return a, err
-	}
-	return e.refine(ctx, tenant, a, func(ctx context.Context, outlook *watermark.Outlook) (*Answer, error) {
-		o.Outlook = outlook
-		o.spent += a.Stats.Total
-		return e.evaluateOnce(ctx, tenant, p, s, o)
-	}), nil
-}
-
-func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s span, o Options) (*Answer, error) {
 	a := &Answer{}
 	o.wasQuick = p.wasQuick.Load()
+	var hold scan.Hold
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
 		began := r.elapsed()
+		r.refines, r.hold = !o.Background && o.Outlook == nil, scan.NoHold()
 		defer func() {
-			a.selectors = r.selectors
+			hold = r.finalHold()
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
 		p := p
@@ -111,9 +103,17 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 				return err
 			}
 		}
-		if p.plan != nil && p.plan.Fits(s.grid()) {
+		if p.isAtStartOrEnd {
+			if p, err = r.fixingTimes(ctx, p, s); err != nil {
+				return err
+			}
+		}
+		switch {
+		case p.plan != nil && p.plan.Fits(s.grid()) && (!r.writesV8 || p.plan.RunsOnV8()):
 			err = r.evaluatePlan(ctx, p, s, a)
-		} else {
+		case r.writesV8:
+			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.V8Plans)
+		default:
 			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
 		}
 		if errors.Is(err, kernel.ErrNeedsEngine) {
@@ -124,5 +124,37 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 	if err != nil {
 		return nil, err
 	}
+	a.refine(hold)
 	return a, nil
+}
+
+// atStartOrEnd returns the selectors that have @ start() or @ end().
+func atStartOrEnd(expr parser.Expr) (found []*parser.VectorSelector) {
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		if selector, ok := n.(*parser.VectorSelector); ok && selector.StartOrEnd != 0 {
+			found = append(found, selector)
+		}
+		return nil
+	})
+	return found
+}
+
+// fixingTimes plans an expression for one span, whose times take the places of @ start() and @ end().
+func (r *read) fixingTimes(ctx context.Context, p *Prepared, s span) (*Prepared, error) {
+	r.options.NoCache = true // The same text means something else at the next refresh.
+	fixed := &Prepared{text: p.text}
+	return fixed, r.reparsing(ctx, p.text, func(context.Context) error {
+		expr, err := promQL.ParseExpr(p.text)
+		if err != nil {
+			return failure{ErrBadQuery, err}
+		}
+		for _, selector := range atStartOrEnd(expr) {
+			selector.Timestamp = new(s.end.UnixMilli())
+			if selector.StartOrEnd == parser.START {
+				selector.Timestamp = new(s.start.UnixMilli())
+			}
+		}
+		fixed.plan = plan.New(expr)
+		return nil
+	})
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -27,10 +29,11 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL), WritesV8: n.writesV8,
-			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
+			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
+		n.tasks = append(n.tasks, func(ctx context.Context) error { return n.server.Sweep(ctx, service.Pace, n.listener.Hurry()) })
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
 		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter, n.writesV8}
 	}

@@ -60,6 +60,10 @@ type Settings struct {
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
 	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
 	InfluxBucketLabel bool `json:"influx_bucket_label"`
+	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
+	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
+	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
+	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -98,6 +102,11 @@ type Settings struct {
 	ReceiversMayBePrivate bool `json:"receivers_may_be_private"`
 	// ExternalLabels are added to the alerts that lack them when they are sent, and are known to templates.
 	ExternalLabels map[string]string `json:"external_labels"`
+
+	// UsageSeries has the tenant's usage and limits written into it, as series.
+	UsageSeries bool `json:"usage_series"`
+	// OwnLimits are the limits that the team has set itself. See own.go.
+	OwnLimits Overrides `json:"own_limits"`
 }
 
 const defaultReplicaLabel = "__replica__"
@@ -131,6 +140,10 @@ func Defaults() Settings {
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 		ExternalLabels:        map[string]string{},
+		OwnLimits:             Overrides{},
+
+		OTLPTranslationStrategy:       NoTranslation,
+		OTLPPromoteResourceAttributes: []string{AllAttributes},
 	}
 }
 
@@ -207,7 +220,10 @@ func (s Settings) With(o Overrides) (Settings, error) {
 			return s, fmt.Errorf("%s must not be negative", name)
 		}
 	}
-	return s, s.check()
+	if err := s.check(); err != nil {
+		return s, err
+	}
+	return s.withOwnLimits()
 }
 
 // CheckPatterns returns an error unless the regular expressions in some overrides compile. It is for the node that
@@ -292,6 +308,9 @@ func (s Settings) check() error {
 		return fmt.Errorf("patience_seconds must be at most %d", 7*day)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
+	}
+	if err := s.checkOTLP(); err != nil {
+		return err
 	}
 	for _, address := range s.AlertmanagerURLs {
 		if err := CheckAlertmanagerURL(address); err != nil {

@@ -31,9 +31,10 @@ type Counts struct {
 	Writes        uint64 `protobuf:"varint,4,opt,name=writes,proto3" json:"writes,omitempty"`
 	RefusedWrites uint64 `protobuf:"varint,5,opt,name=refused_writes,json=refusedWrites,proto3" json:"refused_writes,omitempty"`
 	Queries       uint64 `protobuf:"varint,6,opt,name=queries,proto3" json:"queries,omitempty"`
-	// These two are 0 before cluster version 9.
+	// These three are 0 before cluster version 9.
 	DroppedPoints  uint64 `protobuf:"varint,7,opt,name=dropped_points,json=droppedPoints,proto3" json:"dropped_points,omitempty"`
 	RejectedPoints uint64 `protobuf:"varint,8,opt,name=rejected_points,json=rejectedPoints,proto3" json:"rejected_points,omitempty"`
+	SkippedStrings uint64 `protobuf:"varint,20,opt,name=skipped_strings,json=skippedStrings,proto3" json:"skipped_strings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -120,6 +121,13 @@ func (x *Counts) GetDroppedPoints() uint64 {
 func (x *Counts) GetRejectedPoints() uint64 {
 	if x != nil {
 		return x.RejectedPoints
+	}
+	return 0
+}
+
+func (x *Counts) GetSkippedStrings() uint64 {
+	if x != nil {
+		return x.SkippedStrings
 	}
 	return 0
 }
@@ -344,7 +352,7 @@ var File_internal_partition_usage_usagepb_usage_proto protoreflect.FileDescripto
 
 const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\n" +
-	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\x81\x02\n" +
+	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\xaa\x02\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -355,7 +363,8 @@ const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\x0erefused_writes\x18\x05 \x01(\x04R\rrefusedWrites\x12\x18\n" +
 	"\aqueries\x18\x06 \x01(\x04R\aqueries\x12%\n" +
 	"\x0edropped_points\x18\a \x01(\x04R\rdroppedPoints\x12'\n" +
-	"\x0frejected_points\x18\b \x01(\x04R\x0erejectedPoints\"<\n" +
+	"\x0frejected_points\x18\b \x01(\x04R\x0erejectedPoints\x12'\n" +
+	"\x0fskipped_strings\x18\x14 \x01(\x04R\x0eskippedStrings\"<\n" +
 	"\bReportID\x12\x14\n" +
 	"\x05meter\x18\x01 \x01(\x06R\x05meter\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +
