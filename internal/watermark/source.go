@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unique"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -89,6 +90,9 @@ type source struct {
 
 	verdict verdict
 	doubts  []*doubt // oldest first
+
+	// room holds the pauses. A node has 240,000 sources, and each object more is a miss for a tick and for the collector.
+	room [maxPauses + 1]pause
 }
 
 // A verdict says how far a source's present silence has been dealt with.
@@ -155,7 +159,7 @@ func (c *source) learnGap(h Heard) {
 		if length > c.gap+leastGap/2 {
 			p.outageAge = max(lateness*4/5, c.age+lateness/3)
 		}
-		c.pauses = append(slices.Grow(c.pauses, max(maxPauses+1-len(c.pauses), 1)), p)
+		c.pauses = append(append(c.room[:0], c.pauses...), p)
 	}
 	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool {
 		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
@@ -222,7 +226,7 @@ func (s *State) sourceOf(t *team, name, token string) *source {
 		return nil
 	default:
 		s.lastSerial++
-		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: name, token: token})
+		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: unique.Make(name).Value(), token: token})
 		s.sources[s.lastSerial] = t.sources[i]
 	}
 	return t.sources[i]
