@@ -97,7 +97,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 func (r *Replica) Capture() func() (multiraft.Snapshot, error) {
 	s, _ := r.snapshot() // The log captures only an open state machine.
 	return func() (multiraft.Snapshot, error) {
-		data, err := json.Marshal(s)
+		data, err := s.encode()
 		return multiraft.Snapshot{State: data}, err
 	}
 }
@@ -134,7 +134,7 @@ func (r *Replica) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(s)
+	return s.encode()
 }
 
 func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, error) {
