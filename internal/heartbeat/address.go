@@ -44,6 +44,10 @@ func splitByNode(hb watermark.Heartbeat, holds []pendingHold, leads map[rpc.Node
 			}
 		}
 	}
+	for _, m := range messages { // A tenant's partitions have about eight leaders.
+		share := min(len(holds), 8*len(holds)/len(messages))
+		m.Holds, m.targets = slices.Grow(m.Holds, share), slices.Grow(m.targets, share)
+	}
 	var touched []*message
 	for _, h := range holds {
 		touched = touched[:0]

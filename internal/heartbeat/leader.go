@@ -26,8 +26,8 @@ const (
 type arrival struct {
 	heartbeat  watermark.Heartbeat // without its holds
 	complete   partitionSet
-	holds      map[model.Partition][]watermark.Hold
-	everywhere []watermark.Hold
+	holds      map[model.Partition][]*watermark.Hold
+	everywhere []*watermark.Hold
 	received   int64 // monotonic
 	age        int64 // as in a message
 	senders    testimony
@@ -36,9 +36,10 @@ type arrival struct {
 }
 
 func newArrival(m *message, mono int64) *arrival {
-	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono, age: m.age, senders: m.senders}
+	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]*watermark.Hold{}, received: mono, age: m.age, senders: m.senders}
 	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
-	for i, h := range m.Holds {
+	for i := range m.Holds {
+		h := &m.Holds[i]
 		if m.targets[i] == nil {
 			a.everywhere = append(a.everywhere, h)
 		}
@@ -132,7 +133,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
-	refusals := map[string]watermark.Hold{}
+	refusals := map[string]*watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
 		if !a.complete.has(l.partition) || slices.Contains(tick.Lost, id) {
@@ -207,13 +208,14 @@ func (r *round) dateFor(state *watermark.State) int64 {
 
 // shifted returns the holds of an intake whose clock is so far ahead, in the cluster's time. Nobody could outvote
 // that intake, and by its own date they would begin too late and last too long.
-func shifted(holds []watermark.Hold, ahead int64) []watermark.Hold {
+func shifted(holds []*watermark.Hold, ahead int64) []*watermark.Hold {
 	if ahead <= tolerance {
 		return holds
 	}
 	holds = slices.Clone(holds)
 	for i := range holds {
-		h := &holds[i]
+		h := new(*holds[i])
+		holds[i] = h
 		h.Seen -= ahead
 		h.Until -= ahead
 		if h.Longest != 0 {
@@ -277,19 +279,23 @@ func awaited(state *watermark.State, stored []watermark.Retry) []watermark.Retry
 }
 
 // needed leaves out the holds that would change nothing, such as a refusal that another intake has reported.
-func needed(state *watermark.State, refusals map[string]watermark.Hold, lists ...[]watermark.Hold) (holds []watermark.Hold) {
+func needed(state *watermark.State, refusals map[string]*watermark.Hold, lists ...[]*watermark.Hold) (holds []watermark.Hold) {
 	for _, list := range lists {
+		holds = slices.Grow(holds, len(list))
 		for _, h := range list {
-			known := refusals[h.Tenant]
-			repeats := h.Kind == watermark.Refused && known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
-			if repeats || !state.Needs(h) {
+			if (h.Kind == watermark.Refused && coversRefusal(refusals[h.Tenant], h)) || !state.Needs(*h) {
 				continue
 			}
 			if h.Kind == watermark.Refused {
 				refusals[h.Tenant] = h
 			}
-			holds = append(holds, h)
+			holds = append(holds, *h)
 		}
 	}
 	return holds
+}
+
+// coversRefusal reports whether a known refusal, which may be nil, holds all that another does.
+func coversRefusal(known, h *watermark.Hold) bool {
+	return known != nil && known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
 }

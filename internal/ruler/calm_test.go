@@ -126,3 +126,36 @@ func TestEveryGroupHasItsEarlyPassOnAFullNode(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleThatCannotPageEarlyIsEvaluatedOnlyForANotice(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Thin, expr: 'count(last_over_time(load[30s])) < 2'}`)
+		require.Empty(t, w.runTo(105))
+		queries := w.queries.Load()
+		require.Empty(t, w.runTo(150))
+		assert.Equal(t, queries, w.queries.Load(), "most waits are over by now")
+		assert.Contains(t, w.runTo(201), `may_fire="Thin"`, "one round of notices after the retry horizon")
+	})
+}
+
+func TestASleepingRuleNeedsNoOutlooksWhileNoSenderIsHeard(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a",late="yes"} 0-105=1 105-1000=9`)
+		w.load(`{name: g, interval: 60s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		require.Empty(t, w.runTo(100))
+		for _, trouble := range []string{"source", "every source", "sender"} {
+			w.fail(trouble, true)
+		}
+		w.runTo(180)
+		outlooks := w.outlooks.Load()
+		assert.NotContains(t, w.runTo(240), "High{")
+		assert.Less(t, w.outlooks.Load()-outlooks, int64(15), "six are for the notice")
+
+		w.fail("every source", false)
+		w.retriedUntil.Store(time.Now().UnixMilli())
+		queries := w.queries.Load()
+		w.runTo(243)
+		assert.Greater(t, w.queries.Load(), queries)
+	})
+}

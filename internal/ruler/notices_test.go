@@ -32,6 +32,9 @@ func (w *world) awaitSource(o *watermark.Outlook, since int64) {
 		o.Waits = []watermark.Wait{
 			{Reason: watermark.ReasonSourceSilent, Source: "eu", Since: since, Trouble: o.Troubles[0]},
 		}
+		if w.fails("every source") {
+			o.Waits[0].Source = ""
+		}
 		if w.fails("second source") {
 			o.Waits = append(o.Waits, watermark.Wait{Reason: watermark.ReasonSourceSilent, Source: "ap", Since: since + 400_000})
 		}

@@ -57,7 +57,7 @@ func (s *State) Needs(h Hold) bool {
 			return true
 		}
 	}
-	return s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	return len(h.Streams) > 0 && s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
 // troubleFor returns the trouble that a hold amounts to, unless it is too late for it.
@@ -155,7 +155,9 @@ func (t *trouble) passedOn(clock int64) ceiling {
 
 // addHold remembers a hold, unless a trouble already stands for it, and drops the troubles that it stands for.
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
-	s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	if len(h.Streams) > 0 {
+		s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	}
 	t, ok := s.troubleFor(h)
 	if !ok {
 		return
