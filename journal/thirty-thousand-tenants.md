@@ -13,7 +13,7 @@ All runs here have six nodes in three zones with a core each, and the benchmark 
 ## Ticks
 
 Each tick read every source of every tenant. Now each tenant has an *appointment* in one flat array, and a tick reads only the tenants that were heard, whose time has come, or all if an intake or the way has changed.
-**Invariant:** a tick passes over a tenant only if looking would change nothing. A replica that has just been restored looks at all, so it is the oracle of `TestPassingOverTenantsChangesNoDecision`.
+**Invariant:** a tick passes over a tenant only if looking would change nothing. A twin that always looks at all is the oracle of `TestPassingOverTenantsChangesNoDecision`.
 We also played 300 of its random histories on the code before and after: every snapshot, outlook and watermark had the same bytes.
 
 A tenant's inherited ceiling was looked up in a map of each rough span, which was 12% of a node without a load balancer. Tenants now have a number, so there is one lookup for all spans.

@@ -71,19 +71,26 @@ func playAnything(r *rig, seed uint64, check func(tenants []Terms)) {
 	}
 }
 
-// A replica that has just been restored looks at every tenant, so it is the oracle.
+// The oracle is a twin that looks at every tenant in every tick.
 func TestPassingOverTenantsChangesNoDecision(t *testing.T) {
+	noPatience, noneDeleted := func(string) int64 { return 0 }, func(string) bool { return false }
+	decisions := func(s *State, tenants []Terms) string {
+		marks := make([]int64, len(tenants))
+		for i, terms := range tenants {
+			marks[i] = s.MarkFor(terms)
+		}
+		turnout := s.Turnout()
+		return fmt.Sprint(marks, turnout.Tenants, slices.Sorted(slices.Values(turnout.Overdue)), s.Hopeless(noPatience, noneDeleted))
+	}
 	for seed := range *histories {
 		r := newRig(t)
-		playAnything(r, seed, func([]Terms) {
-			if r.twin != nil {
-				got, want := r.state.Turnout(), r.twin.Turnout()
-				require.Equal(t, want.Tenants, got.Tenants, "seed %d", seed)
-				require.ElementsMatch(t, want.Overdue, got.Overdue, "seed %d", seed)
+		r.twin = New()
+		playAnything(r, seed, func(tenants []Terms) {
+			require.Equal(t, decisions(r.twin, tenants), decisions(r.state, tenants), "seed %d", seed)
+			if r.now%(29*second) == 0 {
+				r.restoreTwin()
 			}
-			r.restoreTwin()
-			none, no := func(string) int64 { return 0 }, func(string) bool { return false }
-			require.Equal(t, r.twin.Hopeless(none, no), r.state.Hopeless(none, no), "seed %d", seed)
+			r.twin.circumstances = circumstances{}
 		})
 	}
 }
