@@ -28,6 +28,8 @@ const (
 	Store = whole / 16
 	// RuleState is for the alerts that are pending or firing.
 	RuleState = whole / 8
+	// Selections is for the series that rules and dashboards select again and again.
+	Selections = whole / 64
 )
 
 // Of returns the portion of so many bytes.

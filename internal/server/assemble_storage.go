@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/backupapi"
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/compactor"
 	"github.com/harborlight/tidemark/internal/model"
@@ -33,7 +34,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	}
 	store := shard.New(shard.Config{
 		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
-		Earliest: n.time.Earliest,
+		Earliest: n.time.Earliest, KeptBytes: budget.Selections.Of(n.cfg.MemoryBytes),
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,6 +32,11 @@ type Selection struct {
 	// SureTime, unless it is 0, is one Retention after the asking node's cutoff. It hides the points that have expired
 	// by that node's timeline, even if a partition's clock has yet to get there.
 	SureTime int64
+	// MayRecur says that the matchers are a query's, so that it may pay to keep the series that they select.
+	MayRecur bool
+	// NeededLabels, unless it is nil, names the only labels that Set.NeededLabels must give. The metric's name
+	// must be among them, and model.HalfLabel must not.
+	NeededLabels []string
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
 	// ForRule has pairs read with the knowledge of which points came late.
@@ -72,10 +76,12 @@ func (sel *Selection) reserve(bytes int) error {
 // A finder finds the series of one Selection, in memory and on disk. Its buffers
 // are reused from query to query.
 type finder struct {
-	sel        Selection
-	shards     []selectedShard
-	viewed     bool
-	view       index.View
+	sel    Selection
+	shards []selectedShard
+	viewed bool
+	view   index.View
+	// The series in memory that match are those of kept, or if that is nil, of search.
+	kept       *index.Kept
 	search     index.Search
 	diskSearch diskindex.Search
 	refs       []index.Ref
@@ -132,7 +138,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	if err != nil || !f.viewed {
 		return f, err
 	}
-	err = f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
+	err = f.lookUp(ctx, s.keeper)
 	if err == nil && sel.Room != nil {
 		err = sel.Room(f.matched())
 	}
@@ -143,12 +149,35 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	return f, nil
 }
 
+func (f *finder) lookUp(ctx context.Context, keeper *index.Keeper) (err error) {
+	q := index.Query{Matchers: f.sel.Matchers, Labels: f.sel.NeededLabels}
+	if f.sel.MayRecur {
+		if f.kept, err = keeper.Find(ctx, f.view, &f.search, q); f.kept != nil || err != nil {
+			return err
+		}
+	}
+	err = f.search.Match(ctx, f.view, f.sel.Partitions, f.sel.Matchers)
+	if err == nil && f.sel.MayRecur {
+		keeper.Note(f.view, q, f.matched())
+	}
+	return err
+}
+
 // matched counts the series in memory that the index has found.
 func (f *finder) matched() (n int) {
 	for i := range f.shards {
-		n += len(f.search.Of(i))
+		n += len(f.docsOf(i))
 	}
 	return n
+}
+
+// docsOf returns the series of the ith shard that the index has found.
+func (f *finder) docsOf(i int) []index.Doc {
+	if f.kept == nil {
+		return f.search.Of(i)
+	}
+	docs, _, _ := f.kept.Of(f.shards[i].partition)
+	return docs
 }
 
 func (s *Store) release(f *finder) {
@@ -158,7 +187,7 @@ func (s *Store) release(f *finder) {
 	clear(f.shards)
 	clear(f.matchers)
 	f.sel = Selection{}
-	f.view = index.View{}
+	f.view, f.kept = index.View{}, nil
 	f.viewed = false
 	s.finders.Put(f)
 }
@@ -166,20 +195,31 @@ func (s *Store) release(f *finder) {
 // searchMemory calls visit, under the shard's lock, for each matching series of the
 // ith shard that is in memory and has lived in the span, until it returns false.
 func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *seriestable.Record) bool) error {
+	docs := f.docsOf(i)
+	return f.searchPlaces(ctx, i, func(n int, slot uint32, rec *seriestable.Record) bool { return visit(docs[n], slot, rec) })
+}
+
+// searchPlaces is searchMemory for a visitor that is given each series' place among those of docsOf.
+func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot uint32, rec *seriestable.Record) bool) error {
 	p := &f.shards[i]
 	during := seriestable.Between(p.minT, f.sel.MaxT)
-	for docs := range slices.Chunk(f.search.Of(i), seriesPerLock) {
+	for from, all := 0, len(f.docsOf(i)); from < all; from += seriesPerLock {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		f.refs = f.view.Refs(f.refs[:0], docs)
+		refs := f.refsOf(i, from, min(from+seriesPerLock, all))
+		slots := make([]uint32, 0, seriesPerLock)
+		for _, ref := range refs {
+			slots = append(slots, ref.Slot)
+		}
 		more := true
 		p.reading(func() {
-			for j, ref := range f.refs {
+			p.table.Prefetch(slots)
+			for j, ref := range refs {
 				if more && p.table.HasKey(ref.Slot, ref.Key) {
 					if rec := p.table.Get(ref.Slot); rec.Lifetime.Overlaps(during) {
 						p.tenant = rec.Tenant
-						more = visit(docs[j], ref.Slot, rec)
+						more = visit(from+j, ref.Slot, rec)
 					}
 				}
 			}
@@ -189,6 +229,16 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 		}
 	}
 	return nil
+}
+
+// refsOf returns the Refs of some of the series of docsOf, until the next call.
+func (f *finder) refsOf(i, from, to int) []index.Ref {
+	if f.kept == nil {
+		f.refs = f.view.Refs(f.refs[:0], f.search.Of(i)[from:to])
+		return f.refs
+	}
+	_, refs, _ := f.kept.Of(f.shards[i].partition)
+	return refs[from:to]
 }
 
 // searchDisk must follow searchMemory, so that it has whatever left memory in the

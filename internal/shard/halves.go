@@ -23,6 +23,7 @@ func (s *Store) selectHalves(ctx context.Context, sel Selection) (*Set, error) {
 	isOfReplica := func(m *labels.Matcher) bool { return m.Name == sel.ReplicaLabel }
 	ofReplica := regex.AppendMatchers(nil, slices.DeleteFunc(slices.Clone(sel.Matchers), func(m *labels.Matcher) bool { return !isOfReplica(m) }))
 	sel.Matchers = slices.DeleteFunc(slices.Clone(sel.Matchers), isOfReplica)
+	sel.NeededLabels = nil // The replica label may be among them.
 	f, err := s.findSeries(ctx, sel)
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func (sh *Shard) matchesAny(ctx context.Context, tenant string, selector []*labe
 		return false, nil
 	}
 	p := &f.shards[0]
-	for docs := range slices.Chunk(f.search.Of(0), seriesPerLock) {
+	for docs := range slices.Chunk(f.docsOf(0), seriesPerLock) {
 		f.refs = f.view.Refs(f.refs[:0], docs)
 		p.reading(func() {
 			for _, ref := range f.refs {

@@ -218,7 +218,7 @@ func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pai
 	minT := set.f.shards[set.latest(i).part].minT
 	_, from, to := set.Halves(i)
 	for n := range set.pairs.halves {
-		readers[0].labels = set.Labels(i, readers[0].labels)
+		readers[0].labels = set.NeededLabels(i, readers[0].labels)
 		buffer.pair.Reset(readers[0].labels)
 		if err := set.pairs.halves[n].readHalves(ctx, readers[:], from, to, buffer); err != nil {
 			return nil, err

@@ -23,15 +23,29 @@ func (sh *Shard) PrefetchIdentify(ids []model.SeriesID) {
 
 // Prefetch makes Read and Labels quicker for up to PrefetchBatch series, from i on.
 func (set *Set) Prefetch(i int) {
-	f := set.f
 	end := min(i+PrefetchBatch, set.Len())
+	if set.pairs == nil {
+		set.prefetch(i, end)
+		return
+	}
+	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[end])
+	for to = min(to, from+2*PrefetchBatch); from < to; from += PrefetchBatch {
+		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to))
+	}
+}
+
+// prefetch is Prefetch for the stored series from one position up to another.
+func (set *Set) prefetch(i, end int) {
+	f := set.f
 	docs := make([]index.Doc, 0, PrefetchBatch)
 	slots := make([]uint32, 0, PrefetchBatch)
 	for ; i < end; i++ {
 		l := set.latest(i)
 		if l.size == 0 {
-			docs = append(docs, index.Doc(l.at))
 			slots = append(slots, l.slot)
+		}
+		if l.size == 0 && l.group == 0 {
+			docs = append(docs, index.Doc(l.at))
 		}
 		if i+1 == end || set.latest(i+1).part != l.part {
 			f.shards[l.part].prefetchRead(slots)

@@ -41,6 +41,7 @@ type incarnation struct {
 	at       int                  // its Doc or, if it has a size, where its labels are
 	size     uint32               // of an evicted incarnation's labels
 	slot     uint32
+	group    uint32 // its number in the kept selection, or 0
 	inMemory bool
 	part     int32
 	earlier  int32 // the series' incarnation before, or -1
@@ -81,7 +82,7 @@ func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) 
 	f.series = slices.Grow(f.series[:0], expected)
 	f.labels = f.labels[:0]
 	for i, p := range f.shards {
-		if len(f.search.Of(i)) == 0 && p.evictedMaxT.Load() < p.minT {
+		if len(f.docsOf(i)) == 0 && p.evictedMaxT.Load() < p.minT {
 			continue
 		}
 		if err := f.collect(ctx, i); err != nil {
@@ -104,11 +105,19 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	withinLimit := func() bool {
 		return f.sel.MaxSeries <= 0 || max(len(f.series), start+len(f.latestByID)) <= f.sel.MaxSeries
 	}
-	err := f.searchMemory(ctx, part, func(doc index.Doc, slot uint32, rec *seriestable.Record) bool {
+	docs := f.docsOf(part)
+	var groups []uint32
+	if f.kept != nil {
+		_, _, groups = f.kept.Of(f.shards[part].partition)
+	}
+	err := f.searchPlaces(ctx, part, func(n int, slot uint32, rec *seriestable.Record) bool {
 		i := int32(len(f.incarnations))
 		f.incarnations = append(f.incarnations, incarnation{
-			id: rec.ID, key: rec.Key, lifetime: rec.Lifetime, at: int(doc), slot: slot, inMemory: true, part: int32(part), earlier: -1,
+			id: rec.ID, key: rec.Key, lifetime: rec.Lifetime, at: int(docs[n]), slot: slot, inMemory: true, part: int32(part), earlier: -1,
 		})
+		if groups != nil {
+			f.incarnations[i].group = groups[n]
+		}
 		if rec.Forgotten {
 			f.link(i)
 		} else {
@@ -288,6 +297,14 @@ func (set *Set) Labels(i int, buf []byte) model.Labels {
 		return set.storedLabels(l, buf).WithoutHalf()
 	}
 	return set.storedLabels(l, buf)
+}
+
+// NeededLabels is Labels, except that it may leave out those that the Selection does not name as needed.
+func (set *Set) NeededLabels(i int, buf []byte) model.Labels {
+	if group := set.latest(i).group; group != 0 {
+		return set.f.kept.Labels(buf[:0], group)
+	}
+	return set.Labels(i, buf)
 }
 
 // StoredLabels is Labels, except that a half of a pair keeps its model.HalfLabel.

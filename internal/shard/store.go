@@ -37,6 +37,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +105,8 @@ type Config struct {
 	BlockDuration time.Duration
 	// Guard runs the parts of seals, merges and snapshots that go through tenants' data.
 	Guard *crashguard.Guard
+	// KeptBytes is the memory for selections that are made again and again. It is 4 MiB by default.
+	KeptBytes int64
 }
 
 // Store holds the shards of one node. It is safe for concurrent use.
@@ -112,6 +115,7 @@ type Store struct {
 	metrics *metrics
 	pool    slab.Pool
 	indexed atomic.Int64 // series
+	keeper  *index.Keeper
 	finders sync.Pool
 	readers sync.Pool
 
@@ -156,6 +160,7 @@ func New(cfg Config) *Store {
 		cfg.BlockDuration = block.DefaultDuration
 	}
 	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
+	s.keeper = index.NewKeeper(cmp.Or(cfg.KeptBytes, 4<<20), cfg.Clock.Mono)
 	s.finders.New = func() any { return new(finder) }
 	s.readers.New = func() any { return new(reader) }
 	s.metrics = newMetrics(cfg.Metrics, s)
@@ -252,6 +257,7 @@ func (s *Store) Stats() (st Stats) {
 	shards := slices.DeleteFunc(slices.Clone(s.shards), func(sh *Shard) bool { return sh == nil })
 	indexes := slices.Collect(maps.Values(s.indexes))
 	s.mu.RUnlock()
+	st.IndexBytes = s.keeper.Bytes()
 	for _, ix := range indexes {
 		st.IndexBytes += ix.Bytes()
 	}

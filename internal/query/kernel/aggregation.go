@@ -54,6 +54,9 @@ func (f Aggregation) Valid() bool {
 	return f.Op == "" || (f.ranks() && f.K > 0) || (f.Op == CountValues && len(f.Labels) > 0) || reducerFor(f.Op) != nil
 }
 
+// Reduces reports whether the result has one row for each group, with only the labels of that.
+func (f Aggregation) Reduces() bool { return reducerFor(f.Op) != nil }
+
 func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" || f.Op == "limitk" }
 
 // An Aggregator applies an Aggregation to rows. A row has the value of one series at each step of the query, or

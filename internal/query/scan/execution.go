@@ -101,6 +101,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		MayRecur:    true,
 		ForRule:     x.Background,
 		Downsampled: need,
 		Retention:   x.Retention,
@@ -128,6 +129,12 @@ var cursors = sync.Pool{New: func() any { return &cursor{} }}
 // labels and points give the current series. What they return lasts until they are next called.
 func (c *cursor) labels() model.Labels {
 	c.buffer = c.set.Labels(c.index, c.buffer)
+	return c.buffer
+}
+
+// neededLabels is labels, but may lack those that the task's pipeline does not look at.
+func (c *cursor) neededLabels() model.Labels {
+	c.buffer = c.set.NeededLabels(c.index, c.buffer)
 	return c.buffer
 }
 
@@ -221,6 +228,9 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	// Listings are what a deletion is previewed with, and that cannot name a half.
 	if t.Kind != Series {
 		selection.ReplicaLabel = x.ReplicaLabel
+	}
+	if t.Kind == Pipeline {
+		selection.NeededLabels = t.Pipeline.NeededLabels()
 	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
 	const bytesPerSelected = 64

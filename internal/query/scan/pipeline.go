@@ -56,7 +56,7 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
-	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.labels)
+	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.neededLabels)
 }
 
 func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {

@@ -54,6 +54,7 @@ type Index struct {
 
 // An version is an index's contents between two copies.
 type version struct {
+	number   uint64       // of the copies before it
 	users    atomic.Int32 // the Index while it is current, and each View
 	docs     []doc
 	owners   []uint32 // by Doc: its partition plus one, or zero once removed
@@ -240,6 +241,7 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 // rebuild replaces a version with a copy of its live series, while more are added to it.
 func (ix *Index) rebuild(old *version) {
 	fresh := newVersion()
+	fresh.number = old.number + 1
 	var next Doc
 	var buf model.Labels
 	copySome := func(n int) (left int) {

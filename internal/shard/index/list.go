@@ -92,6 +92,18 @@ func countNumbers(runs []run) (count int) {
 	return count
 }
 
+// dropBefore removes the numbers below n from ascending runs.
+func dropBefore(runs []run, n uint32) []run {
+	ended := 0
+	for ended < len(runs) && runs[ended].end <= n {
+		ended++
+	}
+	if runs = slices.Delete(runs, 0, ended); len(runs) > 0 {
+		runs[0].start = max(runs[0].start, n)
+	}
+	return runs
+}
+
 // intersect appends the numbers that are in both of two ascending sets of runs.
 func intersect(dst, a, b []run) []run {
 	for _, r := range a {

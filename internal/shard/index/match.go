@@ -25,8 +25,11 @@ func Literals(dst []string, m *labels.Matcher) []string {
 
 // A Search holds the result of Match, and buffers for the next. The zero Search is ready.
 type Search struct {
-	view    View
-	terms   []term
+	view  View
+	terms []term
+	// from is the first doc to look at, and ofAll says that every partition is asked for.
+	from    Doc
+	ofAll   bool
 	ranks   []uint32 // by owner: its place among the partitions asked for, from 1
 	ends    []int    // by rank: where its docs end
 	docs    []Doc
@@ -67,16 +70,34 @@ func (s *Search) Of(i int) []Doc { return s.docs[s.ends[i]:s.ends[i+1]] }
 // It takes the docs of the most selective term, and narrows them by each other
 // term: by its lists where those are short, and otherwise by the docs' own labels.
 func (s *Search) Match(ctx context.Context, v View, partitions []model.Partition, matchers []*labels.Matcher) error {
-	s.view, s.docs = v, s.docs[:0]
-	defer func() { s.view = View{}; clear(s.terms) }()
+	s.view = v
+	defer s.end()
 	s.rank(partitions)
-	if s.resolve(matchers) {
-		if err := s.narrow(ctx); err != nil {
-			return err
-		}
+	err := s.find(ctx, matchers)
+	if err == nil {
+		s.group(len(partitions))
 	}
-	s.group(len(partitions))
-	return nil
+	return err
+}
+
+// matchFrom leaves in s.docs the series of any partition, from one doc on, that satisfy every matcher.
+func (s *Search) matchFrom(ctx context.Context, v View, from Doc, matchers []*labels.Matcher) error {
+	s.view, s.from, s.ofAll = v, from, true
+	defer s.end()
+	return s.find(ctx, matchers)
+}
+
+func (s *Search) find(ctx context.Context, matchers []*labels.Matcher) error {
+	s.docs = s.docs[:0]
+	if !s.resolve(matchers) {
+		return nil
+	}
+	return s.narrow(ctx)
+}
+
+func (s *Search) end() {
+	s.view, s.from, s.ofAll = View{}, 0, false
+	clear(s.terms)
 }
 
 func (s *Search) rank(partitions []model.Partition) {
@@ -90,6 +111,9 @@ func (s *Search) rank(partitions []model.Partition) {
 }
 
 func (s *Search) rankOf(owner uint32) uint32 {
+	if s.ofAll {
+		return min(owner, 1)
+	}
 	if int(owner) < len(s.ranks) {
 		return s.ranks[owner]
 	}
@@ -144,6 +168,9 @@ func (s *Search) narrow(ctx context.Context) error {
 	for i := range s.terms {
 		cheapest = min(cheapest, s.terms[i].cost)
 	}
+	if s.from > 0 && slices.ContainsFunc(s.terms, s.hasOnlyEarlier) {
+		return nil
+	}
 	for i := range s.terms {
 		// Listing ends once the lists are several times as long as the docs that they could rule out.
 		if t := &s.terms[i]; t.required && t.cost == unlisted && len(s.pairs)/4 < cheapest {
@@ -156,9 +183,9 @@ func (s *Search) narrow(ctx context.Context) error {
 	slices.SortFunc(s.terms, func(a, b term) int { return cmp.Compare(a.cost, b.cost) })
 	rest := s.terms
 	if cheapest == unlisted {
-		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
+		s.docs = s.view.scan(s.docs, s.from, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
-		s.found = s.union(s.found[:0], rest[0].pairs)
+		s.found = dropBefore(s.union(s.found[:0], rest[0].pairs), s.from)
 		// Reading a list costs at most a twentieth as much, for each doc, as reading labels.
 		for rest = rest[1:]; len(rest) > 0 && rest[0].cost < 20*countNumbers(s.found); rest = rest[1:] {
 			if err := ctx.Err(); err != nil {
@@ -176,6 +203,13 @@ func (s *Search) narrow(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasOnlyEarlier reports whether a term is listed, and all its docs are before the first that is looked at.
+func (s *Search) hasOnlyEarlier(t term) bool {
+	var last Doc
+	s.view.each(t.pairs, func(id uint32) { last = max(last, s.view.pairs[id].last) })
+	return t.cost != unlisted && last < s.from
 }
 
 // keepOwned drops the docs of other partitions. It reads a batch of owners

@@ -60,9 +60,9 @@ func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) er
 	return nil
 }
 
-// scan appends the docs whose owner is wanted.
-func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
-	for d, more := 0, true; more; {
+// scan appends the docs, from one on, whose owner is wanted.
+func (v View) scan(dst []Doc, from Doc, wanted func(owner uint32) bool) []Doc {
+	for d, more := int(from), true; more; {
 		v.reading(func() {
 			for end := min(d+32*seriesPerLock, len(v.owners)); d < end; d++ {
 				if wanted(v.owners[d]) {
@@ -77,7 +77,7 @@ func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
 
 // Owned appends the series of one partition to dst, oldest first.
 func (v View) Owned(dst []Doc, p model.Partition) []Doc {
-	return v.scan(dst, func(owner uint32) bool { return owner == uint32(p)+1 })
+	return v.scan(dst, 0, func(owner uint32) bool { return owner == uint32(p)+1 })
 }
 
 // Refs appends the Ref of each doc to dst.
