@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/codec/simd"
 )
 
 // Histogram is one native histogram measurement. Only the two ends of the system
@@ -109,44 +110,19 @@ func appendNumbers(dst []byte, vs []float64) []byte {
 	return dst
 }
 
-// readNumbers is readNumber for a list. Queries spend much of their time here, so it takes the usual counts by itself.
+// readNumbers is readNumber for a list. Queries spend much of their time here, so it takes the usual counts many at once.
 func readNumbers(r *codec.Reader, vs []float64) []float64 {
 	n := r.Count(1)
 	vs = slices.Grow(vs[:0], n)[:n]
 	for i := 0; i < n; i++ {
 		ahead := *r
-		read, bytes := readShortNumbers(vs[i:], ahead.Rest())
+		read, bytes := simd.Best().Counts(vs[i:], ahead.Rest())
 		r.Take(bytes)
 		if i += read; i < n {
 			vs[i] = readNumber(r)
 		}
 	}
 	return vs
-}
-
-// readShortNumbers fills vs for as long as the numbers are whole, and take four bytes at most.
-func readShortNumbers(vs []float64, data []byte) (read, bytes int) {
-	for ; read < len(vs) && bytes+4 <= len(data); read++ {
-		word := binary.LittleEndian.Uint32(data[bytes:])
-		size := 4
-		switch {
-		case word&0x80 == 0:
-			word, size = word&0xff, 1
-		case word&0x8000 == 0:
-			word, size = word&0xffff, 2
-		case word&0x800000 == 0:
-			word, size = word&0xffffff, 3
-		case word&0x80000000 != 0:
-			return read, bytes
-		}
-		n := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)
-		if n == 0 {
-			break
-		}
-		vs[read] = float64(int32(n - 1))
-		bytes += size
-	}
-	return read, bytes
 }
 
 func appendSpans(dst []byte, spans []histogram.Span) []byte {

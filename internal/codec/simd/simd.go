@@ -18,7 +18,7 @@ const (
 	Portable Level = iota
 	// AVX2 cannot multiply integers of 64 bits, nor take their extremes, so such loops stay in Go.
 	AVX2
-	// AVX512 includes VBMI. That leaves out the first processors with AVX-512, which lower their clock to run it.
+	// AVX512 includes VBMI and VBMI2. That leaves out the first processors with AVX-512, which lower their clock to run it.
 	AVX512
 )
 
@@ -139,4 +139,30 @@ func (l Level) Steps(xs []int64) (least, most int64) {
 		least, most = min(least, step), max(most, step)
 	}
 	return least, most
+}
+
+// Counts fills vs from varints that are each one more than their value. It stops before one that is 0, or takes over four
+// bytes, or begins within three of the end. It returns how many it has read, and their bytes.
+func (l Level) Counts(vs []float64, data []byte) (read, bytes int) {
+	for read, bytes = l.counts(vs, data); read < len(vs) && bytes+4 <= len(data); read++ {
+		word := binary.LittleEndian.Uint32(data[bytes:])
+		size := 4
+		switch {
+		case word&0x80 == 0:
+			word, size = word&0xff, 1
+		case word&0x8000 == 0:
+			word, size = word&0xffff, 2
+		case word&0x800000 == 0:
+			word, size = word&0xffffff, 3
+		case word&0x80000000 != 0:
+			return read, bytes
+		}
+		n := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)
+		if n == 0 {
+			break
+		}
+		vs[read] = float64(int32(n - 1))
+		bytes += size
+	}
+	return read, bytes
 }

@@ -6,7 +6,7 @@ func detect() Level {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2:
 		return Portable
-	case x.HasAVX512BW && x.HasAVX512DQ && x.HasAVX512VBMI && x.HasBMI2:
+	case x.HasAVX512BW && x.HasAVX512DQ && x.HasAVX512VBMI && x.HasAVX512VBMI2 && x.HasBMI2:
 		return AVX512
 	}
 	return AVX2
@@ -95,6 +95,16 @@ func (l Level) steps(xs []int64) (done int, least, most int64) {
 	}
 	return stepsAVX512(xs)
 }
+
+func (l Level) counts(vs []float64, data []byte) (read, bytes int) {
+	if l.forLength(min(len(vs), len(data))) < AVX512 {
+		return 0, 0
+	}
+	return countsAVX512(vs, data[:len(data)-3])
+}
+
+//go:noescape
+func countsAVX512(vs []float64, data []byte) (read, bytes int)
 
 //go:noescape
 func unpackAVX512(xs []int64, packed []byte, width uint)

@@ -315,3 +315,96 @@ next:
 	VMOVQ X2, most+40(FP)
 	VZEROUPPER
 	RET
+
+DATA counting<>+0(SB)/8, $0x0706050403020100
+DATA counting<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA counting<>+16(SB)/8, $0x1716151413121110
+DATA counting<>+24(SB)/8, $0x1f1e1d1c1b1a1918
+DATA counting<>+32(SB)/8, $0x2726252423222120
+DATA counting<>+40(SB)/8, $0x2f2e2d2c2b2a2928
+DATA counting<>+48(SB)/8, $0x3736353433323130
+DATA counting<>+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL counting<>(SB), RODATA|NOPTR, $64
+
+#define BROADCAST32(bits, z) \
+	MOVL bits, AX \
+	VPBROADCASTD AX, z
+
+// func countsAVX512(vs []float64, data []byte) (read, bytes int)
+//
+// Each round takes sixteen varints, or all that are left, and ends the loop if any of them is not for it.
+TEXT ·countsAVX512(SB), NOSPLIT, $0-64
+	MOVQ vs_base+0(FP), DI
+	MOVQ vs_len+8(FP), DX
+	MOVQ data_base+24(FP), SI
+	MOVQ data_len+32(FP), R8
+	VMOVDQU8 counting<>(SB), Z8
+	VPXORD Z9, Z9, Z9
+	BROADCAST32($1, Z10)
+	BROADCAST32($0x01010101, Z11)
+	BROADCAST32($0x03020100, Z12)
+	BROADCAST32($32, Z13)
+	BROADCAST32($0x7f7f7f7f, Z14)
+	BROADCAST32($0x80018001, Z16) // the bytes 1 and 2^7
+	BROADCAST32($0x40000001, Z17) // the words 1 and 2^14
+
+next:
+	// CX counts this round's varints, and K2 has their lanes. K1 has the bytes that end one, and R9 counts those up to the last.
+	MOVQ $16, CX
+	CMPQ DX, CX
+	CMOVQLT DX, CX
+	FIRST(CX, K2)
+	LEAQ 1(BX), R9
+	SHRQ $1, R9
+	FIRST(R8, K1)
+	VMOVDQU8.Z (SI), K1, Z0
+	VPCMPB $5, Z9, Z0, K1, K1
+	KMOVQ K1, BX
+	PDEPQ BX, R9, R9
+	BSFQ R9, R9
+	JEQ done
+	INCQ R9
+
+	// Z2 has where each varint begins, and Z1 how many bits of a lane it leaves.
+	VPCOMPRESSB.Z Z8, K1, Z1
+	VPMOVZXBD X1, Z1
+	VPADDD Z10, Z1, Z1
+	VALIGND $15, Z9, Z1, Z2
+	VPSUBD Z2, Z1, Z1
+	VPSLLD $3, Z1, Z1
+	VPSUBD Z1, Z13, Z1
+
+	// One that is too long is shifted away altogether, and so ends the loop as a 0 does.
+	VPMULLD Z11, Z2, Z2
+	VPADDD Z12, Z2, Z2
+	VPERMB Z0, Z2, Z0
+	VPSLLVD Z1, Z0, Z0
+	VPSRLVD Z1, Z0, Z0
+	VPANDD Z14, Z0, Z0
+	VPMADDUBSW Z0, Z16, Z0
+	VPMADDWD Z17, Z0, Z0
+	VPCMPEQD Z9, Z0, K2, K1
+	KORTESTW K1, K1
+	JNE done
+
+	VPSUBD Z10, Z0, Z0
+	VEXTRACTI64X4 $1, Z0, Y1
+	VCVTDQ2PD Y0, Z0
+	VCVTDQ2PD Y1, Z1
+	VMOVUPD Z0, K2, (DI)
+	KSHIFTRW $8, K2, K2
+	VMOVUPD Z1, K2, 64(DI)
+	ADDQ $128, DI
+	ADDQ R9, SI
+	SUBQ R9, R8
+	SUBQ CX, DX
+	JGT next
+
+done:
+	MOVQ vs_len+8(FP), AX
+	SUBQ DX, AX
+	MOVQ AX, read+48(FP)
+	SUBQ data_base+24(FP), SI
+	MOVQ SI, bytes+56(FP)
+	VZEROUPPER
+	RET

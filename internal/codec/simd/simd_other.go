@@ -12,3 +12,4 @@ func (Level) ascending([]int64) int                       { return 0 }
 func (Level) rising([]float64) int                        { return 0 }
 func (Level) numbers([]float64) int                       { return 0 }
 func (Level) steps([]int64) (done int, least, most int64) { return 0, 0, 0 }
+func (Level) counts([]float64, []byte) (read, bytes int)  { return 0, 0 }

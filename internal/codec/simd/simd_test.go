@@ -1,6 +1,7 @@
 package simd
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -88,6 +89,28 @@ func TestEveryLevelEndsASearchAtTheSamePlace(t *testing.T) {
 		requireSameAtEveryLevel(t, "a search", func(l Level) []any {
 			least, most := l.Steps(xs)
 			return []any{l.Ascending(xs), l.Rising(vs), l.Numbers(vs), least, most}
+		})
+	}
+}
+
+func TestEveryLevelReadsTheSameCounts(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 4))
+	for range 5000 {
+		var data []byte
+		var want []float64
+		for range r.IntN(70) {
+			n := 1 + r.Uint64N(1<<r.IntN(28))
+			if r.IntN(60) == 0 {
+				n = []uint64{0, 1 << 28, r.Uint64()}[r.IntN(3)]
+			}
+			data, want = binary.AppendUvarint(data, n), append(want, float64(n-1))
+		}
+		data = append(data, 1, 0x80, 0x80, 0x80)[:max(0, len(data)+4-r.IntN(8))]
+		requireSameAtEveryLevel(t, "Counts", func(l Level) []any {
+			vs := make([]float64, len(want)+16)
+			read, bytes := l.Counts(vs[:len(want)], data)
+			require.True(t, slices.Equal(want[:read], vs[:read]))
+			return []any{read, bytes, vs}
 		})
 	}
 }

@@ -29,7 +29,7 @@ type columns struct {
 	times []int64
 	// layout has the schema, the zero threshold and the custom bounds that all the points share.
 	layout histogram.FloatHistogram
-	parts  []part
+	numbering
 	// Column n begins at n*stride of cells.
 	cells  []float64
 	stride int
@@ -40,7 +40,6 @@ type columns struct {
 	point              histogram.FloatHistogram
 	positive, negative []histogram.Span
 	starts             []int
-	numbers            map[part]int
 }
 
 func (c *columns) column(n int) []float64 { return c.cells[n*c.stride:][:len(c.times)] }
@@ -51,11 +50,11 @@ func (c *columns) fill(points *chunk.Points) (ok bool, _ error) {
 	// An odd number of cache lines keeps the columns from contending for the same few places in the cache.
 	const perLine = 8
 	c.stride = (len(points.H)/perLine + 1 | 1) * perLine
-	c.times, c.parts, c.cells, c.starts = c.times[:0], c.parts[:0], c.cells[:0], c.starts[:0]
+	c.times, c.cells, c.starts = c.times[:0], c.cells[:0], c.starts[:0]
 	c.positive, c.negative = c.positive[:0], c.negative[:0]
-	clear(c.numbers)
+	c.reset()
 	for _, kind := range [...]int32{countColumn: countPart, sumColumn: sumPart, zeroColumn: zeroPart} {
-		if ok, err := c.addColumn(part{kind: kind}); !ok {
+		if _, ok, err := c.startOf(part{kind: kind}); !ok {
 			return false, err
 		}
 	}
@@ -88,10 +87,10 @@ func (c *columns) addPoint(t int64) (ok bool, _ error) {
 	if !slices.Equal(h.PositiveSpans, c.positive) || !slices.Equal(h.NegativeSpans, c.negative) {
 		c.positive, c.negative = append(c.positive[:0], h.PositiveSpans...), append(c.negative[:0], h.NegativeSpans...)
 		c.starts = c.starts[:0]
-		if ok, err := c.placeBuckets(positivePart, c.positive); !ok {
+		if ok, err := c.placeBuckets(negativePart, c.negative); !ok {
 			return false, err
 		}
-		if ok, err := c.placeBuckets(negativePart, c.negative); !ok {
+		if ok, err := c.placeBuckets(positivePart, c.positive); !ok {
 			return false, err
 		}
 	}
@@ -100,8 +99,8 @@ func (c *columns) addPoint(t int64) (ok bool, _ error) {
 	}
 	cells := c.cells[len(c.times):]
 	cells[countColumn*c.stride], cells[sumColumn*c.stride], cells[zeroColumn*c.stride] = h.Count, h.Sum, h.ZeroCount
-	scatter(cells, c.starts, h.PositiveBuckets)
-	scatter(cells, c.starts[len(h.PositiveBuckets):], h.NegativeBuckets)
+	scatter(cells, c.starts, h.NegativeBuckets)
+	scatter(cells, c.starts[len(h.NegativeBuckets):], h.PositiveBuckets)
 	c.times = append(c.times, t)
 	return true, nil
 }
@@ -127,14 +126,11 @@ func (c *columns) placeBuckets(kind int32, spans []histogram.Span) (ok bool, _ e
 			if float64(p.index) < nearZero && !c.clearsZeroBucket(p.index) {
 				return false, nil
 			}
-			n, isKnown := c.numbers[p]
-			if !isKnown {
-				n = len(c.parts)
-				if ok, err := c.addColumn(p); !ok {
-					return false, err
-				}
+			start, ok, err := c.startOf(p)
+			if !ok {
+				return false, err
 			}
-			c.starts = append(c.starts, n*c.stride)
+			c.starts = append(c.starts, start)
 			p.index++
 		}
 	}
@@ -148,24 +144,24 @@ func (c *columns) clearsZeroBucket(index int32) bool {
 	return it.Next() && it.At().Lower >= c.layout.ZeroThreshold
 }
 
-func (c *columns) addColumn(p part) (ok bool, _ error) {
-	start, end := len(c.cells), len(c.cells)+c.stride
-	if end > mostCells {
-		return false, nil
+// startOf returns where a part's column begins. If it has none, it gets one of zeros, unless that would be too many.
+func (c *columns) startOf(p part) (start int, ok bool, _ error) {
+	n, isNew := c.number(p)
+	start, end := n*c.stride, (n+1)*c.stride
+	if !isNew || end > mostCells {
+		return start, !isNew, nil
 	}
 	if end > cap(c.cells) {
 		// A column has eight cells at least, so this also pays for its entries in the lists.
 		const bytesPerCell = 16
 		if err := c.grow(int64(bytesPerCell * (2*end - cap(c.cells)))); err != nil {
-			return false, err
+			return 0, false, err
 		}
 		c.cells = append(make([]float64, 0, 2*end), c.cells...)
 	}
 	c.cells = c.cells[:end]
 	clear(c.cells[start:])
-	c.numbers[p] = len(c.parts)
-	c.parts = append(c.parts, p)
-	return true, nil
+	return start, true, nil
 }
 
 // findResets is false if some count is negative or NaN. The least of a column is its first, or one that it fell to.

@@ -39,9 +39,8 @@ type Splitter struct {
 
 	// layouts and parts are those of the current series, and rows has the values of each part.
 	layouts []layout
-	parts   []part
-	rows    [][]float64
-	numbers map[part]int
+	numbering
+	rows [][]float64
 
 	scratch []byte
 	labels  model.Labels
@@ -52,17 +51,12 @@ type layout struct {
 	hash     [16]byte
 }
 
-// A part has no padding, so that a map hashes it in one piece.
-type part struct {
-	layout, kind, index int32
-}
-
 // NewSplitter returns a Splitter for a rate or an increase. It tells grow of the memory for its rows.
 func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *Splitter {
 	selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
 	return &Splitter{
-		window: w, grid: g, grow: grow, call: promql.FunctionCalls[w.Func], numbers: map[part]int{},
-		columns: columns{grow: grow, numbers: map[part]int{}}, rates: kernel.NewColumnRates(w),
+		window: w, grid: g, grow: grow, call: promql.FunctionCalls[w.Func],
+		columns: columns{grow: grow}, rates: kernel.NewColumnRates(w),
 		args: parser.Expressions{&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(w.Range) * time.Millisecond}},
 	}
 }
@@ -106,8 +100,8 @@ func (s *Splitter) pause(ctx context.Context, n int) error {
 
 // evaluate fills the rows.
 func (s *Splitter) evaluate(ctx context.Context, series raw.Series) error {
-	s.layouts, s.parts = s.layouts[:0], s.parts[:0]
-	clear(s.numbers)
+	s.layouts = s.layouts[:0]
+	s.reset()
 	if series.Pair != nil {
 		return s.evaluatePair(ctx, series.Pair)
 	}
@@ -273,9 +267,8 @@ func (s *Splitter) set(p part, step int, v float64) error {
 // rowOf returns some steps of a part's row, which the caller must fill.
 func (s *Splitter) rowOf(p part, from, to int) ([]float64, error) {
 	const bytesPerPart = 128
-	n, ok := s.numbers[p]
-	if !ok {
-		n = len(s.parts)
+	n, isNew := s.number(p)
+	if isNew {
 		if n == len(s.rows) {
 			if err := s.grow(int64(bytesPerPart + 8*s.grid.Count)); err != nil {
 				return nil, err
@@ -284,8 +277,6 @@ func (s *Splitter) rowOf(p part, from, to int) ([]float64, error) {
 		}
 		kernel.Fill(s.rows[n][:from], kernel.Absent())
 		kernel.Fill(s.rows[n][to:], kernel.Absent())
-		s.numbers[p] = n
-		s.parts = append(s.parts, p)
 	}
 	return s.rows[n][from:to], nil
 }

@@ -2,6 +2,118 @@
 #include "textflag.h"
 #include "vector_amd64.h"
 
+// HALVE is a round of a binary search among the 32 times in Z0 and Z1, for sixteen limits at once. It adds to Z2 if the time
+// so far beyond that is within the limit. Z2 is always one less than the count so far.
+#define HALVE(by, limits) \
+	VPADDD by, Z2, Z3 \
+	VPERMI2D Z1, Z0, Z3 \
+	VPCMPD $2, limits, Z3, K1 \
+	VPADDD by, Z2, K1, Z2
+
+// COUNT counts the times at SI that are within each of sixteen ascending limits. The first so many are known to be within
+// all, and that number is moved on for the next limits.
+#define COUNT(limits, known, counts, more) \
+	VPBROADCASTD known, counts \
+	VPERMD limits, Z21, Z4 \
+more: \
+	VMOVDQU32 (SI)(known*4), Z0 \
+	VMOVDQU32 64(SI)(known*4), Z1 \
+	VMOVDQA32 Z21, Z2 \
+	HALVE(Z20, limits) \
+	HALVE(Z19, limits) \
+	HALVE(Z18, limits) \
+	HALVE(Z17, limits) \
+	HALVE(Z16, limits) \
+	HALVE(Z16, limits) \
+	VPADDD Z16, Z2, Z2 \
+	VPADDD Z2, counts, counts \
+	VPCMPD $2, Z4, Z0, K2 \
+	VPCMPD $2, Z4, Z1, K3 \
+	KUNPCKWD K2, K3, K2 \
+	KMOVD K2, AX \
+	POPCNTL AX, AX \
+	ADDQ AX, known \
+	CMPL AX, $32 \
+	JEQ more
+
+// STORE_BOUNDS stores eight bounds, given their two fields.
+#define STORE_BOUNDS(los, his, offset) \
+	VPMOVZXDQ los, Z0 \
+	VPMOVZXDQ his, Z1 \
+	VPSLLQ $32, Z1, Z1 \
+	VPORQ Z1, Z0, Z0 \
+	VMOVDQU64 Z0, offset(DI)(CX*8)
+
+// func boundAVX512(all []bounds, t []int64, buffer *int32, start, step, width int64)
+TEXT ·boundAVX512(SB), NOSPLIT, $0-80
+	// The buffer gets the times since the first window's start, as far as 32 bits hold them, and then 32 that no window has.
+	MOVQ t_base+24(FP), BX
+	MOVQ t_len+32(FP), DX
+	MOVQ buffer+48(FP), SI
+	VPBROADCASTQ start+56(FP), Z1
+	MOVQ SI, DI
+	JMP check
+
+narrow:
+	VMOVDQU64 (BX), Z0
+	VPSUBQ Z1, Z0, Z0
+	VPMOVSQD Z0, (DI)
+	ADDQ $64, BX
+	ADDQ $32, DI
+	SUBQ $8, DX
+
+check:
+	CMPQ DX, $8
+	JGT narrow
+	MOVL $0xff, AX
+	BZHIL DX, AX, AX
+	KMOVB AX, K1
+	VMOVDQU64.Z (BX), K1, Z0
+	VPSUBQ Z1, Z0, Z0
+	VPMOVSQD Z0, (DI)
+	BROADCAST($0x7fffffff7fffffff, X0, Z0)
+	VMOVDQU32 Z0, (DI)(DX*4)
+	VMOVDQU32 Z0, 64(DI)(DX*4)
+
+	// Z16 to Z20 have 1, 2, 4, 8 and 16. Z21 has -1, which as an index is the last lane.
+	BROADCAST($0x100000001, X0, Z16)
+	VPSLLD $1, Z16, Z17
+	VPSLLD $2, Z16, Z18
+	VPSLLD $3, Z16, Z19
+	VPSLLD $4, Z16, Z20
+	BROADCAST($-1, X0, Z21)
+
+	// Z7 has the starts of sixteen windows, Z8 has their ends, and Z9 moves them on.
+	MOVQ $0x0706050403020100, AX
+	VMOVQ AX, X0
+	MOVQ $0x0f0e0d0c0b0a0908, AX
+	VPINSRQ $1, AX, X0, X0
+	VPMOVZXBD X0, Z7
+	MOVQ step+64(FP), AX
+	VPBROADCASTD AX, Z9
+	VPMULLD Z9, Z7, Z7
+	VPSLLD $4, Z9, Z9
+	MOVQ width+72(FP), AX
+	VPBROADCASTD AX, Z8
+	VPADDD Z7, Z8, Z8
+	MOVQ all_base+0(FP), DI
+	MOVQ all_len+8(FP), DX
+	XORQ CX, CX
+	XORQ R8, R8
+	XORQ R9, R9
+
+next:
+	COUNT(Z7, R8, Z5, moreBefore)
+	COUNT(Z8, R9, Z6, moreUntil)
+	STORE_BOUNDS(Y5, Y6, 0)
+	VEXTRACTI64X4 $1, Z5, Y5
+	VEXTRACTI64X4 $1, Z6, Y6
+	STORE_BOUNDS(Y5, Y6, 64)
+	VPADDD Z9, Z7, Z7
+	VPADDD Z9, Z8, Z8
+	UNTIL_DONE(16)
+	RET
+
 // PICK stores the column's elements at the eight ascending indexes in z, whose lowest part is x. Those of neighbouring
 // steps nearly always lie among sixteen, and then a permutation does the work of a gather, several times as fast.
 #define PICK(x, z, to, gather, store) \

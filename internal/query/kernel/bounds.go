@@ -15,26 +15,35 @@ type bounds struct{ lo, hi int32 }
 // fewSteps are too few for anything that is done to all steps together to be worth its start.
 const fewSteps = 4
 
+// spareBounds is the room after the bounds that the loops which find them may overwrite.
+const spareBounds = 16
+
 // findBounds finds the points of every window. A target's series have the same times and lie side by side, so often the
 // last series' will do.
 func (s *WindowEvaluator) findBounds() {
 	// mostRemembered is the points of a day, at 15 s.
 	const mostRemembered = 6000
 	g := s.grid
-	if g == s.boundedGrid && slices.Equal(s.t, s.boundedTimes) {
+	if g == s.boundedGrid && bytesOf(s.t) == bytesOf(s.boundedTimes) {
 		return
 	}
-	s.bounds = slices.Grow(s.bounds[:0], g.Count+1)[:g.Count]
-	end := g.Start - s.window.Offset
-	if isShort := g.Step > 1 && g.Step < math.MaxInt32/int64(g.Count); isShort && g.Count > fewSteps {
-		placePoints(s.bounds, s.t, end, g.Step, s.window.Range)
-	} else {
-		walkPoints(s.bounds, s.t, end, g.Step, s.window.Range)
+	s.stretching.isOfTimesAlone = false
+	s.bounds = slices.Grow(s.bounds[:0], g.Count+spareBounds)[:g.Count]
+	end, width := g.Start-s.window.Offset, s.window.Range
+	if isShort := g.Step > 1 && g.Step < (math.MaxInt32-width)/int64(g.Count+spareBounds); !isShort || g.Count <= fewSteps {
+		walkPoints(s.bounds, s.t, end, g.Step, width)
+	} else if !boundVectors(s.level, s.bounds, s.t, &s.indexes, end, g.Step, width) {
+		placePoints(s.bounds, s.t, end, g.Step, width)
 	}
 	s.boundedGrid = Grid{}
 	if g.Count > fewSteps && len(s.t) <= mostRemembered {
 		s.boundedGrid, s.boundedTimes = g, append(s.boundedTimes[:0], s.t...)
 	}
+}
+
+// bytesOf lets times be compared as text is, in vectors.
+func bytesOf(t []int64) string {
+	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(t))), 8*len(t))
 }
 
 // walkPoints fills the bounds of windows of some width, the first of which has some end.

@@ -71,6 +71,8 @@ type stretching struct {
 	values ends[float64]
 	// factors is Absent where a window has fewer than two points.
 	factors []float64
+	// isOfTimesAlone says that no value has had a part in the factors, so that they suit other series with these times.
+	isOfTimesAlone bool
 	// end is that of the first window.
 	end, step, width int64
 	// per is the seconds by which a rate is divided, and otherwise 1.
@@ -84,9 +86,14 @@ type stretching struct {
 // findFactors finds the factor of each window, as it is if that has no reset. There must be a point.
 func (s *WindowEvaluator) findFactors() {
 	x := &s.stretching
+	x.values.pick(s.level, s.v, s.bounds)
+	isFarFromZero := !s.isCounter || (s.rising == len(s.v) && s.v[0] >= 2*(s.v[len(s.v)-1]-s.v[0]))
+	if isFarFromZero && x.isOfTimesAlone {
+		return
+	}
+	x.isOfTimesAlone = isFarFromZero
 	x.end, x.step, x.width = s.endOf(0), s.grid.Step, s.window.Range
 	x.times.pick(s.level, s.t, s.bounds)
-	x.values.pick(s.level, s.v, s.bounds)
 	x.factors = slices.Grow(x.factors[:0], len(s.bounds))[:len(s.bounds)]
 	i := 0
 	if x.width <= maxShortMillis {

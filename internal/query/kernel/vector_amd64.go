@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/harborlight/tidemark/internal/codec/simd"
@@ -13,6 +14,17 @@ import (
 // forSteps returns the highest level, up to a given one, whose vectors so many steps fill.
 func forSteps(level simd.Level, steps int) simd.Level {
 	return min(level, simd.Level(min(steps/4, int(simd.AVX512))))
+}
+
+// boundVectors is walkPoints for windows that all lie within 2^31 ms, and reports whether it has done that. It needs a buffer.
+func boundVectors(level simd.Level, all []bounds, t []int64, buffer *[]int32, end, step, width int64) bool {
+	const padding = 32
+	if level < simd.AVX512 {
+		return false
+	}
+	*buffer = slices.Grow((*buffer)[:0], len(t)+padding)
+	boundAVX512(all, t, unsafe.SliceData(*buffer), end-width, step, width)
+	return true
 }
 
 // pickVectors is ends.pick. AVX2 has nothing that is quicker than the loop in Go.
@@ -65,6 +77,9 @@ func momentVectors(level simd.Level, m *moments, t []int64, v []float64, origin 
 	momentsAVX2(m, &t[0], v[:len(t)], origin)
 	return true
 }
+
+//go:noescape
+func boundAVX512(all []bounds, t []int64, buffer *int32, start, step, width int64)
 
 //go:noescape
 func pickAVX512(firsts, lasts, column unsafe.Pointer, points int, all []bounds) int

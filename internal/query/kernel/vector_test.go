@@ -52,7 +52,7 @@ func TestEveryLevelGivesAWindowTheSameBits(t *testing.T) {
 	r := rand.New(rand.NewPCG(4, 4))
 	for range 1500 {
 		g := randomGrid(r)
-		w := Window{Func: among(r, "rate", "increase", "delta", "deriv", "predict_linear"), Args: []float64{600}}
+		w := Window{Func: among(r, "rate", "increase", "delta", "deriv", "predict_linear", "count_over_time", Latest), Args: []float64{600}}
 		w.Range, w.Offset = (1+r.Int64N(25))*g.Step+among(r, 0, r.Int64N(g.Step)), among(r, 0, r.Int64N(3*g.Step))
 		var evaluators []*WindowEvaluator
 		for level := simd.Portable; level <= simd.Best(); level++ {
@@ -60,7 +60,7 @@ func TestEveryLevelGivesAWindowTheSameBits(t *testing.T) {
 			evaluators[level].level = level
 		}
 		times, values := roughCounter(r, g)
-		for range 3 {
+		for range 4 {
 			evaluate := func(s *WindowEvaluator) []uint64 {
 				row := make([]float64, g.Count)
 				_, err := s.Evaluate(slices.Clone(times), slices.Clone(values), row)
@@ -74,7 +74,13 @@ func TestEveryLevelGivesAWindowTheSameBits(t *testing.T) {
 			for level, s := range evaluators {
 				require.Equal(t, want, evaluate(s), "%+v on %+v at level %d, of %v at %v", w, g, level, values, times)
 			}
-			if slices.Reverse(values); r.IntN(2) == 0 {
+			shift := among(r, 0, 1e9, -1e9)
+			for i, v := range values {
+				if Present(v) {
+					values[i] += shift
+				}
+			}
+			if r.IntN(3) == 0 {
 				times, values = roughCounter(r, g)
 			}
 		}

@@ -211,6 +211,9 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := set.Len() / s.claim
+	if turns <= 1 {
+		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
+	}
 	workers := []*worker{first}
 	for range Workers(ctx, turns) - 1 {
 		v, err := newVisitor()

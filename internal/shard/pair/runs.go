@@ -134,18 +134,25 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 		return step
 	}
 	times, lo, hi := preferred.T, p.halves[0].lo, w.run[0].Hi
-	for ; step < s.Count; step++ {
-		maxT := s.End + int64(step)*s.Step
-		minT := maxT - s.Range + 1
-		if minT < w.steadyFrom || maxT > w.steadyUntil {
-			break
-		}
-		lo, hi = seek(times, lo, minT), seek(times, hi, maxT+1)
-		if times[lo]-minT >= w.shortest || maxT-times[hi-1] >= w.shortest {
-			break
-		}
-		w.run[0].Hi = hi
+	maxT, shortest := s.End+int64(step)*s.Step, w.shortest
+	if maxT-s.Range+1 < w.steadyFrom {
+		return step
 	}
+	lo = seek(times, lo, maxT-s.Range+1)
+	for ; step < s.Count && maxT <= w.steadyUntil; step, maxT = step+1, maxT+s.Step {
+		minT, next := maxT-s.Range+1, hi
+		for times[lo] < minT {
+			lo++
+		}
+		for next < len(times) && times[next] <= maxT {
+			next++
+		}
+		if times[lo]-minT >= shortest || maxT-times[next-1] >= shortest {
+			break
+		}
+		hi = next
+	}
+	w.run[0].Hi = hi
 	return step
 }
 

@@ -1,5 +1,7 @@
 package pair
 
+import "slices"
+
 // Some targets, such as cAdvisor, stamp their own points. Every half then gives a measurement the same time, by the
 // same clock, so there is nothing to choose: each time that any half has sent is a measurement, however soon it follows
 // the last. Such points are known by their uneven gaps, and by the times that the halves have in common.
@@ -158,27 +160,47 @@ func (p *Pair) countUneven() {
 	}
 }
 
+// several takes the place of a half's rank for a time that more than one has sent.
+const several = -1
+
 func (p *Pair) countTurns() {
-	const several = -1
 	s := &p.stamps
+	// Each time's count of turns takes the place of its sender.
+	s.times, s.turns = p.appendSenders(s.times, s.turns)
+	s.common = slices.Grow(s.common, len(s.times))[:len(s.times)]
 	var common, turns int32
 	previous, changedAt := int32(several), -longestTurn
-	for order := p.inOrder(); len(order) > 0; {
-		n := 1
-		for n < len(order) && order[n].t == order[0].t {
-			n++
+	for i, sender := range s.turns {
+		common += int32(oneIf(sender == several))
+		if oneIf(sender|previous != several)&oneIf(sender != previous) != 0 {
+			turns += int32(oneIf(i-changedAt <= longestTurn))
+			changedAt = i
 		}
-		sender := order[0].half
-		if n > 1 {
-			sender = several
-			common++
-		} else if previous != several && previous != sender {
-			if len(s.times)-changedAt <= longestTurn {
-				turns++
-			}
-			changedAt = len(s.times)
-		}
-		s.times, s.common, s.turns = append(s.times, order[0].t), append(s.common, common), append(s.turns, turns)
-		previous, order = sender, order[n:]
+		s.common[i], s.turns[i], previous = common, turns, sender
 	}
+}
+
+// appendSenders appends each stored time once, and the rank of the half that has sent it.
+func (p *Pair) appendSenders(times []int64, senders []int32) ([]int64, []int32) {
+	if len(p.halves) == 2 {
+		a, b := p.halves[0].stored.T, p.halves[1].stored.T
+		i, j := 0, 0
+		for i < len(a) && j < len(b) {
+			inA, inB := oneIf(a[i] <= b[j]), oneIf(b[j] <= a[i])
+			times, senders = append(times, min(a[i], b[j])), append(senders, int32(inB-2*(inA&inB)))
+			i, j = i+inA, j+inB
+		}
+		for times = append(append(times, a[i:]...), b[j:]...); len(senders) < len(times); {
+			senders = append(senders, int32(oneIf(j < len(b))))
+		}
+		return times, senders
+	}
+	for i, at := range p.inOrder() {
+		if i > 0 && times[len(times)-1] == at.t {
+			senders[len(senders)-1] = several
+		} else {
+			times, senders = append(times, at.t), append(senders, at.half)
+		}
+	}
+	return times, senders
 }
