@@ -24,10 +24,13 @@ import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
+import { CostPage } from "./pages/cost";
 import { ManagePage } from "./pages/manage";
+import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
+import { ProviderSignIn, finishSignIn } from "./signin";
 
 const pages: Record<string, string> = {
   "/": "Explore",
@@ -111,6 +114,10 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <ManagePage />;
     case "/history":
       return <History />;
+    case "/queries":
+      return <QueriesPage />;
+    case "/cost":
+      return <CostPage />;
     default:
       return <Explore />;
   }
@@ -127,6 +134,7 @@ function SignIn({ denial }: { denial: Failure }) {
       <p>
         A tenant's token with the read scope shows that tenant. An administrator's shows all of them, and the cluster.
       </p>
+      <ProviderSignIn />
       <form class="row" onSubmit={submit}>
         <input
           type="password"
@@ -155,4 +163,6 @@ if (location.pathname === "/graph") history.replaceState(null, "", fromPrometheu
 const [, silence] = location.hash.split("#/silences/new?");
 if (silence)
   history.replaceState(null, "", page("/silences", { matchers: new URLSearchParams(silence).getAll("filter") }));
-render(<App />, document.body);
+const start = () => render(<App />, document.body);
+if (location.pathname === "/signed-in") finishSignIn().then(start);
+else start();

@@ -65,7 +65,7 @@ func ParseEncoding(header string, usual Encoding) (Encoding, error) {
 		return Snappy, nil
 	case "gzip", "x-gzip":
 		return Gzip, nil
-	case "zstd":
+	case "zstd", "zstd1": // Datadog's clients say zstd1.
 		return Zstd, nil
 	case "deflate", "zlib":
 		return Zlib, nil
@@ -135,6 +135,9 @@ func (b *Body) Receive(r io.Reader, reserve Reserve) error {
 	}
 	return nil
 }
+
+// CopyFrom makes b a copy of other.
+func (b *Body) CopyFrom(other *Body) { b.bytes = append(b.bytes[:0], other.bytes...) }
 
 // Bytes returns what has been received, which is valid until the next Receive.
 func (b *Body) Bytes() []byte { return b.bytes }

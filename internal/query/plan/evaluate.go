@@ -56,6 +56,11 @@ func (p *Plan) Evaluate(ctx context.Context, in Input) (_ Output, err error) {
 	if err := e.grow(p.regexSize * regex.BytesPerStep); err != nil {
 		return Output{}, err
 	}
+	for _, keys := range in.Results[len(p.leaves):] {
+		if err := e.checkKeys(keys); err != nil {
+			return Output{}, err
+		}
+	}
 	e.out.Rows, err = p.root.evaluate(e)
 	if err == nil && p.order != nil && in.Grid.Count == 1 {
 		err = p.order.sort(e, e.out.Rows)
@@ -151,6 +156,7 @@ func (f *aggregation) evaluate(e *evaluation) ([]kernel.Row, error) {
 		return nil, err
 	}
 	table := kernel.NewAggregator(f.spec, e.Grid.Count)
+	defer table.Release()
 	for _, r := range rows {
 		if err := e.take(table, func() error { return table.Add(r.Labels, r.Values) }); err != nil {
 			return nil, err

@@ -1,5 +1,7 @@
 package pair
 
+import "slices"
+
 // Some targets, such as cAdvisor, stamp their own points. Every half then gives a measurement the same time, by the
 // same clock, so there is nothing to choose: each time that any half has sent is a measurement, however soon it follows
 // the last. Such points are known by their uneven gaps, and by the times that the halves have in common.
@@ -24,33 +26,58 @@ func (s *stamps) reset() {
 	*s = stamps{times: s.times[:0], common: s.common[:0], turns: s.turns[:0]}
 }
 
-// hasTargetsStamps reports whether the points between two times, both included, were stamped by their target.
-func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
-	// Halves that stamp their own scrapes take turns all the time, and have a time in common only by chance.
-	const turnsOfAMissedScrape, turnsPerCommonTime = 1, 8
+// evidence is what the stored points of some span say about who has stamped them. No count falls as the span grows.
+type evidence struct {
+	turns, common int32
+	// even and uneven count the points that are in step with the two before them, and out of step.
+	even, uneven int32
+}
+
+// Gaps of two and three intervals are out of step with each other. They can outvote the rest only among so few.
+const fewJudged = 16
+
+// evidenceBetween is for a pair that isUneven. Both times are included.
+func (p *Pair) evidenceBetween(minT, maxT int64) (e evidence) {
 	s := &p.stamps
-	if !p.isUneven() {
-		return false
-	}
 	first, last := countBefore(s.times, minT), countUntil(s.times, maxT)-1
 	if first >= last {
-		return false
+		return e
 	}
-	turns, common := s.turns[last]-s.turns[min(first+longestTurn, last)], s.common[last]-s.common[first]
-	if turns > turnsOfAMissedScrape+turnsPerCommonTime*common {
-		return false
-	}
-	judged, uneven := 0, 0
+	e.turns, e.common = s.turns[last]-s.turns[min(first+longestTurn, last)], s.common[last]-s.common[first]
 	for h := range p.halves {
 		half := &p.halves[h]
 		if second, last := countBefore(half.stored.T, minT)+1, countUntil(half.stored.T, maxT)-1; second < last {
-			judged += last - second
-			uneven += int(half.uneven[last] - half.uneven[second])
+			uneven := half.uneven[last] - half.uneven[second]
+			e.even, e.uneven = e.even+int32(last-second)-uneven, e.uneven+uneven
 		}
 	}
-	// Gaps of two and three intervals are out of step with each other. They can outvote the rest only among few.
-	const few = 16
-	return uneven > 0 && 2*uneven >= judged && (judged > few || !p.hasOneInterval(minT, maxT))
+	return e
+}
+
+func (e evidence) suggestsTarget() bool {
+	// Halves that stamp their own scrapes take turns all the time, and have a time in common only by chance.
+	const turnsOfAMissedScrape, turnsPerCommonTime = 1, 8
+	return e.turns <= turnsOfAMissedScrape+turnsPerCommonTime*e.common && e.uneven >= max(e.even, 1)
+}
+
+// hasTargetsStamps reports whether the points between two times, both included, were stamped by their target.
+func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
+	if !p.isUneven() {
+		return false
+	}
+	e := p.evidenceBetween(minT, maxT)
+	return e.suggestsTarget() && (e.even+e.uneven > fewJudged || !p.hasOneInterval(minT, maxT))
+}
+
+// keepsTargetsStamps is true only if hasTargetsStamps holds for a span, and still does as that moves on by up to some
+// time. It takes what speaks for the target from the part that all those spans share, and the rest from any of them.
+func (p *Pair) keepsTargetsStamps(minT, maxT, movedBy int64) bool {
+	if !p.isUneven() {
+		return false
+	}
+	least, most := p.evidenceBetween(minT+movedBy, maxT), p.evidenceBetween(minT, maxT+movedBy)
+	worst := evidence{turns: most.turns, common: least.common, even: most.even, uneven: least.uneven}
+	return worst.suggestsTarget() && least.even+least.uneven > fewJudged
 }
 
 // hasOneInterval reports whether each half's gaps between two times are all multiples of the shortest of any half.
@@ -87,6 +114,9 @@ func (p *Pair) isUneven() bool {
 
 func (p *Pair) countStamps() {
 	p.stamps.counted = true
+	if s := p.survey(); s.longest <= s.shortest+s.shortest/partsOfJitter {
+		return
+	}
 	for h := range p.halves {
 		times := p.halves[h].stored.T
 		for i := range times {
@@ -109,7 +139,10 @@ func isOutOfStep(times []int64, i int) bool {
 }
 
 func isAboutAMultiple(gap, interval int64) bool {
-	over := gap % interval
+	over := gap - interval
+	if over >= interval || over < 0 {
+		over = gap % interval
+	}
 	return min(over, interval-over) <= interval/partsOfJitter
 }
 
@@ -127,27 +160,47 @@ func (p *Pair) countUneven() {
 	}
 }
 
+// several takes the place of a half's rank for a time that more than one has sent.
+const several = -1
+
 func (p *Pair) countTurns() {
-	const several = -1
 	s := &p.stamps
+	// Each time's count of turns takes the place of its sender.
+	s.times, s.turns = p.appendSenders(s.times, s.turns)
+	s.common = slices.Grow(s.common, len(s.times))[:len(s.times)]
 	var common, turns int32
 	previous, changedAt := int32(several), -longestTurn
-	for order := p.inOrder(); len(order) > 0; {
-		n := 1
-		for n < len(order) && order[n].t == order[0].t {
-			n++
+	for i, sender := range s.turns {
+		common += int32(oneIf(sender == several))
+		if oneIf(sender|previous != several)&oneIf(sender != previous) != 0 {
+			turns += int32(oneIf(i-changedAt <= longestTurn))
+			changedAt = i
 		}
-		sender := order[0].half
-		if n > 1 {
-			sender = several
-			common++
-		} else if previous != several && previous != sender {
-			if len(s.times)-changedAt <= longestTurn {
-				turns++
-			}
-			changedAt = len(s.times)
-		}
-		s.times, s.common, s.turns = append(s.times, order[0].t), append(s.common, common), append(s.turns, turns)
-		previous, order = sender, order[n:]
+		s.common[i], s.turns[i], previous = common, turns, sender
 	}
+}
+
+// appendSenders appends each stored time once, and the rank of the half that has sent it.
+func (p *Pair) appendSenders(times []int64, senders []int32) ([]int64, []int32) {
+	if len(p.halves) == 2 {
+		a, b := p.halves[0].stored.T, p.halves[1].stored.T
+		i, j := 0, 0
+		for i < len(a) && j < len(b) {
+			inA, inB := oneIf(a[i] <= b[j]), oneIf(b[j] <= a[i])
+			times, senders = append(times, min(a[i], b[j])), append(senders, int32(inB-2*(inA&inB)))
+			i, j = i+inA, j+inB
+		}
+		for times = append(append(times, a[i:]...), b[j:]...); len(senders) < len(times); {
+			senders = append(senders, int32(oneIf(j < len(b))))
+		}
+		return times, senders
+	}
+	for i, at := range p.inOrder() {
+		if i > 0 && times[len(times)-1] == at.t {
+			senders[len(senders)-1] = several
+		} else {
+			times, senders = append(times, at.t), append(senders, at.half)
+		}
+	}
+	return times, senders
 }
