@@ -54,17 +54,19 @@ type Index struct {
 
 // An version is an index's contents between two copies.
 type version struct {
-	users     atomic.Int32 // the Index while it is current, and each View
-	docs      []doc
-	owners    []uint32 // by Doc: its partition plus one, or zero once removed
-	forward   []byte   // for each doc in turn, the numbers of its pairs as varints
-	pairs     []pair
-	openings  []opening // by pair
-	text      []byte    // the pairs, as they appear in model.Labels
-	byText    hashtab.Table
-	lists     arena.Arena
-	removed   int
-	lastPairs []uint32 // of the last doc
+	number   uint64       // of the copies before it
+	users    atomic.Int32 // the Index while it is current, and each View
+	docs     []doc
+	owners   []uint32 // by Doc: its partition plus one, or zero once removed
+	forward  []byte   // for each doc in turn, the numbers of its pairs as varints
+	pairs    []pair
+	openings []opening // by pair
+	text     []byte    // the pairs, as they appear in model.Labels
+	byText   hashtab.Table
+	lists    arena.Arena
+	removed  int
+	// lastPairs are those of the last doc.
+	lastPairs []uint32
 }
 
 type doc struct {
@@ -265,6 +267,7 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 // rebuild replaces a version with a copy of its live series, while more are added to it.
 func (ix *Index) rebuild(old *version) {
 	fresh := newVersion()
+	fresh.number = old.number + 1
 	var next Doc
 	var buf model.Labels
 	copySome := func(n int) (left int) {
