@@ -27,6 +27,7 @@
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
+- [A target's times and labels, once in a block](compact-blocks.md)
 - [Whose connection is closed?](connections.md)
 - [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)
