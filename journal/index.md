@@ -27,6 +27,7 @@
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
+- [A target's times and labels, once in a block](compact-blocks.md)
 - [Whose connection is closed?](connections.md)
 - [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)
@@ -134,6 +135,7 @@
 - [One program, one Raft log for each partition](shape.md)
 - [Timelines in place of tiles](shared-timelines.md)
 - [A shorter CI](shorter-ci.md)
+- [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [Running the tests again and again](steady-tests.md)
@@ -146,6 +148,7 @@
 - [Where the last hour lives](the-last-hour.md)
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
+- [What 30,000 tenants cost, in health and without a zone](thirty-thousand-tenants.md)
 - [A transport of our own](transport.md)
 - [Requests that a starved node has not read](unread-requests.md)
 - [What if a node cannot read its data?](unreadable-data.md)

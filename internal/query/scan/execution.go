@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -47,6 +48,8 @@ type execution struct {
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 	omitted omission
+	// finished holds the results of the pipelines so far.
+	finished pipeline.Buffers
 }
 
 // begin returns an execution, and the context for its work.
@@ -101,6 +104,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		MayRecur:    true,
 		ForRule:     x.Background,
 		Downsampled: need,
 		Retention:   x.Retention,
@@ -128,6 +132,12 @@ var cursors = sync.Pool{New: func() any { return &cursor{} }}
 // labels and points give the current series. What they return lasts until they are next called.
 func (c *cursor) labels() model.Labels {
 	c.buffer = c.set.Labels(c.index, c.buffer)
+	return c.buffer
+}
+
+// neededLabels is labels, but may lack those that the task's pipeline does not look at.
+func (c *cursor) neededLabels() model.Labels {
+	c.buffer = c.set.NeededLabels(c.index, c.buffer)
 	return c.buffer
 }
 
@@ -204,6 +214,9 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := set.Len() / s.claim
+	if turns <= 1 {
+		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
+	}
 	workers := []*worker{first}
 	for range Workers(ctx, turns) - 1 {
 		v, err := newVisitor()
@@ -221,6 +234,9 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	// Listings are what a deletion is previewed with, and that cannot name a half.
 	if t.Kind != Series {
 		selection.ReplicaLabel = x.ReplicaLabel
+	}
+	if t.Kind == Pipeline {
+		selection.NeededLabels = t.Pipeline.NeededLabels()
 	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
 	const bytesPerSelected = 64

@@ -38,6 +38,7 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { x.finished = append(x.finished, run.Buffers()...) }()
 	return run.Finish(ctx, set.Len())
 }
 
@@ -56,7 +57,7 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
-	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.labels)
+	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.neededLabels)
 }
 
 func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {
