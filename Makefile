@@ -83,7 +83,7 @@ check-agents: with-faults
 	GOBIN=$(CURDIR)/bin/agents go install -tags custom,$(TELEGRAF_PLUGINS) github.com/influxdata/telegraf/cmd/telegraf@v1.38.4
 	python3 -m venv bin/agents/python
 	bin/agents/python/bin/pip install --quiet -r tools/agents/requirements.txt
-	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags agents -parallel 3 -timeout 20m -v ./test/agents
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags agents -parallel 4 -timeout 20m -v ./test/agents
 
 ## lint: formatting, types, go vet, staticcheck and ruff, which needs pip.
 RUFF_VERSION := 0.17.9

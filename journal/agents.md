@@ -20,6 +20,8 @@ The names come from Prometheus's own library. Translation is many to one: `a.b` 
 | Refuse a request that has both spellings | It refuses a Collector that relays an old and a new release of one program, whose series differ in `instance` |
 | **Refuse a series whose labels equal those of an earlier one of the request, if its names were spelt otherwise** | Chosen. It costs a hash of each series, and only tenants that translate pay it |
 
+Across requests, a new spelling may be a rename, so it gets a warning, from a table of 8 MiB at each node. Two senders with equal resources that never meet at one node still merge unseen. Only a replicated register of names would end that.
+
 Promoting only some attributes merges series too: two pods without `service.instance.id` differ in nothing that is left, and their counters interleave. Here such a resource gets an `instance` that is a hash of what it loses.
 
 ## gRPC
@@ -36,6 +38,7 @@ Promoting only some attributes merges series too: two pods without `service.inst
 The gate also watches what the server writes, since that may reset or answer a stream without calling the handler. A request's headers can lie behind other requests' bodies, so the socket's buffer is fixed at 256 KiB, which bounds how much must be read to be sure of them.
 
 **A gRPC sender stays on one node,** and a TCP balancer adds no header. It would be taken for a sender that knows only that node, and be awaited whenever the node is away. So a call that names the host of `--external-url`, at any port, counts as balanced.
+In a rolling restart the watermarks of a real SDK and Collector then stay 16 s behind, as in good health. Without that rule they fell 106 and 117 s behind (one run each).
 
 ## Datadog's forwarder
 
@@ -56,7 +59,30 @@ The price: Agents that share an address share that hold, and it lasts until none
 
 A sketch's bins are 1.56% wide. Schema 6, of 1.09%, is the coarsest that keeps them apart, so a value is off by 0.78% and 1.09% at most.
 
+## Cost
+
+`BenchmarkCost` in `test/agents` has 200 hosts of 100 to 900 series write to three nodes, and reads the nodes' processor time. These are three runs on two cores of a machine with a load of 40 to 60. The target was 1.5 times remote write, and only plain gRPC meets it.
+
+| Protocol | ns a point | Median over remote write's |
+|---|---|---|
+| Remote write, snappy | 1,113, 1,382, 1,314 | |
+| gRPC, gzip | 1,825, 1,730, 1,818 | 1.38 |
+| The same, translated | 2,469, 2,506, 2,404 | 1.88 |
+| Datadog's gauges, protobuf and zstd | 1,696, 2,322, 2,084 | 1.59 |
+| Its counts, which are stored as tallies | 2,853, 3,092, 3,309 | 2.35 |
+| Its gauges in JSON | 2,932, 2,039, 2,257 | 1.72 |
+| Line protocol with one field a line, gzip | 2,693, 2,244, 1,696 | 1.71 |
+
+| Change | Before | After |
+|---|---|---|
+| JSON walked in place, for `encoding/json` (5d55d297) | 4,944, 6,030, 5,666 | 2,148, 2,458, 2,547 |
+| Translated series take OTLP's shortcut | 2,707, 2,445, 2,520 | As above: within the noise |
+| The map of a request's deltas is sized at once | 3,136, 2,962, 3,643 | As above: within the noise |
+| Tags are placed as they come, and seldom sorted. Decoding alone, and later than the table above | 562, 558, 606 | 518, 499, 485 |
+
+A quarter of decoding a translated series is one cache miss, in the table of spellings. A count is grouped, encoded and stored as a tally, which remote write has no need of.
+
 ## With the real clients
 
 `make check-agents` runs the Python SDK 1.46 over gRPC, the Collector 0.165, both of Datadog's Python clients, three of its forwarders (0.87), and Telegraf 1.38.4 as the relay. They write through HAProxy to three nodes with default settings.
-One node is killed, or all three are down for 150 s. The whole Agent is no module, so its aggregator is a stand-in. The Python clients of Datadog do not retry, so the test's program does.
+One node is killed, or each is restarted in turn, or all three are down for 150 s. The whole Agent is no module, so its aggregator is a stand-in. The Python clients of Datadog do not retry, so the test's program does.

@@ -99,13 +99,20 @@ func startRelay(r *rig, token string) {
 
 func TestANodeIsKilled(t *testing.T) {
 	t.Parallel()
-	play(t, senders(), func(r *rig) { r.cluster.Nodes[0].Kill() })
+	play(t, slowChecks, senders(), func(r *rig) { r.cluster.Nodes[0].Kill() })
 }
 
 // A sender of gRPC has kept to the first node, and must not be awaited as if it knew no other.
 func TestNodesAreRestartedInTurn(t *testing.T) {
 	t.Parallel()
-	play(t, senders(), func(r *rig) {
+	t.Run("prompt", func(t *testing.T) { restartInTurn(t, promptChecks, "source_") })
+	// This balancer lets nothing through for 13 s, so every source is silent for a while.
+	t.Run("slow", func(t *testing.T) { restartInTurn(t, slowChecks, "the only node") })
+}
+
+func restartInTurn(t *testing.T, checks, unwanted string) {
+	t.Parallel()
+	play(t, checks, senders(), func(r *rig) {
 		furthest := map[string]time.Duration{}
 		watch := func(seconds int) {
 			for range seconds {
@@ -113,7 +120,7 @@ func TestNodesAreRestartedInTurn(t *testing.T) {
 				for _, tenant := range []string{"sdk", "collector", "datadog2"} {
 					var answer map[string]any
 					r.call(t, tenant, "GET", "/api/v1/watermark", "", &answer)
-					assert.NotContains(t, fmt.Sprint(answer), "source_", tenant)
+					assert.NotContains(t, fmt.Sprint(answer), unwanted, tenant)
 					furthest[tenant] = max(furthest[tenant], time.Since(time.Unix(int64(answer["watermark"].(float64)), 0)))
 				}
 			}
@@ -134,7 +141,7 @@ func TestAllNodesAreDownForMinutes(t *testing.T) {
 	t.Parallel()
 	all := senders()
 	delete(all, "sdk")
-	play(t, all, func(r *rig) {
+	play(t, slowChecks, all, func(r *rig) {
 		r.cluster.Kill()
 		time.Sleep(150 * time.Second)
 		for _, n := range r.cluster.Nodes {
@@ -143,8 +150,8 @@ func TestAllNodesAreDownForMinutes(t *testing.T) {
 	})
 }
 
-func play(t *testing.T, all map[string]sender, fault func(*rig)) {
-	r := newRig(t)
+func play(t *testing.T, checks string, all map[string]sender, fault func(*rig)) {
+	r := newRig(t, checks)
 	for tenant, s := range all {
 		var issued struct{ Token string }
 		r.call(t, tenant, "POST", "/admin/tokens", fmt.Sprintf(`{"tenant": %q, "scopes": ["write"]}`, tenant), &issued)

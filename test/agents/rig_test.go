@@ -27,7 +27,10 @@ import (
 
 const programs, adminToken = "../../bin/agents", "an-administrators-token-of-some-length"
 
-// A rig is three nodes with default settings, behind a load balancer that prefers the first, and is slow to drop it.
+// These say how soon HAProxy drops a node.
+const promptChecks, slowChecks = "inter 1s fall 2", "inter 2s fall 8"
+
+// A rig is three nodes with default settings, behind a load balancer that prefers the first.
 type rig struct {
 	t          *testing.T
 	cluster    *localcluster.Cluster
@@ -36,7 +39,7 @@ type rig struct {
 	paged      sync.Map
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T, checks string) *rig {
 	r := &rig{t: t, http: localcluster.FreeAddress(), grpc: localcluster.FreeAddress()}
 	alertmanager := httptest.NewServer(http.HandlerFunc(r.notePages))
 	t.Cleanup(alertmanager.Close)
@@ -48,7 +51,7 @@ func newRig(t *testing.T) *rig {
 	r.asked = r.cluster.Nodes[2]
 	var byHTTP, byTCP string
 	for i, n := range r.cluster.Nodes {
-		byHTTP += fmt.Sprintf("  server n%d %s check inter 2s fall 8\n", i, strings.TrimPrefix(n.URL, "http://"))
+		byHTTP += fmt.Sprintf("  server n%d %s check %s\n", i, strings.TrimPrefix(n.URL, "http://"), checks)
 		byTCP += fmt.Sprintf("  server n%d %s track web/n%[1]d\n", i, ports[i])
 	}
 	r.run(nil, "haproxy", "-f", r.file(`global

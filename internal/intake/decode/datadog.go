@@ -32,9 +32,16 @@ type datadogSeries struct {
 func (s *datadogSeries) reset() { *s = datadogSeries{b: s.b, tags: s.tags[:0]} }
 
 func (s *datadogSeries) addLabel(name, value []byte) {
-	if len(value) > 0 && len(s.tags) <= maxPairs {
-		s.tags = append(s.tags, pair{name, value})
+	if len(name) == 0 || len(value) == 0 || len(s.tags) > maxPairs {
+		return
 	}
+	// Tags come in no order. Placing each by its first byte mostly spares a sort.
+	at := len(s.tags)
+	s.tags = append(s.tags, pair{})
+	for ; at > 0 && at < mostKeptPairs && s.tags[at-1].name[0] > name[0]; at-- {
+		s.tags[at] = s.tags[at-1]
+	}
+	s.tags[at] = pair{name, value}
 }
 
 func (s *datadogSeries) addTag(tag []byte) {
