@@ -16,6 +16,7 @@ import (
 type Containment interface {
 	limits.Containment
 	Filter(*tenant.Tenant) decode.Filter
+	IsCurrent(*tenant.Tenant) bool
 }
 
 // filterFor returns nil unless the tenant has metric_relabel_configs.
@@ -24,6 +25,11 @@ func (in *Intake) filterFor(t *tenant.Tenant) decode.Filter {
 		return nil
 	}
 	return in.containment.Filter(t)
+}
+
+// restsOnSettings reports whether decoding has left something out by settings that may be out of date.
+func (in *Intake) restsOnSettings(b *decode.Builder, r *request) bool {
+	return b.BreaksSettings || (b.Dropped != decode.Dropped{} && !in.containment.IsCurrent(r.tenant))
 }
 
 // omittedPoints counts the points of the series that were left out.

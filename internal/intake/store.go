@@ -70,7 +70,7 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 	b := &j.builder
 	j.created = 0
 	if len(b.Series) == 0 {
-		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
+		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r)); err != nil {
 			return Written{}, err
 		}
 		stored, err := in.storeExemplars(ctx, b, r)
@@ -91,7 +91,7 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 		}
 		leftOut = err
 		rejected := refused && slices.Contains(j.states, omitted)
-		if err := in.confirmSettings(ctx, r, b.BreaksSettings || rejected); err != nil || !rejected {
+		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r) || rejected); err != nil || !rejected {
 			return err
 		}
 		return in.noteRejection(ctx, r, &j.write)

@@ -53,7 +53,7 @@ func (j *job) keepBody(body *decode.Body, r *request) {
 	b := &j.builder
 	needsSeries := b.HasMoreParts() || len(b.Exemplars)+len(b.Origins) > 0 || !r.tenant.Layout.Fixed()
 	// Backfill does not wait for a flush, and its series are often new.
-	pays := !r.Backfill && j.kept.rules.Filter == nil && len(body.Bytes()) < b.Size()
+	pays := !r.Backfill && len(body.Bytes()) < b.Size()
 	if j.mayShed = pays && !needsSeries; j.mayShed {
 		j.kept.body.CopyFrom(body)
 	}

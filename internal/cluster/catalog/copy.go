@@ -38,6 +38,8 @@ type Catalog struct {
 	inOutage atomic.Bool
 	// syncTook is how long the catalog's leader took to answer the last Sync.
 	syncTook atomic.Int64
+	// leaseUntil is by the monotonic clock. See lease.go.
+	leaseUntil atomic.Int64
 	// inheritances has an element for each partition.
 	inheritances []inheritance
 	// retentionsBound has, for each partition, a version that BindRetentions has brought most of its voters up to.

@@ -154,6 +154,7 @@ func (c *Catalog) Sync(ctx context.Context) error {
 			began := c.cfg.Clock.Mono()
 			rep, err := c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
 			if err == nil && !rep.Redirected {
+				c.leaseUntil.Store(int64(began + lease))
 				c.syncTook.Store(int64(min(c.cfg.Clock.Mono()-began, attemptTimeout)))
 			}
 			return rep, err

@@ -34,6 +34,7 @@ const (
 type Catalog interface {
 	limits.Placement
 	Tenant(id string) (*tenant.Tenant, bool)
+	HasLease() bool
 }
 
 // Config connects a Service to its node.
@@ -113,6 +114,14 @@ func (s *Service) Filter(t *tenant.Tenant) decode.Filter {
 		return &filter{judge, stopwatch{Context: context.Background(), clock: s.cfg.Clock}}
 	}
 	return nil
+}
+
+// IsCurrent reports whether series may be dropped by a tenant's rules without asking the catalog.
+func (s *Service) IsCurrent(t *tenant.Tenant) bool {
+	// The lease comes first, so that the tenant is read from a copy which is at least as new.
+	hasLease := s.cfg.Catalog.HasLease()
+	latest, ok := s.cfg.Catalog.Tenant(t.ID)
+	return hasLease && ok && latest.Revision == t.Revision
 }
 
 type filter struct {

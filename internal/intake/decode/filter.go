@@ -42,5 +42,4 @@ func (b *Builder) filter() {
 	b.Dropped.Points += points - b.Points
 	b.Dropped.Histograms += histograms - b.Histograms
 	b.Dropped.Exemplars += exemplars - len(b.Exemplars)
-	b.BreaksSettings = b.BreaksSettings || b.Dropped != Dropped{}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,9 +26,9 @@ const maxSteps = 10_000
 // No rule changes a label, so their order does not matter: a series is dropped if any rule drops it. That lets the
 // rules which read the same labels be judged together, and their verdict on a value be remembered.
 type Rules struct {
-	// names are the labels that the rules read. initials has the bit len(name)%64 set under the first byte of each.
+	// names are the labels that the rules read. byInitial has a bit for each, under its first byte.
 	names       []string
-	initials    [256]uint64
+	byInitial   [256]uint16
 	groups      []group
 	comparisons []comparison
 }
@@ -35,6 +37,8 @@ type Rules struct {
 type source struct {
 	labels    []int
 	separator string
+	// mask has a bit for each of the labels.
+	mask uint32
 }
 
 // A group has the drop and keep rules of one source. A series is kept if every matcher accepts its text.
@@ -77,8 +81,8 @@ func (c Configs) Compile(replicaLabel string) (*Rules, error) {
 	if i := slices.Index(r.names, replicaLabel); i >= 0 {
 		r.names[i] = model.HalfLabel
 	}
-	for _, name := range r.names {
-		r.initials[name[0]] |= 1 << (len(name) % 64)
+	for i, name := range r.names {
+		r.byInitial[name[0]] |= 1 << i
 	}
 	return r, nil
 }
@@ -87,6 +91,7 @@ func (r *Rules) add(c config) error {
 	from, keep := source{separator: ";"}, strings.HasPrefix(c.Action, "keep")
 	for _, name := range c.SourceLabels {
 		from.labels = append(from.labels, r.position(name))
+		from.mask |= 1 << r.position(name)
 	}
 	if c.Separator != nil && len(from.labels) > 1 {
 		from.separator = *c.Separator
@@ -125,51 +130,78 @@ func (r *Rules) position(name string) int {
 type Memo [1 << 18]atomic.Uint64
 
 // A Judge applies Rules to one series after another. It is not safe for concurrent use.
+//
+// A request's series mostly differ from the one before in a label or two. So a Judge asks a group again only if one of
+// that group's labels has changed.
 type Judge struct {
 	Rules *Rules
 	Memo  *Memo
 
-	values [maxNames][]byte
-	joined []byte
+	// values are copies of the last series', and present has a bit for each that is not empty.
+	values  [maxNames][]byte
+	present uint32
+	// unsettled has a bit for each value that has changed since the verdicts were found.
+	unsettled uint32
+	verdicts  [maxRules]bool
+	joined    []byte
 }
 
 // Drops reports whether the rules drop a series. It fails if the context ends.
-func (j *Judge) Drops(ctx context.Context, series model.Labels) (bool, error) {
+func (j *Judge) Drops(ctx context.Context, series model.Labels) (drops bool, err error) {
+	if j.joined == nil {
+		j.allocate()
+	}
 	j.read(series)
 	for i := range j.Rules.groups {
-		if drops, err := j.groupDrops(ctx, &j.Rules.groups[i]); drops || err != nil {
-			return drops, err
+		if g := &j.Rules.groups[i]; g.mask&j.unsettled != 0 {
+			if j.verdicts[i], err = j.groupDrops(ctx, g); err != nil {
+				return false, err
+			}
 		}
+		drops = drops || j.verdicts[i]
 	}
+	j.unsettled = 0
 	for i := range j.Rules.comparisons {
-		if c := &j.Rules.comparisons[i]; bytes.Equal(j.text(&c.source), j.values[c.target]) != c.keep {
-			return true, nil
-		}
+		c := &j.Rules.comparisons[i]
+		drops = drops || bytes.Equal(j.text(&c.source), j.values[c.target]) != c.keep
 	}
-	return false, nil
+	return drops, nil
+}
+
+// allocate gives all the buffers room for ordinary values, in one piece.
+func (j *Judge) allocate() {
+	const each = 48
+	room := make([]byte, each*(len(j.Rules.names)+2))
+	for i := range j.Rules.names {
+		j.values[i], room = room[:0:each], room[each:]
+	}
+	j.joined, j.unsettled = room[:0], math.MaxUint32
 }
 
 // read finds the values of the labels that the rules name, in one pass.
 func (j *Judge) read(series model.Labels) {
-	names := j.Rules.names
-	clear(j.values[:len(names)])
-	for missing := len(names); missing > 0; {
+	r := j.Rules
+	var present uint32
+	for all := uint32(1)<<len(r.names) - 1; present != all; {
 		name, value, rest, ok := series.Next()
 		if !ok {
-			return
+			break
 		}
 		series = rest
-		if j.Rules.initials[name[0]]&(1<<(len(name)%64)) == 0 {
-			continue
-		}
-		for i := range names {
-			if names[i] == string(name) {
-				j.values[i] = value
-				missing--
-				break
+		for candidates := r.byInitial[name[0]]; candidates != 0; candidates &= candidates - 1 {
+			if i := bits.TrailingZeros16(candidates); r.names[i] == string(name) {
+				present |= 1 << i
+				if !bytes.Equal(j.values[i], value) {
+					j.values[i], j.unsettled = append(j.values[i][:0], value...), j.unsettled|1<<i
+				}
 			}
 		}
 	}
+	for gone := j.present &^ present; gone != 0; gone &= gone - 1 {
+		i := bits.TrailingZeros32(gone)
+		j.values[i], j.unsettled = j.values[i][:0], j.unsettled|1<<i
+	}
+	j.present = present
 }
 
 func (j *Judge) text(s *source) []byte {
