@@ -25,4 +25,21 @@ That would let a team raise its own limit, by dropping what its rules record. So
 
 We looked for a useful rule that changes labels and can never merge two series, and found none: even adding `env="prod"` merges a series that has it with one that does not. Without such rules the order does not matter. So all rules on the same labels are judged together, and one fixed table of 2 MiB remembers their verdicts for all tenants. Prometheus's own relabelling is the test's oracle.
 
-A drop is acknowledged, and cannot be undone. So a request that has lost a series first confirms that its node's settings are current, as a final refusal does, and gets 503 while the catalog has no majority.
+A drop is acknowledged, and cannot be undone. So a request that has lost a series needs settings that are known to be current, and gets 503 while the catalog has no majority.
+
+## What twenty rules cost
+
+Three nodes shared two cores with their senders, and took 226,000 points a second. The rules were changed every 12 s, in three rounds. These are the nodes' nanoseconds for each point, less their idle time.
+
+| Rules | At first (74ded09e) | Now |
+|---|---|---|
+| None | 4,057, 3,984, 4,065 | 4,316, 4,315, 4,299 |
+| Twenty on the name | 4,615, 4,252, 4,244: +8% | 4,206, 4,200, 4,706: +1% |
+| Twenty on five labels | 4,824, 4,735, 4,774: +18% | 4,740, 4,498, 4,910: +9% |
+| The same, dropping a series or two of each request | 4,833, 5,300, 5,359: +28% | 4,597, 4,156, 4,951: +6% |
+
+We had guessed that matching would be the cost. By the profile it was 5.7% of a node, and it still is, although a group is now asked only when one of its labels differs from the last series'. The rest had two causes. A request with a filter kept its decoded series while it waited, where others give them back. And each request that dropped something asked the catalog, which is the gap between the last two rows. A node now goes by a lease of half a second, and a change of the rules waits a second before it is confirmed. The three changes were measured together, and single runs differ by a tenth.
+
+## A wrong refusal
+
+An account counts the series that it has just admitted, which no shard may have yet. After a team dropped its junk, those still filled the cap for ten seconds, and a healthy series could get 400. An account now starts afresh when the rules change.

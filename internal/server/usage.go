@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func (n *node) assembleUsage() {
@@ -60,9 +61,11 @@ func (n *node) meterQueries(routes []rest.Route) []rest.Route {
 		if route.Scope != rest.Read || strings.HasSuffix(route.Pattern, "_query") || strings.HasSuffix(route.Pattern, "/buildinfo") {
 			continue
 		}
-		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
-			n.meter.Add(tenant, usage.Counts{Queries: 1})
-			route.Serve(w, r, tenant)
+		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, id string) {
+			for _, one := range tenant.Split(id) {
+				n.meter.Add(one, usage.Counts{Queries: 1})
+			}
+			route.Serve(w, r, id)
 		}
 	}
 	return routes

@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -101,4 +103,43 @@ func TestATeamDropsSeriesAndHasTheirRoomBack(t *testing.T) {
 	m.must("PUT", "/admin/tenants/a", `{"metric_relabel_configs": [], "max_series": 0}`)
 	other.must("POST", "/api/v2/write", "login,user=1 total=1")
 	require.Contains(t, other.instant("count(login_total)"), `"1"]`)
+}
+
+func TestContainmentCostsNoOtherPointWhileNodesFail(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.must("PUT", "/admin/tenants/a",
+		`{"max_series_per_metric": 200, "metric_relabel_configs": [{"action": "drop", "source_labels": ["__name__"], "regex": "junk_.*"}]}`)
+	ctx, stop := context.WithCancel(t.Context())
+	var floods sync.WaitGroup
+	defer floods.Wait()
+	defer stop()
+	for i, n := range c.Nodes {
+		flooder := team{t, n.URL, "a"}
+		floods.Go(func() {
+			for round := i; ctx.Err() == nil; round += len(c.Nodes) {
+				flooder.call("POST", "/api/v2/write", checkouts(500*round, 500)+"junk total=1")
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	f := &feed{tenant: "a"}
+	for i, n := range c.Nodes {
+		survivor := team{t, c.Nodes[(i+1)%len(c.Nodes)].URL, "a"}
+		f.write(t, n.URL)
+		n.Kill()
+		f.write(t, survivor.url)
+		survivor.must("POST", "/api/v2/write", fmt.Sprintf("disk,pod=%d used=1\njunk total=1", i))
+		require.NoError(t, n.Restart(patiently(t)))
+		awaitUp(t, c.Nodes...)
+	}
+	stop()
+	f.check(t, c.Nodes...)
+	require.Contains(t, m.instant("count(last_over_time(disk_used[1h]))"), `"3"]`)
+	require.Contains(t, m.instant("last_over_time(junk_total[1h])"), `"result":[]`)
+	// Each of the six runs of a node may have filled the metric once, if it could not count.
+	capped := m.instant("count(last_over_time(checkout_total[1h])) <= 1200")
+	require.Contains(t, capped, `"value"`)
+	require.Contains(t, capped, "rejected: ")
 }

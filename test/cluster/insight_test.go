@@ -21,7 +21,7 @@ func TestATeamFindsStopsAndBlocksItsOwnCostlyQuery(t *testing.T) {
 	const costly = "sum_over_time(quantile_over_time(0.5, vector(time() % 977)[100000s:1s])[100000s:1s])"
 	path := "/api/v1/query?query=" + url.QueryEscape(costly)
 	ended := make(chan answer, 1)
-	go func() { ended <- m.call("GET", path, "") }()
+	go func() { ended <- m.settled("GET", path, "") }()
 	var id string
 	eventually(t, func(t *assert.CollectT) {
 		active := decode[insight.Active](t, elsewhere.call("GET", "/api/v1/status/active_queries", ""))

@@ -116,8 +116,12 @@ func TestATokensSelectorBindsEveryWayToRead(t *testing.T) {
 		"query_exemplars?query=" + all, "series?match[]=" + all, "labels", "label/job/values", "metadata", "status/tsdb", "read",
 	} {
 		eventually(t, func(t *assert.CollectT) { require.Contains(t, ask(whole, path), "hidden", path) })
-		require.Contains(t, ask(narrow, path), "shown", path)
-		require.NotContains(t, ask(narrow, path), "hidden", path)
+		var seen string
+		eventually(t, func(t *assert.CollectT) {
+			seen = ask(narrow, path)
+			require.Contains(t, seen, "shown", path)
+		})
+		require.NotContains(t, seen, "hidden", path)
 		narrowed[strings.Split(path, "?")[0]] = true
 	}
 	for pattern, scope := range decode[map[string]string](t, call("GET", base+"/admin/routes", "", bearer(adminToken)...)) {

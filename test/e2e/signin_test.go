@@ -67,7 +67,7 @@ func TestAPersonSignsInAndUsesTheirTeamsPages(t *testing.T) {
 	}
 	const query = "/api/v1/query?query=disk_used"
 	good := sign(provider.Keypair, nil)
-	require.Zero(t, refusal(good, "default|other", "GET", query))
+	await(t, "an answer", func() bool { return refusal(good, "default|other", "GET", query) == 0 })
 	require.Equal(t, http.StatusForbidden, refusal(good, "default|third", "GET", query))
 	require.Equal(t, http.StatusForbidden, refusal(good, "", "GET", "/admin/tenants"))
 	require.Equal(t, http.StatusForbidden, refusal(good, "", "POST", "/api/v2/write"))

@@ -79,7 +79,7 @@ remote_write: [{url: "%s/api/v1/write", authorization: {credentials: %q}, queue_
 	require.Contains(t, pager.await(t, "TidemarkSeriesRejected firing").Annotations["summary"], "checkout_total")
 	stage.Store(2)
 	pager.await(t, "Full firing")
-	require.Len(t, s.query("checkout_total"), 100)
+	await(t, "the capped series", func() bool { return len(s.query("checkout_total")) == 100 })
 
 	save("metric_relabel_configs", `[{"action": "drop", "source_labels": ["user_id"], "regex": ".+"}]`, "user_id")
 	pager.await(t, "Failing firing")

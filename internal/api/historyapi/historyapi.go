@@ -131,6 +131,9 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	}
 	events = append(events, s.pick(kept.Events)...)
 	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	if slices.ContainsFunc(events, func(e Event) bool { return e.Type == history.Gap }) {
+		warn("some events came too fast to be kept")
+	}
 	if len(events) > maxEvents {
 		warn("only the last %d events are given; ask for a shorter range, or for one alertname", maxEvents)
 	}
@@ -144,11 +147,12 @@ func (s search) pick(kept []*historypb.Event) (events []Event) {
 	slices.SortStableFunc(kept, func(a, b *historypb.Event) int { return cmp.Compare(a.At, b.At) })
 	lastOfWait := ""
 	for _, k := range kept {
-		if k.Type == lastOfWait {
-			continue
-		}
 		if k.Type == history.Waiting || k.Type == history.Resumed {
-			lastOfWait = k.Type
+			reason, _, _ := strings.Cut(string(k.Detail), " (")
+			if reason == lastOfWait {
+				continue
+			}
+			lastOfWait = reason
 		}
 		e := Event{Time: time.UnixMilli(k.At).UTC(), Type: k.Type, Detail: strings.ToValidUTF8(string(k.Detail), ""), MoreAlerts: k.MoreAlerts}
 		for _, encoded := range k.Alerts {

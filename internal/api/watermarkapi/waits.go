@@ -1,8 +1,9 @@
 package watermarkapi
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,43 +17,41 @@ const (
 	surveyInterval = 10 * time.Second
 	// When an outage holds all tenants at once, asking why must not add to it.
 	maxExplained = 100
+
+	someWait = "alerts are waiting for data that may still be on its way"
 )
 
 // NoteWaits adds to the history when a tenant's watermark begins and ceases to be held, until ctx ends. It watches the
 // tenants for which isMine holds, and any other until the end of a wait that it has noted.
 func NoteWaits(ctx context.Context, cfg Config, isMine func(*tenant.Tenant) bool, recorder *history.Recorder) error {
-	waiting := map[string]bool{}
+	// waiting has the reason for each wait, as it was last noted.
+	waiting := map[string]string{}
 	for clock.Sleep(ctx, surveyInterval) {
 		watched := slices.DeleteFunc(slices.Clone(cfg.Tenants.Tenants()), func(t *tenant.Tenant) bool {
-			return !waiting[t.ID] && !isMine(t)
+			return waiting[t.ID] == "" && !isMine(t)
 		})
-		held, explained := map[string]bool{}, 0
-		heldTenants := cfg.heldAmong(ctx, watched)
+		held, reasons := cfg.heldAmong(ctx, watched), map[string]string{}
+		// Over several surveys, each of many held tenants gets its turn to be explained.
+		rand.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
 		asking, cancel := context.WithTimeout(ctx, surveyInterval)
-		for _, t := range heldTenants {
-			if held[t.ID] = true; waiting[t.ID] {
-				continue
+		for i, t := range held {
+			reason, detail := cmp.Or(waiting[t.ID], someWait), ""
+			if i < maxExplained && asking.Err() == nil {
+				if causes := statusOf(asking, t, cfg.Watermarks.Explain).HeldBy; len(causes) > 0 {
+					reason, detail = someWait+": "+causes[0].Summary, " ("+rpc.Anonymize(causes[0].Detail)+")"
+				}
 			}
-			detail := "alerts are waiting for data that may still be on its way"
-			if explained++; explained <= maxExplained && asking.Err() == nil {
-				detail += whyHeld(statusOf(asking, t, cfg.Watermarks.Explain))
+			if reasons[t.ID] = reason; reason != waiting[t.ID] {
+				recorder.Note(t.ID, history.Waiting, reason+detail)
 			}
-			recorder.Note(t.ID, history.Waiting, detail)
 		}
 		cancel()
 		for id := range waiting {
-			if !held[id] {
-				recorder.Note(id, history.Resumed, "the data is complete again, and the windows that waited are being evaluated")
+			if reasons[id] == "" {
+				recorder.Note(id, history.Resumed, "the wait is over, and the windows that waited are being evaluated")
 			}
 		}
-		waiting = held
+		waiting = reasons
 	}
 	return nil
-}
-
-func whyHeld(s Status) string {
-	if len(s.HeldBy) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(": %s (%s)", s.HeldBy[0].Summary, rpc.Anonymize(s.HeldBy[0].Detail))
 }

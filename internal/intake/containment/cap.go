@@ -29,6 +29,8 @@ type admitRequest struct {
 	accountKey
 	Partitions []model.Partition `json:"partitions"`
 	Limit      int               `json:"limit"`
+	// Rules is as in censusRequest.
+	Rules uint64 `json:"rules"`
 	// Series has the low halves of their IDs, by metric.
 	Series map[string][]uint64 `json:"series"`
 }
@@ -43,7 +45,7 @@ type accountKey struct {
 func (s *Service) OverCap(
 	ctx context.Context, t *tenant.Tenant, limit int, owners []rpc.NodeID, fresh []model.Series,
 ) map[uint64]bool {
-	q := admitRequest{accountKey{t.ID, t.Generation}, t.Layout.Partitions(), limit, map[string][]uint64{}}
+	q := admitRequest{accountKey{t.ID, t.Generation}, t.Layout.Partitions(), limit, rulesSum(t), map[string][]uint64{}}
 	for i := range fresh {
 		metric := string(fresh[i].Labels.Get(model.MetricName))
 		q.Series[metric] = append(q.Series[metric], fresh[i].ID.Lo)
@@ -77,6 +79,8 @@ type account struct {
 	// mu is held during a census.
 	mu      sync.Mutex
 	metrics map[string]*tally
+	// rules are those by which the estimates leave out dropped series.
+	rules uint64
 	// admitted has the series of this period and of the last, which may be in no count yet. Asking again for one is free.
 	admitted  [2]map[uint64]bool
 	rotatedAt time.Duration
@@ -93,12 +97,16 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := s.cfg.Clock.Mono()
+	if a.metrics == nil || a.rules != q.Rules || len(a.metrics) >= maxAdmitted {
+		a.metrics, a.rules, a.admitted, a.rotatedAt = map[string]*tally{}, q.Rules, [2]map[uint64]bool{{}}, now
+	}
 	a.rotate(now)
 	stale := slices.DeleteFunc(slices.Collect(maps.Keys(q.Series)), func(metric string) bool {
-		return a.metrics[metric] != nil && now-a.metrics[metric].countedAt < recountAfter
+		m := a.metrics[metric]
+		return m != nil && m.countedAt >= max(a.rotatedAt, now-recountAfter)
 	})
 	if len(stale) > 0 {
-		counted := s.takeCensus(ctx, censusRequest{q.Tenant, q.Partitions, stale})
+		counted := s.takeCensus(ctx, censusRequest{q.Tenant, q.Partitions, stale, q.Rules})
 		a.correct(stale, counted, len(counted) == len(q.Partitions), s.cfg.Clock.Mono())
 	}
 	for metric, ids := range q.Series {
@@ -118,20 +126,19 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 	return refused, nil
 }
 
-// rotate begins a new period if the last is over, and forgets the metrics that nobody has asked for in it.
+// rotate begins a new period if the last is over, and forgets the metrics that are idle.
 func (a *account) rotate(now time.Duration) {
-	age := now - a.rotatedAt
-	switch {
-	case a.metrics == nil || age >= 2*settleTime || len(a.metrics) >= maxAdmitted:
-		a.metrics, a.admitted[0] = map[string]*tally{}, nil
-	case age < settleTime && len(a.admitted[0]) < maxAdmitted:
-		return
+	periods := min((now-a.rotatedAt)/settleTime, 2)
+	if len(a.admitted[0]) >= maxAdmitted {
+		periods = max(periods, 1)
 	}
-	a.admitted, a.rotatedAt = [2]map[uint64]bool{{}, a.admitted[0]}, now
-	maps.DeleteFunc(a.metrics, func(_ string, m *tally) bool {
-		m.admitted = [2]int{0, m.admitted[0]}
-		return m.admitted[1] == 0 && now-m.countedAt > settleTime
-	})
+	for range periods {
+		a.admitted, a.rotatedAt = [2]map[uint64]bool{{}, a.admitted[0]}, now
+		maps.DeleteFunc(a.metrics, func(_ string, m *tally) bool {
+			m.admitted = [2]int{0, m.admitted[0]}
+			return now-m.countedAt > idleTime
+		})
+	}
 }
 
 // correct brings estimates in line with a census. One that lacks a partition can only raise them.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -31,6 +32,12 @@ type censusRequest struct {
 	Tenant     string            `json:"tenant"`
 	Partitions []model.Partition `json:"partitions"`
 	Metrics    []string          `json:"metrics,omitempty"`
+	// Rules stands for the tenant's metric_relabel_configs. A node that has others does not count.
+	Rules uint64 `json:"rules"`
+}
+
+func rulesSum(t *tenant.Tenant) uint64 {
+	return xxh3.HashString(string(t.Settings.MetricRelabelConfigs))
 }
 
 // A census has those numbers for the partitions that could be counted.
@@ -44,7 +51,7 @@ func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
 	scatter.Gather[model.Partition, census]{
 		Replicas: s.cfg.Catalog.Replicas,
 		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (census, error) {
-			part := censusRequest{q.Tenant, asked, q.Metrics}
+			part := censusRequest{q.Tenant, asked, q.Metrics, q.Rules}
 			return rpc.CallJSON[census](ctx, s.cfg.Network, node, rpc.Write, methodCensus, part)
 		},
 		Take: func(asked []model.Partition, answer census) {
@@ -62,8 +69,8 @@ func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
 
 func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest) (census, error) {
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
-	if !ok {
-		return nil, errors.New("this node has yet to learn of the tenant")
+	if !ok || rulesSum(t) != q.Rules {
+		return nil, errors.New("this node has other settings for the tenant")
 	}
 	if len(q.Metrics) == 0 {
 		return s.countDropped(ctx, t, q.Partitions), nil
@@ -97,7 +104,7 @@ func (s *Service) Dropped(ctx context.Context, id string) (total int) {
 	if !ok || t.Settings.MetricRelabelConfigs == "" {
 		return 0
 	}
-	for _, counts := range s.takeCensus(ctx, censusRequest{Tenant: id, Partitions: t.Layout.Partitions()}) {
+	for _, counts := range s.takeCensus(ctx, censusRequest{Tenant: id, Partitions: t.Layout.Partitions(), Rules: rulesSum(t)}) {
 		total += counts[0]
 	}
 	return total

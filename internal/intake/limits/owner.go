@@ -63,6 +63,8 @@ type account struct {
 	countedAt time.Duration
 	// countedFor is the limit at that time. Series may have been made unseen while there was none.
 	countedFor int
+	// dropped is how many series that count let off. See droppedRoom.
+	dropped int
 
 	// The series granted lately, which may not be in any count yet. Asking for one again is free.
 	recent, older map[uint64]struct{}
@@ -201,7 +203,8 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	for _, n := range a.counts {
 		total += n
 	}
-	total -= owner.droppedRoom(ctx, c, total)
+	dropped := owner.droppedRoom(ctx, c, total)
+	total, a.estimate, a.dropped = total-dropped, a.estimate-max(0, dropped-a.dropped), dropped
 	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
 	a.countedAt = owner.clock.Mono()
 	a.countedFor = c.maxSeries

@@ -1,0 +1,134 @@
+package containment
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const limit = 100
+
+// A world is four nodes and one tenant, whose series are all in its first partition.
+type world struct {
+	services []*Service
+
+	mu     sync.Mutex
+	tenant *tenant.Tenant
+	stored []model.Labels
+	broken bool
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{tenant: tenant.New("a", tenant.Defaults(), 1, 16)}
+	for _, network := range rpctest.New(t, 4) {
+		w.services = append(w.services, New(Config{
+			Catalog: w, Network: network, Clock: clock.System(), CountActive: w.count,
+			Recorded: func(string) map[string]bool { return map[string]bool{"recorded": true} },
+		}))
+	}
+	return w
+}
+
+func (w *world) locked(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} }
+func (w *world) HasLease() bool                        { return true }
+
+func (w *world) Tenant(string) (t *tenant.Tenant, _ bool) {
+	w.locked(func() { t = w.tenant })
+	return t, true
+}
+
+func (w *world) count(_ context.Context, sel shard.Selection, counts func(model.Labels) (bool, error)) (n int, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.broken {
+		return 0, errors.New("the partition is not open")
+	}
+	for _, ls := range w.stored {
+		counted := slices.Contains(sel.Partitions, w.tenant.Layout.First())
+		counted = counted && (len(sel.Matchers) == 0 || sel.Matchers[0].Value == string(ls.Get(model.MetricName)))
+		if counted && counts != nil {
+			counted, _ = counts(ls)
+		}
+		if counted {
+			n++
+		}
+	}
+	return n, nil
+}
+
+// ask returns those of so many new series that a node admits.
+func (w *world) ask(t *testing.T, node int, metric, label string, count int) (admitted []model.Labels) {
+	var fresh []model.Series
+	for i := range count {
+		ls := model.FromStrings(model.MetricName, metric, label, strconv.Itoa(i))
+		fresh = append(fresh, model.Series{Labels: ls, ID: model.NewHasher(1, "a").ID(ls)})
+	}
+	own, _ := w.Tenant("a")
+	over := w.services[node].OverCap(t.Context(), own, limit, w.Replicas(0), fresh)
+	for _, s := range fresh {
+		if !over[s.ID.Lo] {
+			admitted = append(admitted, s.Labels)
+		}
+	}
+	return admitted
+}
+
+func (w *world) store(series []model.Labels) int {
+	w.locked(func() { w.stored = append(w.stored, series...) })
+	return len(series)
+}
+
+func TestAllIntakesShareOneCapForEachMetric(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		require.Equal(t, 30, w.store(w.ask(t, 0, "m", "a", 30)))
+		unstored := w.ask(t, 3, "m", "b", 500)
+		require.Len(t, unstored, 70)
+		time.Sleep(2 * recountAfter)
+		require.Empty(t, w.ask(t, 1, "m", "c", 5), "the room is kept for series that are on their way")
+		require.Equal(t, unstored, w.ask(t, 2, "m", "b", 500), "a retry is free")
+		require.Len(t, w.ask(t, 1, "other", "a", 500), limit)
+
+		time.Sleep(2 * settleTime)
+		require.Equal(t, 70, w.store(w.ask(t, 1, "m", "c", 500)), "series that never arrived give their room back")
+		w.locked(func() { w.broken = true })
+		time.Sleep(4 * settleTime)
+		require.Empty(t, w.ask(t, 1, "m", "d", 5), "the last estimate stands")
+		require.Len(t, w.ask(t, 1, "unknown", "a", 5), 5)
+	})
+}
+
+func TestDroppedSeriesGiveTheirRoomBackAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.store(w.ask(t, 0, "m", "user", 500))
+		w.store(w.ask(t, 0, "recorded", "user", 5))
+		require.Zero(t, w.services[0].Dropped(t.Context(), "a"))
+		w.locked(func() {
+			w.tenant = new(*w.tenant)
+			w.tenant.Settings.MetricRelabelConfigs = `[{"action": "drop", "source_labels": ["user"], "regex": ".+"}]`
+		})
+		require.Len(t, w.ask(t, 3, "m", "code", 500), limit)
+		require.Equal(t, limit, w.services[0].Dropped(t.Context(), "a"), "what rules record is not dropped, and still counts")
+	})
+}
