@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unique"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -39,6 +40,8 @@ type team struct {
 	givenUp      []Wait
 	// failed is when one of its requests was last seen to fail.
 	failed moment
+	// place is that of its appointment.
+	place int
 }
 
 func (t *team) whole() *source { return t.sources[0] }
@@ -87,6 +90,9 @@ type source struct {
 
 	verdict verdict
 	doubts  []*doubt // oldest first
+
+	// room holds the pauses. A node has 240,000 sources, and each object more is a miss for a tick and for the collector.
+	room [maxPauses + 1]pause
 }
 
 // A verdict says how far a source's present silence has been dealt with.
@@ -153,7 +159,7 @@ func (c *source) learnGap(h Heard) {
 		if length > c.gap+leastGap/2 {
 			p.outageAge = max(lateness*4/5, c.age+lateness/3)
 		}
-		c.pauses = append(slices.Grow(c.pauses, max(maxPauses+1-len(c.pauses), 1)), p)
+		c.pauses = append(append(c.room[:0], c.pauses...), p)
 	}
 	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool {
 		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
@@ -180,9 +186,9 @@ func (c *source) learnGap(h Heard) {
 // dueBy is when the source's next request is overdue. Four fifths of the lateness are left for the age of its points.
 func (c *source) dueBy() int64 { return c.last + c.gap + c.team.Lateness/5 }
 
-func (c *source) isOverdue(clock int64) bool {
-	return clock > c.dueBy() && c.last-c.first >= followedAfter
-}
+func (c *source) isFollowed() bool { return c.last-c.first >= followedAfter }
+
+func (c *source) isOverdue(clock int64) bool { return clock > c.dueBy() && c.isFollowed() }
 
 // runningSince is the earliest that a series was last written, if it was running when the source was last heard.
 func (c *source) runningSince() int64 { return c.last - max(c.gap, Recent) }
@@ -199,14 +205,15 @@ func (c *source) onlyNode() uint32 {
 
 func (c *source) isRelayed() bool { return c.name != "" && c.home == 0 }
 
-// teamOf returns a tenant's record, with the given terms if it is new.
+// teamOf returns a tenant's record for a change, with the given terms if it is new.
 func (s *State) teamOf(terms Terms) *team {
 	t := s.teams[terms.Tenant]
 	if t == nil {
 		t = &team{Terms: terms}
-		s.teams[terms.Tenant] = t
+		s.addTeam(t)
 		s.sourceOf(t, "", "")
 	}
+	s.wake(t)
 	return t
 }
 
@@ -219,7 +226,7 @@ func (s *State) sourceOf(t *team, name, token string) *source {
 		return nil
 	default:
 		s.lastSerial++
-		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: name, token: token})
+		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: unique.Make(name).Value(), token: token})
 		s.sources[s.lastSerial] = t.sources[i]
 	}
 	return t.sources[i]
@@ -259,6 +266,6 @@ func (s *State) deleteTeam(tenant string) {
 		for _, c := range t.sources {
 			delete(s.sources, c.serial)
 		}
-		delete(s.teams, tenant)
+		s.removeTeam(t)
 	}
 }

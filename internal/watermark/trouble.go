@@ -57,7 +57,7 @@ func (s *State) Needs(h Hold) bool {
 			return true
 		}
 	}
-	return s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	return len(h.Streams) > 0 && s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
 // troubleFor returns the trouble that a hold amounts to, unless it is too late for it.
@@ -133,8 +133,8 @@ func (s *State) passedOnByFailures(terms Terms, kinds ...Kind) ceiling {
 			c = c.lower(t.passedOn(s.Clock()))
 		}
 	}
-	for r := range s.roughHolding(terms) {
-		c = c.lower(r.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
+	for r, from := range s.roughHolding(terms) {
+		c = c.lower(from.notBefore(s.Clock() - reachBack))
 		if r.isOutage() || s.isFirstRetry(r.lastFailure(terms.Horizon), terms.Horizon) {
 			c = c.lower(clockCeiling(r.clock))
 		}
@@ -155,7 +155,9 @@ func (t *trouble) passedOn(clock int64) ceiling {
 
 // addHold remembers a hold, unless a trouble already stands for it, and drops the troubles that it stands for.
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
-	s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	if len(h.Streams) > 0 {
+		s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	}
 	t, ok := s.troubleFor(h)
 	if !ok {
 		return
