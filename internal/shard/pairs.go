@@ -233,24 +233,29 @@ func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pai
 
 // readHalves adds the stored series from one position up to another to the buffer's pair.
 func (set *Set) readHalves(ctx context.Context, readers []*reader, from, to int, buffer *Samples) error {
-	room, held := buffer.Room, 0
-	if room != nil {
-		buffer.Room = func(bytes int) error { return room(held + bytes) }
-		defer func() { buffer.Room = room }()
-	}
+	defer func() { buffer.heldBytes = 0 }()
 	for n := from; n < to; n++ {
 		r := readers[(n-from)%len(readers)]
-		if err := cmp.Or(ctx.Err(), set.read(ctx, r, n, math.MinInt64, buffer)); err != nil {
+		// The caller looks at the context often enough for two halves.
+		if n-from >= len(readers) && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := set.read(ctx, r, n, math.MinInt64, buffer); err != nil {
 			return err
 		}
-		held += buffer.BytesAsHalf()
+		buffer.heldBytes += buffer.BytesAsHalf()
+		held, room := buffer.heldBytes, buffer.Room
 		buffer.pairBytes = max(buffer.pairBytes, held)
 		if held > chunk.LargeRead && room != nil {
 			if err := room(held); err != nil {
 				return err
 			}
 		}
-		buffer.AddTo(buffer.pair.Add())
+		if half := buffer.pair.Add(); len(buffer.Histograms) > 0 || cap(buffer.T) > maxPooledPoints || to-from > 2 {
+			buffer.AddTo(half)
+		} else {
+			half.T, half.V, buffer.T, buffer.V = buffer.T, buffer.V, half.T, half.V
+		}
 		buffer.pair.SetLate(set.Late(n))
 	}
 	return nil

@@ -29,6 +29,8 @@ type Samples struct {
 	// pair is the buffer of ReadPair. Since the last Trim it has held pairBytes at most.
 	pair      *pair.Pair
 	pairBytes int
+	// heldBytes is what the halves before the one that is being read take.
+	heldBytes int
 }
 
 // A reader holds the buffers for one Read. A goroutine that reads series after series
@@ -74,7 +76,7 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 // read is ReadFrom for one stored series.
 func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Samples) error {
 	r.deleted = nil
-	r.meter = chunk.Meter{Room: into.Room}
+	r.meter = chunk.Meter{Room: into.Room, Beside: into.heldBytes}
 	f := set.f
 	l := set.latest(i)
 	p := &r.points
@@ -211,7 +213,7 @@ func (r *reader) readSeries(ctx context.Context, f *finder, l *incarnation, minT
 func (r *reader) restart() {
 	r.points.Reset()
 	r.downsampled.reset()
-	r.meter = chunk.Meter{Room: r.meter.Room}
+	r.meter = chunk.Meter{Room: r.meter.Room, Beside: r.meter.Beside}
 }
 
 func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation, minT int64) error {

@@ -8,6 +8,7 @@ package simd
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 // A Level is a set of instructions. Each includes those before it.
@@ -71,6 +72,30 @@ func (l Level) Accumulate(xs []int64, sum, base, factor int64) {
 	for i, x := range xs {
 		sum += base + x*factor
 		xs[i] = sum
+	}
+}
+
+// Packed is the arguments of Unpack and then of Accumulate.
+type Packed struct {
+	Data              []byte
+	Width             uint
+	Sum, Base, Factor int64
+}
+
+// Expand is Unpack and then Accumulate. For a short column one pass takes half as long as two, of which the second must
+// wait for the first one's stores.
+func (l Level) Expand(xs []int64, p *Packed) {
+	if !l.expand(unsafe.Pointer(unsafe.SliceData(xs)), len(xs), p, 0) {
+		l.Unpack(xs, p.Data, p.Width)
+		l.Accumulate(xs, p.Sum, p.Base, p.Factor)
+	}
+}
+
+// ExpandAndDivide is Expand and then Divide, by a unit other than 0. It may overwrite as many integers of spare.
+func (l Level) ExpandAndDivide(vs []float64, spare []int64, p *Packed, unit float64) {
+	if !l.expand(unsafe.Pointer(unsafe.SliceData(vs)), len(vs), p, unit) {
+		l.Expand(spare[:len(vs)], p)
+		l.Divide(vs, spare[:len(vs)], unit)
 	}
 }
 

@@ -1,6 +1,10 @@
 package simd
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 func detect() Level {
 	switch x := &cpu.X86; {
@@ -38,6 +42,15 @@ func (l Level) accumulate(xs []int64, sum, base, factor int64) bool {
 		return false
 	}
 	accumulateAVX512(xs, sum, base, factor)
+	return true
+}
+
+// expand writes n integers if the unit is 0, and otherwise floats.
+func (l Level) expand(to unsafe.Pointer, n int, p *Packed, unit float64) bool {
+	if l.forLength(n) < AVX512 || uint(8*len(p.Data)) < uint(n)*p.Width {
+		return false
+	}
+	expandAVX512(to, n, p, unit)
 	return true
 }
 
@@ -111,6 +124,9 @@ func unpackAVX512(xs []int64, packed []byte, width uint)
 
 //go:noescape
 func accumulateAVX512(xs []int64, sum, base, factor int64)
+
+//go:noescape
+func expandAVX512(to unsafe.Pointer, n int, p *Packed, unit float64)
 
 //go:noescape
 func addLineAVX512(xs []int64, start, slope, factor int64)

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // An instruction's operands are in the reverse of Intel's order: VPSUBQ b, a, c sets c to a - b.
@@ -17,31 +18,41 @@
 	BZHIQ AX, BX, BX \
 	KMOVQ BX, k
 
+// PREPARE_UNPACKING is for integers of the width in CX. For each of eight, Z1 picks the eight bytes from its first on, Z2 has
+// its first bit there, and Z3 is its mask. Eight integers take as many bytes as each has bits, so every eight lie alike.
+#define PREPARE_UNPACKING \
+	COUNTING(X0, Z0) \
+	VPBROADCASTQ AX, Z4 \
+	VPBROADCASTQ CX, Z1 \
+	VPMULUDQ Z1, Z0, Z0 \
+	VPSRLQ $3, Z0, Z1 \
+	VPSLLQ $3, Z1, Z2 \
+	VPSUBQ Z2, Z0, Z2 \
+	MOVQ $0x0101010101010101, AX \
+	VPBROADCASTQ AX, Z3 \
+	VPMULLQ Z3, Z1, Z1 \
+	VPADDQ Z4, Z1, Z1 \
+	MOVQ $-1, AX \
+	BZHIQ CX, AX, AX \
+	VPBROADCASTQ AX, Z3
+
+// RUNNING_SUMS adds to each lane of Z0 the one before it, then the two before those, and then the four. Z5 must be 0.
+#define RUNNING_SUMS(spare) \
+	VALIGNQ $7, Z5, Z0, spare \
+	VPADDQ spare, Z0, Z0 \
+	VALIGNQ $6, Z5, Z0, spare \
+	VPADDQ spare, Z0, Z0 \
+	VALIGNQ $4, Z5, Z0, spare \
+	VPADDQ spare, Z0, Z0
+
 // func unpackAVX512(xs []int64, packed []byte, width uint)
-//
-// Eight integers take as many bytes as each has bits, so every eight lie alike.
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-56
 	MOVQ xs_base+0(FP), DI
 	MOVQ xs_len+8(FP), DX
 	MOVQ packed_base+24(FP), SI
 	MOVQ packed_len+32(FP), R8
 	MOVQ width+48(FP), CX
-
-	// For each integer, Z1 picks the eight bytes from its first on, Z2 has its first bit there, and Z3 is its mask.
-	COUNTING(X0, Z0)
-	VPBROADCASTQ AX, Z4
-	VPBROADCASTQ CX, Z1
-	VPMULUDQ Z1, Z0, Z0
-	VPSRLQ $3, Z0, Z1
-	VPSLLQ $3, Z1, Z2
-	VPSUBQ Z2, Z0, Z2
-	MOVQ $0x0101010101010101, AX
-	VPBROADCASTQ AX, Z3
-	VPMULLQ Z3, Z1, Z1
-	VPADDQ Z4, Z1, Z1
-	MOVQ $-1, AX
-	BZHIQ CX, AX, AX
-	VPBROADCASTQ AX, Z3
+	PREPARE_UNPACKING
 	JMP check
 
 whole:
@@ -104,18 +115,63 @@ TEXT ·accumulateAVX512(SB), NOSPLIT, $0-48
 	VMOVDQU64.Z (DI), K1, Z0
 	VPMULLQ Z4, Z0, Z0
 	VPADDQ Z3, Z0, Z0
-
-	// Each lane gains the one before it, then the two before those, and then the four.
-	VALIGNQ $7, Z5, Z0, Z1
-	VPADDQ Z1, Z0, Z0
-	VALIGNQ $6, Z5, Z0, Z1
-	VPADDQ Z1, Z0, Z0
-	VALIGNQ $4, Z5, Z0, Z1
-	VPADDQ Z1, Z0, Z0
+	RUNNING_SUMS(Z1)
 	VPADDQ Z2, Z0, Z1
 	VMOVDQU64 Z1, K1, (DI)
 	VPERMQ Z0, Z6, Z0
 	VPADDQ Z0, Z2, Z2
+	UNTIL_DONE
+	RET
+
+// func expandAVX512(to unsafe.Pointer, n int, p *Packed, unit float64)
+TEXT ·expandAVX512(SB), NOSPLIT, $0-32
+	MOVQ to+0(FP), DI
+	MOVQ n+8(FP), DX
+	MOVQ p+16(FP), R8
+	MOVQ Packed_Data(R8), SI
+	MOVQ Packed_Width(R8), CX
+	PREPARE_UNPACKING
+	VPXORQ Z5, Z5, Z5
+	MOVQ $7, AX
+	VPBROADCASTQ AX, Z6
+	VPBROADCASTQ Packed_Sum(R8), Z7
+	VPBROADCASTQ Packed_Base(R8), Z8
+	VPBROADCASTQ Packed_Factor(R8), Z9
+	MOVQ unit+24(FP), R9
+	VPBROADCASTQ R9, Z10
+
+	// K1 has the integers of a round, and K2 their bytes.
+	KXNORB K1, K1, K1
+	FIRST(CX, K2)
+
+next:
+	CMPQ DX, $8
+	JGE body
+	FIRST(DX, K1)
+	IMULQ DX, CX
+	ADDQ $7, CX
+	SHRQ $3, CX
+	FIRST(CX, K2)
+
+body:
+	VMOVDQU8.Z (SI), K2, Z0
+	VPERMB Z0, Z1, Z0
+	VPSRLVQ Z2, Z0, Z0
+	VPANDQ Z3, Z0, Z0
+	VPMULLQ Z9, Z0, Z0
+	VPADDQ Z8, Z0, Z0
+	RUNNING_SUMS(Z4)
+	VPERMQ Z0, Z6, Z4
+	VPADDQ Z7, Z0, Z0
+	VPADDQ Z4, Z7, Z7
+	TESTQ R9, R9
+	JEQ store
+	VCVTQQ2PD Z0, Z0
+	VDIVPD Z10, Z0, Z0
+
+store:
+	VMOVDQU64 Z0, K1, (DI)
+	ADDQ CX, SI
 	UNTIL_DONE
 	RET
 

@@ -71,6 +71,12 @@ func TestEveryLevelUnpacksEachBitToItsPlace(t *testing.T) {
 			got := guarded(make([]int64, n), func(xs []int64) { l.Unpack(xs, packed, uint(width)) })
 			require.Equal(t, guarded(want, func([]int64) {}), got, "%d of width %d at level %d", n, width, l)
 		}
+		p := &Packed{Data: packed, Width: uint(width), Sum: integer(r), Base: integer(r), Factor: integer(r)}
+		requireSameAtEveryLevel(t, "Expand", func(l Level) []any {
+			vs := make([]float64, n+8)
+			l.ExpandAndDivide(vs[:n], make([]int64, n), p, 100)
+			return []any{vs, guarded(want, func(xs []int64) { l.Expand(xs, p) })}
+		})
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/codec/decimal"
-	"github.com/harborlight/tidemark/internal/codec/simd"
 )
 
 const (
@@ -208,14 +207,14 @@ func readFloats(r *cursor, k kind, vs []float64, ints []int64) {
 			return
 		}
 	}
-	readColumn(r, ints, r.varint())
 	vs = vs[:len(ints)]
 	if k == floatBits {
+		readColumn(r, ints, r.varint())
 		for i, m := range ints {
 			vs[i] = math.Float64frombits(uint64(m))
 		}
 	} else {
-		simd.Best().Divide(vs, ints, scale.Unit())
+		readDecimals(r, vs, ints, r.varint(), scale.Unit())
 	}
 	if k == correctedDecimals {
 		readColumn(r, ints, r.varint())

@@ -205,37 +205,73 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 	return dst
 }
 
-// readColumn fills xs, which begins with first.
-func readColumn(r *cursor, xs []int64, first int64) {
-	xs[0] = first
-	xs = xs[1:]
-	if len(xs) == 0 {
-		return
-	}
-	width := int(r.byte())
+// A packedColumn is a column that has been read as far as its patches. Its Sum is its first integer, and its Base and
+// slope have been multiplied by its Factor.
+type packedColumn struct {
+	simd.Packed
+	how     predictor
+	slope   int64
+	patches uint64
+}
+
+// read takes a column with n integers after its first, and reports whether that is well formed so far.
+func (c *packedColumn) read(r *cursor, n int, first int64) bool {
+	width := uint(r.byte())
 	flags := r.uvarint()
-	how := predictor(flags & 3)
-	factor := int64(1)
-	slope := int64(0)
+	c.Sum, c.Width, c.Factor, c.how, c.patches = first, width, 1, predictor(flags&3), flags>>3
 	if flags&4 != 0 {
-		factor = r.varint()
+		c.Factor = r.varint()
 	}
-	if how != fromPrevious {
-		slope = r.varint()
+	if c.how != fromPrevious {
+		c.slope = r.varint() * c.Factor
 	}
-	base := r.varint()
-	if (width > maxShiftedWidth && width != 64) || how >= predictors || flags>>3 > uint64(len(xs)) {
+	c.Base = r.varint() * c.Factor
+	if (width > maxShiftedWidth && width != 64) || c.how >= predictors || c.patches > uint64(n) {
 		r.fail()
 	}
 	start := r.at
-	r.at += (len(xs)*width + 7) / 8
-	if r.at > len(r.data) {
+	if r.at += (n*int(width) + 7) / 8; r.at > len(r.data) {
+		return false
+	}
+	c.Data = r.data[start:] // Whatever follows the column lets more of it be loaded in whole words.
+	return true
+}
+
+// readColumn fills xs, which begins with first.
+func readColumn(r *cursor, xs []int64, first int64) {
+	var c packedColumn
+	if xs[0] = first; len(xs) > 1 && c.read(r, len(xs)-1, first) {
+		c.expand(r, xs[1:])
+	}
+}
+
+// readDecimals is readColumn for integers that stand for floats. It may overwrite as many of spare.
+func readDecimals(r *cursor, vs []float64, spare []int64, first int64, unit float64) {
+	var c packedColumn
+	vs[0], vs = float64(first)/unit, vs[1:]
+	switch {
+	case len(vs) == 0 || !c.read(r, len(vs), first):
+	case c.how == fromPrevious && c.patches == 0:
+		simd.Best().ExpandAndDivide(vs, spare, &c.Packed, unit)
+	default:
+		c.expand(r, spare[:len(vs)])
+		simd.Best().Divide(vs, spare[:len(vs)], unit)
+	}
+}
+
+// expand reads the patches, and fills xs with the integers after the first.
+func (c *packedColumn) expand(r *cursor, xs []int64) {
+	vectors := simd.Best()
+	if c.how == fromPrevious && c.patches == 0 {
+		vectors.Expand(xs, &c.Packed)
 		return
 	}
-	// Whatever follows the column lets more of it be loaded in whole words.
-	simd.Best().Unpack(xs, r.data[start:], uint(width))
+	if len(xs) < shortChunk {
+		vectors = simd.Portable // A vector cannot be loaded until a patch that was just stored in it has reached the cache.
+	}
+	vectors.Unpack(xs, c.Data, c.Width)
 	var at uint64
-	for range flags >> 3 {
+	for range c.patches {
 		at += r.uvarint()
 		if at >= uint64(len(xs)) {
 			r.fail()
@@ -243,18 +279,13 @@ func readColumn(r *cursor, xs []int64, first int64) {
 		}
 		xs[at] = r.varint()
 	}
-	predict(xs, how, first, base*factor, slope*factor, factor)
-}
-
-// predict turns unpacked residuals into the integers that follow x.
-func predict(xs []int64, how predictor, x, base, slope, factor int64) {
-	switch vectors := simd.Best(); how {
+	switch c.how {
 	case fromPrevious:
-		vectors.Accumulate(xs, x, base, factor)
+		vectors.Accumulate(xs, c.Sum, c.Base, c.Factor)
 	case fromLine:
-		vectors.AddLine(xs, x+base, slope, factor)
+		vectors.AddLine(xs, c.Sum+c.Base, c.slope, c.Factor)
 	case fromTrend:
-		vectors.Accumulate(xs, slope, base, factor)
-		vectors.Accumulate(xs, x, 0, 1)
+		vectors.Accumulate(xs, c.slope, c.Base, c.Factor)
+		vectors.Accumulate(xs, c.Sum, 0, 1)
 	}
 }

@@ -32,13 +32,16 @@ func (c *cursor) byte() byte {
 }
 
 func (c *cursor) uvarint() (u uint64) {
-	for shift := uint(0); ; shift += 7 {
-		b := c.byte()
-		u |= uint64(b&0x7f) << (shift & 63)
-		if b < 0x80 {
-			return u
+	at := c.at
+	for shift := uint(0); uint(at) < uint(len(c.data)); shift += 7 {
+		b := c.data[at]
+		if u |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+			break
 		}
+		at++
 	}
+	c.at = at + 1
+	return u
 }
 
 func (c *cursor) varint() int64 {

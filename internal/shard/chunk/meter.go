@@ -10,8 +10,10 @@ const LargeRead = 1 << 20
 // a few bits, so a small series on disk can be larger than a node once it is decoded.
 type Meter struct {
 	// Room, if set, is told each new total that is over LargeRead, and may forbid it.
-	Room  func(bytes int) error
-	bytes int
+	Room func(bytes int) error
+	// Beside is added to what Room is told.
+	Beside int
+	bytes  int
 }
 
 // A Refusal is an error of a Meter's Room. It says nothing about the data.
@@ -28,7 +30,7 @@ func (m *Meter) Add(points, bytes int) error {
 	if m.bytes <= LargeRead || m.Room == nil {
 		return nil
 	}
-	if err := m.Room(m.bytes); err != nil {
+	if err := m.Room(m.Beside + m.bytes); err != nil {
 		return Refusal{err}
 	}
 	return nil

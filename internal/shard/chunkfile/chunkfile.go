@@ -69,7 +69,7 @@ func (w *Writer) baseTimeFor(t int64) int64 {
 // It turns c to the chunk file, and is fastest when c last read the series before.
 func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT, maxT int64) error {
 	c.Use(file)
-	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
+	for ok := c.Seek(key) && bytes.Equal(c.Key(), key); ok; ok = c.NextOfKey(key) {
 		s := chunk.Summarize(c.Value(), file.BaseTime())
 		if s.MinT <= maxT && s.MaxT >= minT {
 			known := len(p.H)

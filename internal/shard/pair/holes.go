@@ -4,8 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-
-	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
 // prepare does once what all windows share.
@@ -77,8 +75,9 @@ func (p *Pair) allInWindow() Stretch {
 	w := &p.windows
 	switch {
 	case w.all.Len() > 0:
-	case len(p.halves) == 2 && p.survey().isAllLive && len(p.halves[0].stored.H)+len(p.halves[1].stored.H) == 0:
-		unite(&w.all, &p.halves[0].stored, &p.halves[1].stored)
+	case p.isPlain():
+		u := p.united()
+		w.all.Add(&u.Points, 0, u.Len())
 	default:
 		p.eachMeasured(func(h *half, at place) {
 			if !endsAt(&w.all, at.t) {
@@ -87,20 +86,6 @@ func (p *Pair) allInWindow() Stretch {
 		})
 	}
 	return Stretch{Points: &w.all, Lo: countBefore(w.all.T, w.minT), Hi: countUntil(w.all.T, w.maxT)}
-}
-
-// unite fills the empty into with the floats of two halves. Where both have a time, it takes the first one's value.
-func unite(into, a, b *chunk.Points) {
-	most := a.Len() + b.Len()
-	times, values := slices.Grow(into.T, most)[:most], slices.Grow(into.V, most)[:most]
-	n, i, j := 0, 0, 0
-	for ; i < len(a.T) && j < len(b.T); n++ {
-		s, t := a.T[i], b.T[j]
-		times[n], values[n] = min(s, t), [2]float64{b.V[j], a.V[i]}[oneIf(s <= t)]
-		i, j = i+oneIf(s <= t), j+oneIf(t <= s)
-	}
-	into.T = append(append(times[:n], a.T[i:]...), b.T[j:]...)
-	into.V = append(append(values[:n], a.V[i:]...), b.V[j:]...)
 }
 
 // findHoles lists each half's holes, so that a window need look only at those and at its two edges. It judges each gap

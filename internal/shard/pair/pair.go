@@ -54,6 +54,7 @@ type Pair struct {
 	// These are worked out when they are first needed. A healthy pair's windows need only surveyed and prepared.
 	order, spare []place
 	surveyed     survey
+	union        union
 	stamps       stamps
 	prepared     bool
 	windows      windows
@@ -86,7 +87,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.isUp = string(l.Get(model.MetricName)) == UpMetric
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
-	p.surveyed.isDone, p.prepared = false, false
+	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }
 
 // Add adds a half, which is less preferred than those before it. The caller must fill the points that it returns, in
@@ -133,6 +134,10 @@ func (p *Pair) NeedsLongHistory(minT int64) bool {
 // Disputed reports whether two halves have different values for one time, from minT on. That happens if one sender's
 // own series are taken for halves, but also if each half records the result of a rule.
 func (p *Pair) Disputed(minT int64) bool {
+	if p.isPlain() && !p.survey().areEven() {
+		u := p.united()
+		return u.disputed > 0 && u.T[u.disputed-1] >= minT
+	}
 	for h := 1; h < len(p.halves); h++ {
 		a, b := &p.halves[h-1].stored, &p.halves[h].stored
 		j := 0

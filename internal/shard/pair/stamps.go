@@ -114,7 +114,7 @@ func (p *Pair) isUneven() bool {
 
 func (p *Pair) countStamps() {
 	p.stamps.counted = true
-	if s := p.survey(); s.longest <= s.shortest+s.shortest/partsOfJitter {
+	if p.survey().areEven() {
 		return
 	}
 	for h := range p.halves {
@@ -135,14 +135,11 @@ func isOutOfStep(times []int64, i int) bool {
 		return false
 	}
 	a, b := times[i]-times[i-1], times[i-1]-times[i-2]
-	return (max(a, b)-min(a, b))*partsOfJitter > min(a, b) && !isAboutAMultiple(max(a, b), min(a, b))
+	return a != b && !isAboutAMultiple(max(a, b), min(a, b))
 }
 
 func isAboutAMultiple(gap, interval int64) bool {
-	over := gap - interval
-	if over >= interval || over < 0 {
-		over = gap % interval
-	}
+	over := gap % interval
 	return min(over, interval-over) <= interval/partsOfJitter
 }
 
@@ -159,9 +156,6 @@ func (p *Pair) countUneven() {
 		}
 	}
 }
-
-// several takes the place of a half's rank for a time that more than one has sent.
-const several = -1
 
 func (p *Pair) countTurns() {
 	s := &p.stamps
@@ -182,18 +176,8 @@ func (p *Pair) countTurns() {
 
 // appendSenders appends each stored time once, and the rank of the half that has sent it.
 func (p *Pair) appendSenders(times []int64, senders []int32) ([]int64, []int32) {
-	if len(p.halves) == 2 {
-		a, b := p.halves[0].stored.T, p.halves[1].stored.T
-		i, j := 0, 0
-		for i < len(a) && j < len(b) {
-			inA, inB := oneIf(a[i] <= b[j]), oneIf(b[j] <= a[i])
-			times, senders = append(times, min(a[i], b[j])), append(senders, int32(inB-2*(inA&inB)))
-			i, j = i+inA, j+inB
-		}
-		for times = append(append(times, a[i:]...), b[j:]...); len(senders) < len(times); {
-			senders = append(senders, int32(oneIf(j < len(b))))
-		}
-		return times, senders
+	if p.isPlain() {
+		return append(times, p.united().T...), append(senders, p.united().senders...)
 	}
 	for i, at := range p.inOrder() {
 		if i > 0 && times[len(times)-1] == at.t {

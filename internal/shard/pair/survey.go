@@ -12,6 +12,9 @@ type gaps struct{ shortest, longest int64 }
 
 func noGaps() gaps { return gaps{shortest: unknown} }
 
+// areEven reports whether the gaps differ by no more than jitter.
+func (g *gaps) areEven() bool { return g.longest <= g.shortest+g.shortest/partsOfJitter }
+
 func (g *gaps) include(times []int64) {
 	shortest, longest := simd.Best().Steps(times)
 	*g = gaps{min(g.shortest, shortest), max(g.longest, longest)}

@@ -17,6 +17,7 @@ type Cursor struct {
 	leaf    page
 	lastKey []byte // in leaf
 	behind  []byte // no row before the cursor has a higher key
+	repeats bool   // behind is known to be the key of this row
 	valid   bool
 	err     error
 }
@@ -50,7 +51,7 @@ func (c *Cursor) setResult(err error) bool {
 	if err == nil && len(c.leaf.key) < 4 {
 		err = errors.New("a key without a tenant")
 	}
-	c.valid = err == nil
+	c.valid, c.repeats = err == nil, false
 	if !c.valid {
 		c.err = c.table.Damaged(err)
 	}
@@ -108,6 +109,18 @@ func (c *Cursor) enter(lastKey []byte, at pageHandle, key []byte) error {
 		return err
 	}
 	return c.leaf.seek(key)
+}
+
+// NextOfKey is Next for a cursor that is on a row with the given key. It reports whether the next row has that too.
+func (c *Cursor) NextOfKey(key []byte) bool {
+	if shared, suffix, value, end := parseRow(c.leaf.rest); c.valid && end > 0 && shared == len(key) && suffix == value {
+		if !c.repeats {
+			c.behind, c.repeats = append(c.behind[:0], key...), true
+		}
+		c.leaf.value, c.leaf.rest = c.leaf.rest[value:end], c.leaf.rest[end:]
+		return true
+	}
+	return c.Next() && bytes.Equal(c.leaf.key, key)
 }
 
 // Next moves to the next row, and reports whether there is one.
