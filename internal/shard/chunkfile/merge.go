@@ -89,7 +89,7 @@ func (m *merger) copyChunk(cutoff int64) bool {
 		}
 	}
 	// Encoding a chunk again costs several times more than copying it, so only the very shortest are joined.
-	const long = 48
+	const long = 8
 	if own.Points < long || own.MinT < cutoff || own.MaxT >= others || (m.pending.Len() > 0 && m.pending.Len() < long) {
 		return false
 	}
