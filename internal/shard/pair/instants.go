@@ -178,7 +178,9 @@ func (p *Pair) instantsOfTwo(minT int64, into *chunk.Points) {
 	added := countBefore(preferred.T, minT)
 	for i, next := countBefore(other.T, minT), added; i < other.Len(); i++ {
 		t := other.T[i]
-		next = seek(preferred.T, next, t+1)
+		for next < len(preferred.T) && preferred.T[next] <= t {
+			next++
+		}
 		if next > 0 {
 			newest := place{preferred.T[next-1], 0, int32(next - 1)}
 			if newest.t == t || p.isSameScrape(place{t, 1, int32(i)}, newest) {

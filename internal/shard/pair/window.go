@@ -244,6 +244,10 @@ func (p *Pair) knownFrom() int64 {
 
 // seek is countBefore for a result that is likely to be near i.
 func seek(times []int64, i int, t int64) int {
+	const near = 8
+	if i+near < len(times) && times[i+near] < t {
+		return countBefore(times, t)
+	}
 	for i < len(times) && times[i] < t {
 		i++
 	}
