@@ -20,6 +20,8 @@ type Cursor struct {
 	repeats bool   // behind is known to be the key of this row
 	valid   bool
 	err     error
+
+	referred *referred
 }
 
 // Use turns the cursor to a table. If it is there already it stays in its place.
