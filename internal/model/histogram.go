@@ -59,8 +59,11 @@ func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 // readBounds returns the known custom bounds if they are the same. Prometheus's copies of a histogram share that slice,
 // so it is never overwritten.
 func readBounds(r *codec.Reader, known []float64) []float64 {
+	if len(known) == 0 {
+		return readNumbers(r, nil)
+	}
 	ahead := *r
-	isSame := len(known) > 0 && ahead.Count(1) == len(known)
+	isSame := ahead.Count(1) == len(known)
 	for i := 0; isSame && i < len(known); i++ {
 		isSame = math.Float64bits(readNumber(&ahead)) == math.Float64bits(known[i])
 	}

@@ -50,7 +50,8 @@ type Selection struct {
 	// Reserve, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
 	Reserve func(bytes int) error
 
-	withoutBlocks bool
+	needsOnlyNames bool
+	withoutBlocks  bool
 	// onlyLocalBlocks passes over the blocks whose points are only in the bucket, or lost.
 	onlyLocalBlocks bool
 	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.
@@ -87,6 +88,7 @@ type finder struct {
 	refs       []index.Ref
 	// matchers are the Selection's, for the on-disk indexes.
 	matchers []regex.Matcher
+	pairing  pairing
 	selected
 }
 
@@ -150,7 +152,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 }
 
 func (f *finder) lookUp(ctx context.Context, keeper *index.Keeper) (err error) {
-	q := index.Query{Matchers: f.sel.Matchers, Labels: f.sel.NeededLabels}
+	q := index.Query{Matchers: f.sel.Matchers, Labels: f.sel.NeededLabels, OnlyNames: f.sel.needsOnlyNames}
 	if f.sel.MayRecur {
 		if f.kept, err = keeper.Find(ctx, f.view, &f.search, q); f.kept != nil || err != nil {
 			return err

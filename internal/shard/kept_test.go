@@ -40,6 +40,16 @@ func scanned(t *testing.T, s *Store, sel Selection) (series []string, kept int) 
 	return series, kept
 }
 
+// listed returns the names of a selection's labels, and the values of one.
+func listed(t *testing.T, s *Store, sel Selection) []string {
+	sel.MayRecur, sel.NeededLabels = true, nil
+	names, err := s.LabelNames(t.Context(), sel)
+	require.NoError(t, err)
+	pods, err := s.LabelValues(t.Context(), sel, "pod")
+	require.NoError(t, err)
+	return append(names, pods...)
+}
+
 // change makes one change of any kind that a kept selection must notice.
 func (s *simulation) change() {
 	s.now += s.rng.Int64N(20_000) + s.rng.Int64N(40)/39*lingerTime.Milliseconds()
@@ -88,7 +98,9 @@ func TestAKeptSelectionGivesWhatAPlainSearchDoes(t *testing.T) {
 			sel.NeededLabels = [][]string{nil, {"__name__"}, {"__name__", "zone", "pod"}}[(rule+s.rng.IntN(2))%3]
 			s.store.keeper = none
 			want, _ := scanned(t, s.store, sel)
+			wantListed := listed(t, s.store, sel)
 			s.store.keeper = keeper
+			require.Equal(t, wantListed, listed(t, s.store, sel), "%+v", sel)
 			got, fromKept := scanned(t, s.store, sel)
 			require.Equal(t, want, got, "%+v", sel)
 			kept += fromKept

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,6 +19,7 @@ import (
 
 // LabelNames lists, sorted, the label names of the selected series.
 func (s *Store) LabelNames(ctx context.Context, sel Selection) ([]string, error) {
+	sel.needsOnlyNames = true
 	return s.list(ctx, sel, &lister{names: true})
 }
 
@@ -26,6 +28,7 @@ func (s *Store) LabelValues(ctx context.Context, sel Selection, name string) ([]
 	if len(sel.Matchers) > 0 {
 		sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: name})
 	}
+	sel.NeededLabels = []string{name}
 	return s.list(ctx, sel, &lister{name: name})
 }
 
@@ -56,9 +59,10 @@ func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string,
 	if len(l.shards) == 0 {
 		return nil, nil
 	}
-	counter, err := count(ctx)
-	if err == nil {
-		err = counter.Each(ctx, nil, func(name, value []byte, _, _ int) error { return l.addLabel(name, value) })
+	if l.kept != nil {
+		err = l.addKept(ctx)
+	} else {
+		err = l.addCounted(ctx, count)
 	}
 	for i := 0; i < len(l.shards) && err == nil; i++ {
 		err = l.searchIndexes(ctx, i, func(file *table.Table, q diskindex.Query, deleted tombstones) error {
@@ -94,6 +98,61 @@ func (l *lister) addLabel(name, value []byte) error {
 	}
 	if string(name) == l.name {
 		return l.add(value)
+	}
+	return nil
+}
+
+func (l *lister) addCounted(ctx context.Context, count func(context.Context) (*index.LabelCounter, error)) error {
+	counter, err := count(ctx)
+	if err != nil {
+		return err
+	}
+	return counter.Each(ctx, nil, func(name, value []byte, _, _ int) error { return l.addLabel(name, value) })
+}
+
+// addKept goes by the groups of a kept selection. Once one series of a group has lived in the span, the others need no look.
+func (l *lister) addKept(ctx context.Context) error {
+	occurs := make([]bool, l.kept.Groups())
+	for i := range l.shards {
+		if err := l.markLiving(ctx, &l.shards[i], occurs); err != nil {
+			return err
+		}
+	}
+	var labels model.Labels
+	for group := range occurs {
+		if !occurs[group] {
+			continue
+		}
+		labels = l.kept.Labels(labels[:0], uint32(group))
+		for name, value := range labels.All() {
+			if err := cmp.Or(l.addLabel(name, value), ctx.Err()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// markLiving marks the groups that have a series in one shard which has lived in the span.
+func (l *lister) markLiving(ctx context.Context, p *selectedShard, occurs []bool) error {
+	during := seriestable.Between(p.minT, l.sel.MaxT)
+	_, refs, groups := l.kept.Of(p.partition)
+	for from := 0; from < len(refs); from++ {
+		if occurs[groups[from]] {
+			continue
+		}
+		to := min(from+seriesPerLock, len(refs))
+		p.reading(func() {
+			for n := from; n < to; n++ {
+				if ref := refs[n]; !occurs[groups[n]] && p.table.HasKey(ref.Slot, ref.Key) {
+					occurs[groups[n]] = p.table.Get(ref.Slot).Lifetime.Overlaps(during)
+				}
+			}
+		})
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		from = to - 1
 	}
 	return nil
 }

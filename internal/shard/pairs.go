@@ -30,6 +30,17 @@ type pairs struct {
 	starts []int32
 }
 
+// pairing is a finder's buffers for joining pairs.
+type pairing struct {
+	known                   map[pairKey]int32
+	numbers, starts, halves []int32
+}
+
+type pairKey struct {
+	id   model.PairID
+	part int32
+}
+
 func (f *finder) hasHalves() bool {
 	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
 }
@@ -96,14 +107,16 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		return err
 	}
 	// This is a counting sort. Each pair's end is moved back to its start as its halves are placed.
-	starts := make([]int32, count+1)
+	f.pairing.starts = append(f.pairing.starts[:0], make([]int32, count+1)...)
+	starts := f.pairing.starts
 	for _, n := range numbers {
 		starts[n]++
 	}
 	for n := range count {
 		starts[n+1] += starts[n]
 	}
-	halves := make([]int32, len(f.series))
+	f.pairing.halves = append(f.pairing.halves[:0], f.series...)
+	halves := f.pairing.halves
 	for i, n := range numbers {
 		starts[n]--
 		halves[starts[n]] = f.series[i]
@@ -124,13 +137,16 @@ func (set *Set) joinPairs(ctx context.Context) error {
 // numberPairs gives the same number to the series that are halves of one pair in one shard. It drops those of which no
 // half has lived in the span, as so many series have.
 func (f *finder) numberPairs(ctx context.Context, lived int) (numbers []int32, count int, _ error) {
-	type key struct {
-		id   model.PairID
-		part int32
+	keyOf := func(latest int32) pairKey {
+		return pairKey{f.incarnations[latest].id.Pair(), f.incarnations[latest].part}
 	}
-	keyOf := func(latest int32) key { return key{f.incarnations[latest].id.Pair(), f.incarnations[latest].part} }
-	known := make(map[key]int32, lived/2)
-	numbers = make([]int32, len(f.series))
+	// Clearing a map takes time by the most that it has held.
+	if f.pairing.known == nil || len(f.pairing.known) > 4*lived {
+		f.pairing.known = make(map[pairKey]int32, lived/2)
+	}
+	f.pairing.numbers = append(f.pairing.numbers[:0], f.series...)
+	known, numbers := f.pairing.known, f.pairing.numbers
+	clear(known)
 	const unnumbered = -1
 	for i, latest := range f.series {
 		if i%seriesPerLock == 0 && ctx.Err() != nil {

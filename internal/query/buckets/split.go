@@ -51,7 +51,7 @@ type layout struct {
 	hash     [16]byte
 }
 
-// NewSplitter returns a Splitter for a rate or an increase. It tells grow of the memory for its rows.
+// NewSplitter returns a Splitter for a rate, an increase or an irate. It tells grow of the memory for its rows.
 func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *Splitter {
 	selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
 	return &Splitter{
@@ -146,6 +146,9 @@ func (s *Splitter) evaluatePair(ctx context.Context, p *pair.Pair) error {
 
 // byColumns fills the steps from one up to another, if columns can hold the points that their windows are cut from.
 func (s *Splitter) byColumns(ctx context.Context, from, to int, points *chunk.Points) (ok bool, _ error) {
+	if s.window.Func == "irate" {
+		return false, nil
+	}
 	c := &s.columns
 	if ok, err := c.fill(points); !ok || len(c.times) < 2 {
 		return ok, err

@@ -102,6 +102,11 @@ func (w Window) loop() func(*WindowEvaluator, []float64) error {
 		return (*WindowEvaluator).edge
 	case "deriv", "predict_linear":
 		return (*WindowEvaluator).regress
+	case "double_exponential_smoothing":
+		if slices.ContainsFunc(w.Args, func(factor float64) bool { return !(factor > 0 && factor < 1) }) {
+			return nil // The engine says what is wrong.
+		}
+		return (*WindowEvaluator).callPrometheus
 	case "idelta", "integral", "mad_over_time", "stddev_over_time", "stdvar_over_time", "ts_of_max_over_time", "ts_of_min_over_time":
 		return (*WindowEvaluator).callPrometheus
 	}

@@ -15,9 +15,9 @@ import (
 // Rows hold only floats, so a pipeline takes native histograms in three cases: if it sums their rates, as the rows of
 // package buckets; if it takes only their counts and sums; and if it asks only when a series has points.
 
-// CanSumHistograms reports whether the pipeline is one for which Histograms may be set: a sum of rates or increases.
+// CanSumHistograms reports whether the pipeline is one for which Histograms may be set: a sum of rates, increases or irates.
 func (p *Pipeline) CanSumHistograms() bool {
-	return p.isRate() && len(p.Stages) == 0 && p.Aggregation.Op == "sum"
+	return (p.isRate() || p.Window.Func == "irate") && len(p.Stages) == 0 && p.Aggregation.Op == "sum"
 }
 
 // MakesFloatsOfHistograms reports whether the pipeline takes native histograms though Histograms is not set.

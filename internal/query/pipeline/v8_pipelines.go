@@ -18,6 +18,9 @@ var (
 
 // RunsOnV8 reports whether a node of the last release can run the pipeline.
 func (p *Pipeline) RunsOnV8() bool {
+	if p.Histograms && !p.isRate() {
+		return false
+	}
 	return slices.Contains(v8Windows, p.Window.Func) && slices.Contains(v8Aggregations, p.Aggregation.Op) && !slices.ContainsFunc(p.Stages, isNewerThanV8)
 }
 

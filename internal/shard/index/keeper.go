@@ -28,6 +28,8 @@ type Query struct {
 	Matchers []*labels.Matcher
 	// Labels names all that the query needs of each series. If it is nil, no labels are kept.
 	Labels []string
+	// OnlyNames says that it needs the names of all labels instead. They are kept with empty values.
+	OnlyNames bool
 }
 
 // A Keeper keeps, within a budget, the selections that rules and dashboards make again and again. One serves all of
@@ -71,7 +73,7 @@ func keyOf(v View, q Query) keptKey {
 	for _, m := range q.Matchers {
 		b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 	}
-	b = codec.AppendBool(b, q.Labels == nil)
+	b = codec.AppendBool(codec.AppendBool(b, q.Labels == nil), q.OnlyNames)
 	for _, name := range q.Labels {
 		b = codec.AppendString(b, name)
 	}

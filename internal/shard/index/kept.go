@@ -56,6 +56,9 @@ func (k *Kept) Of(p model.Partition) (docs []Doc, refs []Ref, groups []uint32) {
 	return k.docs[from:to], k.refs[from:to], groups
 }
 
+// Groups is above the number of every group.
+func (k *Kept) Groups() int { return len(k.labelEnds) }
+
 // Labels appends the labels of a group to dst.
 func (k *Kept) Labels(dst []byte, group uint32) model.Labels {
 	return append(dst, k.labels[k.labelEnds[group-1]:k.labelEnds[group]]...)
@@ -132,9 +135,9 @@ func (k *Kept) fill(ctx context.Context, v View, s *Search, q Query, old *Kept, 
 		return false, nil
 	}
 	added := v.living(s.docs[:known])
-	if q.Labels != nil {
+	if q.Labels != nil || q.OnlyNames {
 		k.labels, k.labelEnds = slices.Clip(old.labels), slices.Clip(old.labelEnds)
-		if ok, err := k.numberGroups(ctx, v, added, q.Labels, grow); !ok {
+		if ok, err := k.numberGroups(ctx, v, added, q, grow); !ok {
 			return false, err
 		}
 		k.groups = make([]uint32, 0, len(old.docs)+len(added))
@@ -189,14 +192,16 @@ func (k *Kept) add(series keptSeries) {
 // groupBytes allows for slices that have grown to twice what they hold.
 func groupBytes(groups, labelBytes int) int { return 2 * (4*groups + labelBytes) }
 
-// numberGroups gives one new number to those of some series that have the same values for some names.
-func (k *Kept) numberGroups(ctx context.Context, v View, series []keptSeries, names []string, grow func(bytes int) bool) (ok bool, _ error) {
+// numberGroups gives one new number to those of some series that have the same of what a query needs.
+func (k *Kept) numberGroups(ctx context.Context, v View, series []keptSeries, q Query, grow func(bytes int) bool) (ok bool, _ error) {
 	numbers := map[string]uint32{}
 	var all, needed model.Labels
 	for i := range series {
 		all, needed = v.Labels(all[:0], series[i].doc), needed[:0]
 		for name, value := range all.All() {
-			if slices.ContainsFunc(names, func(n string) bool { return n == string(name) }) {
+			if q.OnlyNames {
+				needed = model.AppendLabel(needed, name, nil)
+			} else if slices.ContainsFunc(q.Labels, func(n string) bool { return n == string(name) }) {
 				needed = model.AppendLabel(needed, name, value)
 			}
 		}
