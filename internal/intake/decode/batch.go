@@ -113,10 +113,11 @@ type Builder struct {
 	err     error // ends the request
 }
 
-// shortcuts is the memory in which decoders keep the labels that their series have in common.
+// shortcuts is the memory of the quick ways through ordinary requests.
 type shortcuts struct {
-	pattern pattern
-	shared  sharedLabels
+	pattern    pattern
+	shared     sharedLabels
+	transcoded []byte
 }
 
 // findings are what a Builder knows of a request besides its series.
@@ -269,7 +270,7 @@ func (b *Builder) LabelBytes() int { return b.earlierLabels + len(b.labels) }
 
 // Capacity is the memory that b's largest buffers take, in bytes. It is far more than Size if large series were dropped.
 func (b *Builder) Capacity() int {
-	return b.earlierCapacity + cap(b.labels) + cap(b.data) +
+	return b.earlierCapacity + cap(b.labels) + cap(b.data) + cap(b.transcoded) +
 		cap(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		cap(b.histograms)*int(unsafe.Sizeof(model.Histogram{})) +
 		cap(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{}))

@@ -11,6 +11,7 @@ import (
 	common "go.opentelemetry.io/proto/slim/otlp/common/v1"
 	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
 	resource "go.opentelemetry.io/proto/slim/otlp/resource/v1"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -155,4 +156,49 @@ func FuzzShortcutsOfLines(f *testing.F) {
 	decoder, err := LineProtocol("ms", "b")
 	require.NoError(f, err)
 	fuzzShortcuts(f, decoder, someLines)
+}
+
+const everyKindOfJSON = `{"resourceMetrics": [{"resource": {"droppedAttributesCount": 0, "attributes": [
+	{"key": "a\u00e9\n", "value": {"arrayValue": {"values": [{"intValue": "-7"}, {"intValue": 7}, {"boolValue": false}, {"doubleValue": -1.5e3}]}}},
+	{"value": {"bytesValue": "aGk="}, "key": "b"}]},
+	"scopeMetrics": [{"metrics": [{"name": "m", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [
+		{"timeUnixNano": 1000000000, "count": "3", "scale": -1, "positive": {"offset": -2, "bucketCounts": ["1", 2, "0"]}}]}}]}]}]}
+`
+
+func FuzzShortcutOfJSON(f *testing.F) {
+	plain := [][]byte{[]byte(everyKindOfJSON)}
+	for rng := rand.New(rand.NewPCG(1, 2)); len(plain) < 30; {
+		body, err := protojson.Marshal(someMetrics(rng))
+		require.NoError(f, err)
+		plain = append(plain, body)
+	}
+	for _, body := range plain {
+		_, taken := new(Builder).plainJSON(body)
+		require.True(f, taken, "%s", body)
+		f.Add(body)
+	}
+	for usual, odd := range map[string][]string{
+		`"3"`:       {`"03"`, `"+3"`, `03`, `3.0`, `"3 "`, `null`, `-3`, `"3", "count": "4"`, `"3",`},
+		`-1.5e3`:    {`1.`, `-.5`, `1e999`, `"NaN"`, `"0x1"`, `-0`},
+		`false`:     {`false, "intValue": 1`, `"false"`, `0`},
+		`\u00e9`:    {`\ud800`, "\xff", "\x01", `\x`},
+		`"aGk="`:    {`"aGk"`, `"a-k="`, `"aG\nk="`},
+		"}]}]}]}\n": {"}]}]}]}}", "}]}]}]} {}", "}]}]}]}\x00", "}]}]}]"},
+	} {
+		for _, text := range odd {
+			f.Add([]byte(strings.Replace(everyKindOfJSON, usual, text, 1)))
+		}
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		encoded, taken := new(Builder).plainJSON(body)
+		if !taken {
+			return
+		}
+		var want, got otlp.MetricsData
+		require.NoError(t, protojson.Unmarshal(body, &want))
+		require.NoError(t, proto.Unmarshal(encoded, &got))
+		require.True(t, proto.Equal(&want, &got))
+		require.Equal(t, outcome(new(Builder), OTLPJSON, body, Rules{MaxT: 1 << 50, noShortcuts: true}),
+			outcome(new(Builder), OTLPJSON, body, Rules{MaxT: 1 << 50}))
+	})
 }
