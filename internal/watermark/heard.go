@@ -66,7 +66,8 @@ type SerialReport struct {
 func (s *State) AddReports(tick *Tick, reports []*Report) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	places := map[uint64]int{}
+	places := make(map[uint64]int, len(reports))
+	tick.SerialReports = slices.Grow(tick.SerialReports, len(reports))
 	for _, report := range reports {
 		r := *report
 		r.At = min(r.At, tick.Now)
@@ -102,16 +103,20 @@ func (s *State) applyReports(tick *Tick) {
 	slices.SortStableFunc(tick.Reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
 	for _, r := range tick.Reports {
 		t := s.teamOf(r.Terms)
-		t.Terms = r.Terms
+		t.Lateness, t.Horizon = r.Lateness, r.Horizon
 		if c := s.sourceOf(t, r.Name, r.Token); c != nil || r.Token == "" {
 			tick.SerialReports = append(tick.SerialReports, SerialReport{cmp.Or(c, t.whole()).serial, r.Heard})
 		}
 	}
 	slices.SortStableFunc(tick.SerialReports, func(a, b SerialReport) int { return cmp.Compare(a.At, b.At) })
 	for _, r := range tick.SerialReports {
-		if c := s.sources[r.Serial]; c != nil && c.token != "" {
+		c := s.sources[r.Serial]
+		if c == nil {
+			continue
+		}
+		if s.wake(c.team); c.token != "" {
 			s.noteExpiredToken(c, r.Heard)
-		} else if c != nil {
+		} else {
 			s.noteHeard(c, r.Heard)
 			s.noteHeard(c.team.whole(), r.Heard)
 		}
