@@ -165,6 +165,9 @@ const leastSocketBytes = 16 << 10
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	began := in.clock.Mono()
 	reached := began
+	if r.Task != nil {
+		in.metrics.swept.Inc()
+	}
 	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.
 	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
 		reached -= r.FirstAge(ctx)

@@ -17,6 +17,7 @@ type metrics struct {
 	live, backfill prometheus.Counter
 	dropped        prometheus.Counter
 	repeatedDeltas prometheus.Counter
+	swept          prometheus.Counter
 	seconds        prometheus.Histogram
 }
 
@@ -41,6 +42,9 @@ func newMetrics(registerer prometheus.Registerer, queue *scheduler.Queue) *metri
 		repeatedDeltas: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_intake_repeated_delta_requests_total",
 			Help: "Write requests with deltas that were taken for a retry, though no request is known to have failed.",
+		}),
+		swept: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_intake_swept_requests_total", Help: "Write requests that were read together with others, because the node was crowded.",
 		}),
 		seconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_intake_request_seconds", Help: "Time from the headers of a live write to its acknowledgement.",

@@ -78,6 +78,8 @@ type Config struct {
 	Memory    *budget.Budget
 	Clock     clock.Clock
 	Metrics   prometheus.Registerer // optional
+	// Prompt is as in forward.Config.
+	Prompt bool
 }
 
 // A Service holds one node's parts of the write path. Every node runs one, even without the intake role, because any
@@ -91,7 +93,7 @@ type Service struct {
 // New returns a Service. It answers other nodes from now on, but forwards batches only while Run runs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg}
-	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
+	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics, Prompt: cfg.Prompt})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 		Unknown: s.unknownSeries, Containment: cfg.Containment,

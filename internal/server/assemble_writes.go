@@ -18,7 +18,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
-		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes,
+		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes, Prompt: n.cfg.PromptWrites,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
 		AllowFor:    n.catalog.AllowFor,
 		Containment: containment,

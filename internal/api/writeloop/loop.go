@@ -33,9 +33,9 @@ type loop struct {
 	// accepted is conn as its listener gave it.
 	accepted net.Conn
 	ctx      context.Context
-	// writes counts the small writes in a row, and answered is when the last had its answer.
-	writes   int
-	answered time.Time
+	// untilParked counts the small writes that it has yet to bring in a row. answered is when the last had its answer.
+	untilParked int
+	answered    time.Time
 
 	// While the connection is with the sweeper, its goroutine waits to hear from unparked whether it is still usable.
 	sweeper  *sweeper
@@ -68,6 +68,10 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 	l.body = body{from: buffers.Reader, broken: cancel}
 	l.answer.header = http.Header{}
 	l.ctx = conntrack.Shortcut(context.WithValue(ctx, loopKey{}, l))
+	l.untilParked = writesToPark
+	if historyOf(ctx).mixed {
+		l.untilParked = mixedWritesToPark
+	}
 	l.blank = (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(l.ctx)
 	l.request = first.WithContext(l.ctx)
 	// net/http has no more use for the request, but keeps it until the loop ends, and its head may take megabytes.
@@ -119,7 +123,7 @@ func (l *loop) serve() bool {
 	}
 	*r = *l.blank
 	l.answer.reset()
-	l.writes, l.answered = l.writes+1, now
+	l.untilParked, l.answered = max(0, l.untilParked-1), now
 	l.server.ConnState(l.conn, http.StateIdle)
 	return true
 }
@@ -142,9 +146,7 @@ func (l *loop) awaitRequest() bool {
 // giveBack has net/http serve the connection from the unread bytes on. It reports false if the server has stopped.
 func (l *loop) giveBack() bool {
 	unread, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
-	connCtx := l.ctx.Value(connContextKey{}).(*context.Context)
-	returned := &returnedConn{Conn: l.conn, unread: bytes.Clone(unread)}
-	returned.ctx = context.WithValue(*connCtx, connContextKey{}, connCtx)
+	returned := &returnedConn{Conn: l.conn, ctx: historyOf(l.ctx).ctx, unread: bytes.Clone(unread)}
 	// A connection that goes to and fro must not gain a layer each time.
 	if earlier, ok := l.conn.(*returnedConn); ok {
 		returned.Conn = earlier.Conn

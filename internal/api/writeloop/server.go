@@ -6,8 +6,8 @@
 // anything else arrives, it gives the connection back.
 //
 // On a crowded node even one wake-up for each request is most of its cost, and the request then only waits for the next
-// flush. There a connection is parked between its writes, in a conntrack.QuietSet. [Server.Sweep] looks at that every
-// few milliseconds, and serves all that has come as one convoy. The handler is the same either way.
+// flush. There a connection is parked between its writes, in a conntrack.QuietSet. [Server.Sweep] looks at that
+// some times for each flush, and serves all that has come as one convoy. The handler is the same either way.
 //
 // Invariants:
 //   - A connection is parked only while none of its next request has left the kernel, where conntrack's CatchUp sees it.
@@ -42,8 +42,17 @@ type Server struct {
 	loops map[*loop]struct{}
 }
 
-// connContextKey finds, in a request's context, the context of its connection.
-type connContextKey struct{}
+// A history is what is known of a connection from one loop to the next.
+type history struct {
+	// ctx is the connection's context, in which historyKey finds the history.
+	ctx context.Context
+	// mixed says that it has brought something other than a write.
+	mixed bool
+}
+
+type historyKey struct{}
+
+func historyOf(ctx context.Context) *history { return ctx.Value(historyKey{}).(*history) }
 
 // New wraps a server that has its handler, its hooks and all its timeouts, and has not begun to serve. A POST to a path
 // for which isWrite is true must get a short answer, since that is sent only once the handler has returned.
@@ -56,8 +65,9 @@ func New(server *http.Server, isWrite func(path string) bool) *Server {
 		if returned, ok := c.(*returnedConn); ok {
 			return returned.ctx
 		}
-		ctx = connContext(ctx, c)
-		return context.WithValue(ctx, connContextKey{}, &ctx)
+		h := new(history)
+		h.ctx = context.WithValue(connContext(ctx, c), historyKey{}, h)
+		return h.ctx
 	}
 	server.ConnState = func(c net.Conn, state http.ConnState) { connState(original(c), state) }
 	return s
@@ -66,6 +76,9 @@ func New(server *http.Server, isWrite func(path string) bool) *Server {
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	hijacker, ok := w.(http.Hijacker)
 	if !ok || !s.isSmallWrite(r) {
+		if ok && !s.isWrite(r.URL.Path) {
+			historyOf(r.Context()).mixed = true
+		}
 		s.handler.ServeHTTP(w, r)
 		return
 	}

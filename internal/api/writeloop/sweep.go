@@ -19,8 +19,8 @@ const (
 	// askEvery is how often a sweeper that has nothing to do asks its Pace.
 	askEvery = 250 * time.Millisecond
 	// A connection is parked once it has brought writesToPark small writes in a row. Moving its socket takes four system
-	// calls, and a query that comes next waits for the sweep.
-	writesToPark = 2
+	// calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
+	writesToPark, mixedWritesToPark = 2, 64
 )
 
 // A Pace says for how long requests may now lie unread, or reports false if each is to be read as it comes.
@@ -108,7 +108,7 @@ func (s *Server) unpark(chosen func(*loop) bool) {
 // park leaves the next request to the sweeper, or reports false. Once it has succeeded, the loop is no longer the caller's.
 func (l *loop) park() bool {
 	w := l.sweeper
-	if l.writes < writesToPark || !w.open.Load() || l.ctx.Err() != nil {
+	if l.untilParked > 0 || !w.open.Load() || l.ctx.Err() != nil {
 		return false
 	}
 	if !l.hasNothingIn(conntrack.ToBuffers) || w.set.Add(l.accepted, l) != nil {
@@ -159,7 +159,7 @@ func (l *loop) serveSwept(t *convoy.Task) {
 		return
 	}
 	if !l.takeSmallWrite() {
-		usable, l.writes = true, 0
+		usable, l.untilParked = true, writesToPark
 		return
 	}
 	usable = l.serve()

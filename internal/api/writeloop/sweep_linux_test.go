@@ -147,7 +147,7 @@ func TestOnlyTheSmallWritesOfACrowdedNodeAreSwept(t *testing.T) {
 		require.Equal(t, "200 task hi", agent.send(smallWrite).answer())
 		c.awaitParked(1)
 		require.Equal(t, "200 goroutine", agent.send(query).answer())
-		for range writesToPark {
+		for range mixedWritesToPark {
 			require.Equal(t, "200 goroutine hi", agent.send(smallWrite).answer())
 		}
 		c.awaitParked(1)
@@ -207,7 +207,7 @@ func TestCatchUpWaitsForARequestThatNoSweepHasFound(t *testing.T) {
 
 // segmentsFrom returns a function that counts the segments which the server's kernel has had from a client.
 func segmentsFrom(agent client) func() uint32 {
-	agent.send(query).answer()
+	agent.send(smallWrite).answer()
 	for fd := range 1 << 16 {
 		peer, _ := unix.Getpeername(fd)
 		if address, ok := peer.(*unix.SockaddrInet4); ok && address.Port == agent.LocalAddr().(*net.TCPAddr).Port {
@@ -251,7 +251,7 @@ func TestCatchUpPassesNoRequestWhileConnectionsComeAndGo(t *testing.T) {
 					}
 					agent.answer()
 					if i%(n+3) == 0 {
-						agent.send(query).answer()
+						agent.send(withHeader("Pragma: for net/http")).answer()
 					}
 				}
 			}()

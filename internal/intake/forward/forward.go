@@ -70,6 +70,10 @@ type Config struct {
 	Leaders Leaders
 	Clock   clock.Clock
 	Metrics prometheus.Registerer // optional
+	// Prompt halves the time that a fleet's write takes, in a cluster too small to stagger its flushes. It is off by default
+	// because writes then take half as much processor time again. Turn it on for senders that wait for each answer, if cores
+	// are to spare. See journal/sweeps.md.
+	Prompt bool
 }
 
 // A Forwarder delivers one node's batches to their partitions' leaders while Run runs. It follows changes of leader
@@ -179,7 +183,7 @@ func (r *Request) isAbandoned(now time.Duration) bool {
 func New(cfg Config) *Forwarder {
 	metrics := promauto.With(cfg.Metrics)
 	fw := &Forwarder{
-		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
+		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock, policy: batchPolicy{prompt: cfg.Prompt},
 		// IDs start at random, so that a late ack from before this node restarted does not match a new message.
 		lastID: rand.Uint64() >> 1,
 		wake:   wakeup.New(), inflight: map[uint64]*call{},
@@ -216,7 +220,11 @@ func (r *Request) Send(items []*Item) {
 	defer fw.mu.Unlock()
 	immediate := r.class == Backfill || (r.sent && fw.open <= busyRequests)
 	if !immediate && !r.sent {
-		r.immediate = fw.policy.observeRequest(fw.clock.Now(), fw.clock.Mono(), fw.open)
+		arrived, now := fw.clock.Now(), fw.clock.Mono()
+		if r.task != nil && r.Reached != nil { // It has waited for a sweep.
+			arrived = arrived.Add(*r.Reached - now)
+		}
+		r.immediate = fw.policy.observeRequest(arrived, now, fw.open)
 		immediate = r.immediate
 	}
 	r.outstanding += len(items)
@@ -271,7 +279,7 @@ func (r *Request) rouse(woken *convoy.Convoy) {
 // Pace reports whether so many requests wait for each flush that reading them together pays. If so, it returns for how
 // long they may lie unread without missing one.
 func (fw *Forwarder) Pace() (wait time.Duration, crowded bool) {
-	return untilSweep(fw.clock.Now()), fw.clock.Mono() < time.Duration(fw.crowdedUntil.Load())
+	return fw.policy.untilSweep(fw.clock.Now()), fw.clock.Mono() < time.Duration(fw.crowdedUntil.Load())
 }
 
 // Pause waits for one flush interval, which a caller does before it sends throttled items again. It reports false if

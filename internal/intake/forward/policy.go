@@ -16,7 +16,9 @@ const (
 	flushLinger = 3 * time.Millisecond
 
 	// A crowded node reads its requests every sweepInterval, of which each flush interval is a multiple, and sweepLead early.
-	sweepInterval, sweepLead = flushInterval / 4, 2 * time.Millisecond
+	sweepInterval, sweepLead = flushInterval / 2, 3 * time.Millisecond
+	// With Config.Prompt, it flushes every promptInterval, and sweeps promptLead before each flush.
+	promptInterval, promptLead = time.Second / 64, 2 * time.Millisecond
 
 	// A request that arrives in the first two thirds of a flush interval adds 1 to the score, and a later one
 	// subtracts lateCost. Requests that arrive at random times hardly ever reach eagerScore.
@@ -57,7 +59,12 @@ func staggers() [3]stagger { return [...]stagger{{16, 3}, {32, 6}, {256, 12}} }
 // interval caps their rate. When the score shows this pattern, the policy turns eager and sends requests at once. It
 // still waits for the last flush of each second, because only waiting shows whether the pattern holds.
 type batchPolicy struct {
-	score           int
+	// prompt is as in Config, and never changes.
+	prompt bool
+
+	// lowest is the least that the score has been since the last flush. The score alone would mislead if that flush's
+	// latest requests have yet to be read.
+	score, lowest   int
 	eagerUntil      time.Duration
 	concurrentUntil time.Duration // a second after requests last overlapped
 
@@ -97,7 +104,7 @@ func (p *batchPolicy) isDue(leader rpc.NodeID, mono time.Duration) bool {
 	return period == 1 || (p.last+offset)/period != (p.before+offset)/period
 }
 
-// observeRequest records a new request, given how many are open, and reports whether to send it at once. That is so if
+// observeRequest records a request that arrived at wall, given how many are open, and reports whether to send it at once. That is so if
 // no requests have overlapped in the last second, or if the policy is eager.
 func (p *batchPolicy) observeRequest(wall time.Time, mono time.Duration, open int) bool {
 	interval := p.interval(mono)
@@ -118,6 +125,7 @@ func (p *batchPolicy) observeRequest(wall time.Time, mono time.Duration, open in
 	default:
 		p.score = max(p.score-lateCost, 0)
 	}
+	p.lowest = min(p.lowest, p.score)
 	p.requests++
 	return false
 }
@@ -126,9 +134,10 @@ func (p *batchPolicy) observeRequest(wall time.Time, mono time.Duration, open in
 // stays in force until the number of distinct leaders has been under three quarters of its threshold for a second.
 func (p *batchPolicy) endFlush(to []rpc.NodeID, mono time.Duration) {
 	p.eagerUntil = 0
-	if p.score >= eagerScore {
+	if p.lowest >= eagerScore {
 		p.eagerUntil = mono + time.Second
 	}
+	p.lowest = p.score
 	p.leaders = append(p.leaders, to...)
 	if !p.isDue(0, mono) {
 		return
@@ -165,8 +174,12 @@ func (p *batchPolicy) crowdedUntil(mono time.Duration) time.Duration {
 }
 
 // untilSweep returns the time from now to the next sweep.
-func untilSweep(wall time.Time) time.Duration {
-	return sweepInterval - (time.Duration(wall.Nanosecond())+sweepLead)%sweepInterval
+func (p *batchPolicy) untilSweep(wall time.Time) time.Duration {
+	interval, lead := sweepInterval, sweepLead
+	if p.prompt {
+		interval, lead = promptInterval, promptLead
+	}
+	return interval - (time.Duration(wall.Nanosecond())+lead)%interval
 }
 
 // linger returns how long a leader should at most wait for other messages to share a group commit with one of this
@@ -179,8 +192,11 @@ func (p *batchPolicy) linger(class Class, mono time.Duration, onTimer bool) time
 }
 
 func (p *batchPolicy) interval(mono time.Duration) time.Duration {
-	if p.period(mono) == 1 {
-		return max(p.byRate, flushInterval)
+	switch {
+	case p.period(mono) > 1:
+		return flushInterval
+	case p.prompt:
+		return promptInterval
 	}
-	return flushInterval
+	return max(p.byRate, flushInterval)
 }

@@ -86,6 +86,49 @@ func TestRequestsThatComeAtRandomAreBackOnTheFlushIntervalWithinSeconds(t *testi
 	}
 }
 
+// On a node that is short of processors, a flush may come before the sweeps that were to bring its latest requests.
+func TestRequestsThatAreReadLateDoNotMakeThePolicyEager(t *testing.T) {
+	policy := batchPolicy{byRate: time.Second / 16}
+	var read time.Duration
+	for flush := 1; flush < 100; flush++ {
+		now := time.Duration(flush) * policy.byRate
+		unread := time.Duration(flush%3) * policy.byRate / 4
+		for ; read < now-unread; read += time.Millisecond {
+			require.False(t, policy.observeRequest(time.Unix(0, int64(read)), now, 2), now)
+		}
+		policy.endFlush(nil, now)
+		require.Greater(t, policy.crowdedUntil(now), now)
+	}
+}
+
+func TestSendersThatWaitForTheirAnswersAreNeitherBatchedNorSwept(t *testing.T) {
+	policy := batchPolicy{byRate: time.Second / 16}
+	var now time.Duration
+	for range 3 {
+		for range 20 {
+			policy.observeRequest(time.Unix(0, int64(now+8*time.Millisecond)), now, 20)
+		}
+		now += policy.byRate
+		policy.endFlush(nil, now)
+	}
+	require.True(t, policy.observeRequest(time.Unix(0, int64(now)), now, 20))
+	require.Zero(t, policy.crowdedUntil(now))
+}
+
+func TestASweepComesJustBeforeEachFlush(t *testing.T) {
+	for perSecond, p := range map[time.Duration]batchPolicy{
+		8: {byRate: time.Second / 8}, 16: {byRate: time.Second / 16}, 64: {byRate: time.Second / 8, prompt: true},
+		24: {prompt: true, staggerUntil: [3]time.Duration{time.Hour}},
+	} {
+		for n := range perSecond {
+			const early = 5 * time.Millisecond
+			now := time.Unix(0, 0).Add((n+1)*time.Second/perSecond - early)
+			require.InDelta(t, early, p.untilFlush(now, 0), float64(time.Microsecond))
+			require.InDelta(t, early/2, p.untilSweep(now), float64(time.Millisecond))
+		}
+	}
+}
+
 func TestABusierNodeFlushesLessOften(t *testing.T) {
 	var p batchPolicy
 	var now time.Duration
