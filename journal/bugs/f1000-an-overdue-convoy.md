@@ -1,6 +1,6 @@
 # F1000: a convoy that was overdue before it had started crashed its node
 
-Area: Writes
+Area: Tenants, strangers and overload
 
 ## How it showed
 

@@ -109,7 +109,7 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 	}
 	if onTimer {
 		fw.policy.endFlush(leaders, now)
-		fw.crowdedUntil.Store(int64(fw.policy.crowdedUntil(now)))
+		fw.pace.Store(new(fw.policy.pace(now)))
 	}
 }
 

@@ -85,8 +85,7 @@ type Forwarder struct {
 	messages prometheus.Counter
 	retries  prometheus.Counter
 	wake     wakeup.Signal
-	// crowdedUntil is by the monotonic clock. See Pace.
-	crowdedUntil atomic.Int64
+	pace     atomic.Pointer[pace]
 
 	mu        sync.Mutex
 	open      int // requests
@@ -279,7 +278,10 @@ func (r *Request) rouse(woken *convoy.Convoy) {
 // Pace reports whether so many requests wait for each flush that reading them together pays. If so, it returns for how
 // long they may lie unread without missing one.
 func (fw *Forwarder) Pace() (wait time.Duration, crowded bool) {
-	return fw.policy.untilSweep(fw.clock.Now()), fw.clock.Mono() < time.Duration(fw.crowdedUntil.Load())
+	if p := fw.pace.Load(); p != nil && fw.clock.Mono() < p.until {
+		return p.untilSweep(fw.clock.Now()), true
+	}
+	return 0, false
 }
 
 // Pause waits for one flush interval, which a caller does before it sends throttled items again. It reports false if

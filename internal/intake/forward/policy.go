@@ -59,7 +59,7 @@ func staggers() [3]stagger { return [...]stagger{{16, 3}, {32, 6}, {256, 12}} }
 // interval caps their rate. When the score shows this pattern, the policy turns eager and sends requests at once. It
 // still waits for the last flush of each second, because only waiting shows whether the pattern holds.
 type batchPolicy struct {
-	// prompt is as in Config, and never changes.
+	// prompt is as in Config.
 	prompt bool
 
 	// lowest is the least that the score has been since the last flush. The score alone would mislead if that flush's
@@ -165,21 +165,27 @@ func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Durati
 	return interval - time.Duration(wall.Nanosecond())%interval
 }
 
-// crowdedUntil returns until when requests are to be read in sweeps, unless a later flush says otherwise.
-func (p *batchPolicy) crowdedUntil(mono time.Duration) time.Duration {
-	if p.byRate <= flushInterval || mono < p.eagerUntil {
-		return 0
+// A pace says when requests are read in sweeps.
+type pace struct {
+	// until is by the monotonic clock.
+	until          time.Duration
+	interval, lead time.Duration
+}
+
+// pace returns what is to hold from a flush to the next.
+func (p *batchPolicy) pace(mono time.Duration) pace {
+	switch {
+	case p.byRate <= flushInterval || mono < p.eagerUntil:
+		return pace{}
+	case p.interval(mono) == promptInterval:
+		return pace{mono + time.Second, promptInterval, promptLead}
 	}
-	return mono + time.Second
+	return pace{mono + time.Second, sweepInterval, sweepLead}
 }
 
 // untilSweep returns the time from now to the next sweep.
-func (p *batchPolicy) untilSweep(wall time.Time) time.Duration {
-	interval, lead := sweepInterval, sweepLead
-	if p.prompt {
-		interval, lead = promptInterval, promptLead
-	}
-	return interval - (time.Duration(wall.Nanosecond())+lead)%interval
+func (p pace) untilSweep(wall time.Time) time.Duration {
+	return p.interval - (time.Duration(wall.Nanosecond())+p.lead)%p.interval
 }
 
 // linger returns how long a leader should at most wait for other messages to share a group commit with one of this

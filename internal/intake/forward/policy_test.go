@@ -97,7 +97,7 @@ func TestRequestsThatAreReadLateDoNotMakeThePolicyEager(t *testing.T) {
 			require.False(t, policy.observeRequest(time.Unix(0, int64(read)), now, 2), now)
 		}
 		policy.endFlush(nil, now)
-		require.Greater(t, policy.crowdedUntil(now), now)
+		require.Greater(t, policy.pace(now).until, now)
 	}
 }
 
@@ -112,19 +112,19 @@ func TestSendersThatWaitForTheirAnswersAreNeitherBatchedNorSwept(t *testing.T) {
 		policy.endFlush(nil, now)
 	}
 	require.True(t, policy.observeRequest(time.Unix(0, int64(now)), now, 20))
-	require.Zero(t, policy.crowdedUntil(now))
+	require.Zero(t, policy.pace(now))
 }
 
 func TestASweepComesJustBeforeEachFlush(t *testing.T) {
 	for perSecond, p := range map[time.Duration]batchPolicy{
 		8: {byRate: time.Second / 8}, 16: {byRate: time.Second / 16}, 64: {byRate: time.Second / 8, prompt: true},
-		24: {prompt: true, staggerUntil: [3]time.Duration{time.Hour}},
+		24: {byRate: time.Second / 8, prompt: true, staggerUntil: [3]time.Duration{time.Hour}},
 	} {
 		for n := range perSecond {
 			const early = 5 * time.Millisecond
 			now := time.Unix(0, 0).Add((n+1)*time.Second/perSecond - early)
 			require.InDelta(t, early, p.untilFlush(now, 0), float64(time.Microsecond))
-			require.InDelta(t, early/2, p.untilSweep(now), float64(time.Millisecond))
+			require.InDelta(t, early/2, p.pace(0).untilSweep(now), float64(time.Millisecond))
 		}
 	}
 }
