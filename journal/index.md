@@ -23,6 +23,7 @@
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
 - [Making pairs cheap to read](cheap-pairs.md)
 - [Cheaper rounds of the log](cheap-rounds.md)
+- [Cheaper decoding](cheaper-decoding.md)
 - [Cheaper ingest](cheaper-ingest.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
