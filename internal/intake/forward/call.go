@@ -24,7 +24,7 @@ const (
 	// answers quickly again.
 	maxExtraTimeout = 5 * silenceTimeout
 
-	maxBackoff = 160 * time.Millisecond
+	quickRetry, maxBackoff = 10 * time.Millisecond, 160 * time.Millisecond
 	// A leader that says Overtaken may only have been unsure when the message was sent, and knows better for the next.
 	overtakenTries = 3
 )
@@ -280,22 +280,40 @@ func (fw *Forwarder) complete(item *Item, ack Ack, woken *convoy.Convoy) {
 	}
 }
 
-// retry queues an item again. The first tries are immediate, because usually the leader has merely moved. Later ones
-// back off.
+// retry queues an item again. The first tries are immediate, because usually the leader has merely moved. The next
+// few span an election, and do not wait for a flush. Later ones back off.
 func (fw *Forwarder) retry(item *Item, cause string) {
-	const eagerTries = 2
+	const eagerTries, quickTries = 2, 14
 	q := item.queue
 	if q.probe == item || q.failures == 0 {
 		q.probe = nil
 		q.cause = cause
 		q.failures++
-		q.retryAt = fw.clock.Mono() + min(time.Duration(max(0, q.failures-eagerTries))*flushInterval/2, maxBackoff)
+		q.retryAt = fw.clock.Mono() + min(time.Duration(max(0, q.failures-quickTries))*flushInterval/2, maxBackoff)
 		for _, waiting := range q.items {
 			waiting.request.failing = q
+		}
+		if q.failures > eagerTries && q.failures <= quickTries {
+			fw.scheduleSoon(q)
 		}
 	}
 	fw.retries.Inc()
 	fw.enqueue(item, q.failures <= eagerTries)
+}
+
+// scheduleSoon has a queue sent within quickRetry. A node's partitions fail together, so they share a timer and a message.
+func (fw *Forwarder) scheduleSoon(q *queue) {
+	if fw.soon = append(fw.soon, q); len(fw.soon) > 1 {
+		return
+	}
+	time.AfterFunc(quickRetry, func() {
+		fw.mu.Lock()
+		defer fw.mu.Unlock()
+		for _, q := range fw.soon {
+			fw.schedule(q, true)
+		}
+		fw.soon = nil
+	})
 }
 
 func (fw *Forwarder) cancelSilentCalls() {

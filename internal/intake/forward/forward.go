@@ -91,6 +91,7 @@ type Forwarder struct {
 	queues    []*queue // by partition and class
 	due       []*queue // to be sent on the next flush
 	immediate []*queue // to be sent now
+	soon      []*queue // to be sent again within quickRetry
 	inflight  map[uint64]*call
 	lastID    uint64
 	// lastHeard is when each node last sent acks or progress, for each class.
