@@ -66,7 +66,7 @@ func (sh *Shard) compactOnce(ctx context.Context, now int64, propose Proposer) (
 	if sh.AdoptionDue() {
 		err = sh.adopt(ctx)
 	}
-	c, logged := sh.newCompaction(ctx, now, propose)
+	c, logged := sh.prepareCompaction(ctx, now, propose, (*compaction).isIdle)
 	switch {
 	case sh.lifetime.Err() != nil:
 		return false, notOpen(sh.partition)
@@ -87,6 +87,11 @@ func (sh *Shard) compactOnce(ctx context.Context, now int64, propose Proposer) (
 }
 
 func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer) (*compaction, *block.List) {
+	return sh.prepareCompaction(ctx, now, propose, func(*compaction) bool { return false })
+}
+
+// prepareCompaction returns a compaction that drops no expired point if dropsNothing says so.
+func (sh *Shard) prepareCompaction(ctx context.Context, now int64, propose Proposer, dropsNothing func(*compaction) bool) (*compaction, *block.List) {
 	writesV8 := sh.store.cfg.ClusterVersion().WritesV8()
 	sh.mu.RLock()
 	logged := sh.logged
@@ -96,13 +101,12 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 		tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
+	c.readRetentions()
 	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.
-	confirmed := sh.store.cfg.ConfirmRetention(ctx)
-	for _, t := range c.tenants {
-		retention := sh.store.cfg.Retention(t.name)
-		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: sh.cutoff(retention, 0)})
-	}
-	if !confirmed {
+	// It takes a round of the catalog's log, which a compaction that has nothing to do can spare.
+	if !dropsNothing(c) && sh.store.cfg.ConfirmRetention(ctx) {
+		c.readRetentions()
+	} else {
 		for i := range c.retentions {
 			c.retentions[i].Cutoff = math.MinInt64
 		}
@@ -116,6 +120,27 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 		c.next.InBucket = sh.store.cfg.Blocks.HasBucket()
 	}
 	return c, logged
+}
+
+func (c *compaction) readRetentions() {
+	c.retentions = c.retentions[:0]
+	for _, t := range c.tenants {
+		retention := c.store.cfg.Retention(t.name)
+		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: c.cutoff(retention, 0)})
+	}
+}
+
+// isIdle reports whether there is nothing to seal, purge, expire or merge. Were it wrong, expired points would only stay longer.
+func (c *compaction) isIdle() bool {
+	if c.base.Version != c.served.Version || c.served.Sealed < c.closed || len(c.tombstones) > 0 {
+		return false
+	}
+	blocks := c.served.Blocks
+	return len(block.Unexpired(blocks, c.retentions)) == len(blocks) && len(c.merges(blocks)) == 0
+}
+
+func (c *compaction) merges(blocks []*block.Meta) [][]*block.Meta {
+	return c.policy.Plan(slices.DeleteFunc(slices.Clone(blocks), isLossRecord), c.now, c.retentions)
 }
 
 // step does the most urgent thing that is to be done. It reports false if there is nothing.
@@ -138,7 +163,7 @@ func (c *compaction) step() (bool, error) {
 	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
 	failures := []error{v8Err}
-	for _, inputs := range c.policy.Plan(slices.DeleteFunc(slices.Clone(c.next.Blocks), isLossRecord), c.now, c.retentions) {
+	for _, inputs := range c.merges(c.next.Blocks) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
 			defer built.release()
