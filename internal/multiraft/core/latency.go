@@ -29,6 +29,10 @@ func (d latency) worseThan(other latency) bool {
 	return other != 0 && d > other+other/2+latency(latencyMargin/2)
 }
 
+// timesWorseThan reports whether a starved node with latency d is slow by itself, and not only as full as the other.
+// Round trips include the waits for a processor, so they give in figures what health gives in two steps.
+func (d latency) timesWorseThan(other latency) bool { return other != 0 && d > 3*other }
+
 // rttMeter measures the round-trip time to a peer without extra messages. Every batch carries its sender's
 // uptime, and echoes the last uptime heard from the receiver plus the time since it was heard. The
 // receiver's present uptime minus that echo is the time that the two batches spent in transit.

@@ -2,7 +2,8 @@ package core
 
 // This file decides when leaders move for the sake of processor time. A move costs both nodes work, so in an overload
 // it must not be a reflex: a node sheds groups only to one with time to spare, a few at a time, and not at all while
-// most nodes are busy. It gets them back one by one, for as long as it keeps up. So a slow or small node comes to lead
+// most nodes are busy, unless its round trips show it to be several times slower than they are.
+// It gets them back one by one, for as long as it keeps up. So a slow or small node comes to lead
 // as many groups as it can bear. See journal/calm-in-trouble.md.
 
 const (
@@ -56,7 +57,7 @@ func (h health) cpuShortage() int {
 func (l *leaderState) shed() bool {
 	n := l.r.n
 	b := &n.moveBudget
-	if b.crowded || b.moves < 1 || n.now-l.since < coolDownTicks || !l.transferToBest(n.hasSpareCPU) {
+	if b.moves < 1 || n.now-l.since < coolDownTicks || !l.transferToBest(n.couldRelieve) {
 		return false
 	}
 	b.moves--
@@ -64,8 +65,12 @@ func (l *leaderState) shed() bool {
 	return true
 }
 
-func (n *Node) hasSpareCPU(peer *peerState) bool {
-	return peer.health&cpuBusy == 0 && !peer.latency.worseThan(n.latency)
+// couldRelieve reports whether a peer should take groups from this node, which is starved.
+func (n *Node) couldRelieve(peer *peerState) bool {
+	if peer.health&cpuStarved == 0 && n.latency.timesWorseThan(peer.latency) {
+		return true
+	}
+	return !n.moveBudget.crowded && peer.health&cpuBusy == 0 && !peer.latency.worseThan(n.latency)
 }
 
 // returnToPreferred begins a transfer to the group's preferred leader, if that is ready for it.

@@ -91,7 +91,7 @@ func (n *Node) delayPreference(peer *peerState, h batchHeader) {
 	switch {
 	case h.bootID != peer.bootID:
 		peer.preferredFrom, peer.weakUntil = n.now+minHealthyTicks, 0
-	case h.health&cpuStarved != 0 && n.health&cpuBusy == 0:
+	case h.health&cpuStarved != 0 && (n.health&cpuBusy == 0 || h.latency.timesWorseThan(n.latency)):
 		peer.preferredFrom, peer.weakUntil = n.now+minRestedTicks, n.now+weakTicks
 	case h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 || h.latency.worseThan(n.latency):
 		peer.preferredFrom = max(peer.preferredFrom, n.now+minHealthyTicks)
