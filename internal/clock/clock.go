@@ -35,3 +35,10 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// Poll is Sleep for a loop that looks at something every so often. It waits until the next multiple of that interval,
+// so that such loops wake an idle process together: waking it costs more than most of them do.
+func Poll(ctx context.Context, every time.Duration) bool {
+	now := time.Now()
+	return Sleep(ctx, every-now.Sub(now.Truncate(every)))
+}

@@ -111,7 +111,7 @@ func (g *Guard) nextDeath(w Work, cause string) death {
 func (g *Guard) Watch(ctx context.Context, dir string) {
 	saved := g.encode(false)
 	for running := true; running; {
-		running = clock.Sleep(ctx, watchEvery)
+		running = clock.Poll(ctx, watchEvery)
 		// A failure is left to the node's logs to report, which share the disk.
 		if list := g.encode(running && g.cfg.OverMemory()); !bytes.Equal(list, saved) && save(dir, list) == nil {
 			saved = list

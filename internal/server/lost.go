@@ -16,7 +16,7 @@ func (n *node) announceLost(ctx context.Context) error {
 		return nil
 	}
 	for n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil || n.claimRevived(ctx) != nil {
-		if !clock.Sleep(ctx, time.Second) {
+		if !clock.Poll(ctx, time.Second) {
 			return nil
 		}
 	}

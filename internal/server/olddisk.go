@@ -33,7 +33,7 @@ func (n *node) followDiskCheck(ctx context.Context) error {
 	if !n.copied {
 		n.markOriginal()
 	}
-	for warned := (time.Time{}); clock.Sleep(ctx, diskCheckEvery); {
+	for warned := (time.Time{}); clock.Poll(ctx, diskCheckEvery); {
 		check := n.host.DiskCheck()
 		if check.Passed {
 			if n.copied {
@@ -101,7 +101,7 @@ func (n *node) proofOfGrowth(s *catalog.Snapshot) string {
 // Only a peer can have what such a volume lacks, so a node that is alone keeps none.
 func (n *node) noteProgress(ctx context.Context) {
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
-	for noted := uint64(0); err == nil && ctx.Err() == nil; clock.Sleep(ctx, diskCheckEvery) {
+	for noted := uint64(0); err == nil && ctx.Err() == nil; clock.Poll(ctx, diskCheckEvery) {
 		if syncSeq := n.host.SyncSeq(); syncSeq != noted && !n.alone() && n.saved.grown.Load() {
 			_ = state.SaveProgress(n.self.ID, syncSeq) // Many nodes have nowhere to write but their data folder.
 			noted = syncSeq

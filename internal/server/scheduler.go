@@ -29,7 +29,7 @@ func (n *node) assembleScheduler() {
 		Help: "How long runnable work has lately had to wait for a processor. As it rises, the less urgent classes of work are held back.",
 	}, func() float64 { return machine.Delay().Seconds() })
 	n.tasks = append(n.tasks, machine.Run, func(ctx context.Context) error {
-		for interval := measureEvery; clock.Sleep(ctx, interval); {
+		for interval := measureEvery; clock.Poll(ctx, interval); {
 			n.memory.Measure()
 			interval = measureIdleEvery
 			if machine.InUse() {

@@ -21,8 +21,9 @@ const (
 	methodPartition rpc.Method = "usage.partition"
 	methodFlush     rpc.Method = "usage.flush"
 
-	// reportInterval is how often a node reports to each partition. Its reports are spread evenly over that time.
-	reportInterval = 30 * time.Second
+	// reportInterval is how often a node reports to each partition. Its reports are spread over reportSteps, which fall on
+	// the second, so that all nodes' reports share a round of the log.
+	reportInterval, reportSteps = 30 * time.Second, 30
 	// timeout bounds one report, a flush of all of them, or a reading of the totals.
 	timeout = 3 * time.Second
 	// maxConcurrentCalls is for flushing and reading.
@@ -93,17 +94,18 @@ func (m *Meter) Add(id string, c Counts) {
 	p.counts[key] = p.counts[key].plus(c)
 }
 
-// Run reports to one partition after another, until ctx ends.
+// Run reports to a few partitions at a time, until ctx ends.
 func (m *Meter) Run(ctx context.Context) error {
 	var reports sync.WaitGroup
 	defer reports.Wait()
-	count := m.cfg.Partitions
-	for p := 0; clock.Sleep(ctx, reportInterval/time.Duration(count)); p = (p + 1) % count {
-		reports.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			m.report(ctx, model.Partition(p))
-		})
+	for step := 0; clock.Poll(ctx, reportInterval/reportSteps); step = (step + 1) % reportSteps {
+		for p := step; p < m.cfg.Partitions; p += reportSteps {
+			reports.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				m.report(ctx, model.Partition(p))
+			})
+		}
 	}
 	return nil
 }
