@@ -30,6 +30,7 @@
 //
 //   - election.go, succession.go and leader_transfer.go choose leaders, by what health.go and latency.go measure.
 //   - shortcuts.go keeps from raft the messages that would tell it nothing.
+//   - catch_up.go paces the return of a node.
 //   - membership.go adds and removes replicas.
 //   - compaction.go takes snapshots and trims the WAL.
 //   - snapshot_send.go, snapshot_receive.go and snapshot_message.go copy a snapshot to another node.

@@ -1,6 +1,9 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A shortage of CPU is measured by how late ticks run on average. A leader whose ticks are cpuStarvedDelay
@@ -24,6 +27,7 @@ const (
 	shuttingDown                     // it is about to stop
 	cpuBusy                          // its ticks are often a little late
 	cpuStarved                       // they are often very late
+	catchingUp                       // some of its replicas are, after an absence
 
 	cannotAppend = diskFull | walFull | walBacklogged    // should not be sent entries
 	cannotLead   = diskStalled | diskFull | shuttingDown // should not lead
@@ -52,6 +56,9 @@ func (n *Node) updateHealth() {
 	}
 	if n.tickDelay >= cpuStarvedDelay {
 		c |= cpuStarved
+	}
+	if slices.ContainsFunc(n.replicaList, (*replica).isCatchingUp) {
+		c |= catchingUp
 	}
 	if c&^n.health&(diskStalled|diskFull) != 0 {
 		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can",

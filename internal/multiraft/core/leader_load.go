@@ -80,7 +80,7 @@ func (l *leaderState) returnToPreferred() {
 		return
 	}
 	f := l.follower(r.targetVoters[0])
-	if f == nil || !l.couldLead(f) || n.now < f.peer.preferredFrom {
+	if f == nil || !l.couldLead(f) || !n.isReadyForGroups(f.peer) {
 		return
 	}
 	b, shortage := &n.moveBudget, f.peer.health.cpuShortage()
@@ -97,4 +97,8 @@ func (l *leaderState) returnToPreferred() {
 	n.observe(TransferredToPreferred)
 	n.preferredTransfers--
 	l.beginTransfer(f)
+}
+
+func (n *Node) isReadyForGroups(peer *peerState) bool {
+	return n.now >= peer.preferredFrom && peer.health&catchingUp == 0
 }

@@ -271,7 +271,7 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 		})
 	case msg.Kind == corepb.Transfer_CHUNK && rx.download != nil:
 		if file, offset, _ := rx.download.Next(); msg.File == uint64(file) && msg.Offset == uint64(offset) {
-			r.n.receiveBudget -= int64(len(msg.Data))
+			rx.chargeChunk(int64(len(msg.Data)))
 			rx.startJob(func() error { return rx.download.Write(msg.Data) }, func() {})
 		}
 	}
