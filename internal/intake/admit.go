@@ -17,6 +17,8 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	var known bool
 	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
 	if known {
+		// Many maps are keyed by the name. With one copy of it, a lookup need not fetch the key's bytes to compare them.
+		r.Tenant = r.tenant.ID
 		in.begin(r)
 		r.seen(ctx)
 		return nil
@@ -97,6 +99,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 	}
 	j := in.jobs.get(expected)
 	j.permit = permit
+	in.borrowWorkspace(j, expected)
 	j.open(in.memory.Writes, r)
 	// Other requests may have used up the tenant's rate while this one waited.
 	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
@@ -144,6 +147,7 @@ func (in *Intake) boundQueueing(ctx context.Context, r *request) (context.Contex
 
 func (in *Intake) release(j *job) {
 	j.builder.Close()
+	in.returnWorkspace(j)
 	j.close()
 	j.permit.Release()
 	if !j.stillInUse {

@@ -112,8 +112,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 // storePoints writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
 // and writes all of them again.
 func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
-	defer cancel()
+	bounded := withLazyTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer bounded.release()
+	ctx = bounded
 	class := forward.Live
 	if r.Backfill {
 		class = forward.Backfill
@@ -125,7 +126,8 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		return ctx.Err() != nil
 	}
 	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
+	defer func() { j.request.GivenUp, j.request.Reached, j.origins, j.shedder = nil, nil, nil, shedder{} }()
+	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
 	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
 	j.request.Task = r.Task
 	if !j.covered {
