@@ -44,3 +44,39 @@ func TestTheBatchOfARequestThatHasEndedFollowsNoDeletion(t *testing.T) {
 		require.False(t, fw.Unresponsive(2))
 	})
 }
+
+func TestABatchFollowsAnElectionClosely(t *testing.T) {
+	for election, tc := range map[time.Duration]struct {
+		delay time.Duration
+		tries int
+	}{
+		25 * time.Millisecond: {quickRetry, 6},
+		95 * time.Millisecond: {quickRetry, 16},
+		5 * time.Second:       {maxBackoff + flushInterval, 50},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes, began, tries := rpctest.New(t, 2), time.Now(), 0
+			nodes[1].Handle(methodAppend, func(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+				var m message
+				err := m.decode(body)
+				tries++
+				ack := Ack{Outcome: Stored}
+				if time.Since(began) < election {
+					ack.Outcome = notLeader
+				}
+				return appendAck(newResponse(m.id, 0), 0, ack), err
+			})
+			fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System()})
+			go func() { _ = fw.Run(t.Context()) }()
+
+			var r Request
+			fw.Open(&r, Live)
+			r.Send([]*Item{{Batch: []byte("points")}})
+			returned, err := r.Wait(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, returned)
+			require.LessOrEqual(t, time.Since(began), election+tc.delay)
+			require.LessOrEqual(t, tries, tc.tries)
+		})
+	}
+}

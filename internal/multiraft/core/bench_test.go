@@ -77,11 +77,15 @@ func (sinkFile) Write(p []byte) (int, error) { return len(p), nil }
 const benchNodes, benchGroups = 6, 512
 
 func newLockstep(tb testing.TB, groups rpc.NodeID) *lockstep {
+	return newLockstepOn(tb, groups, func() vfs.FS { return sink{vfstest.NewMemory()} })
+}
+
+func newLockstepOn(tb testing.TB, groups rpc.NodeID, newDisk func() vfs.FS) *lockstep {
 	c := &lockstep{}
 	for id := rpc.NodeID(1); id <= benchNodes; id++ {
 		n, err := Open(Config{
 			Now:  func() time.Duration { return 0 },
-			Self: id, FS: sink{vfstest.NewMemory()}, Env: lockstepEnv{c, id}, Limits: DefaultLimits(),
+			Self: id, FS: newDisk(), Env: lockstepEnv{c, id}, Limits: DefaultLimits(),
 			Rand: rand.New(rand.NewPCG(uint64(id), 0)), Logger: slog.New(slog.DiscardHandler),
 			Open:     func(Group, vfs.FS, Snapshot) (StateMachine, error) { return sink{}, nil },
 			Critical: func(Group) bool { return false }, Observe: func(Event) {},

@@ -48,7 +48,8 @@ func (l *leaderState) mayReread() bool {
 func (l *leaderState) awaitsStraggler() bool {
 	keepingUp := 1
 	for _, f := range l.followers {
-		if f.votes && l.isActive(f) && f.stored+1 >= l.r.log.tailStart() {
+		alive := l.isActive(f) && l.r.n.isActive(f.peer)
+		if f.votes && alive && f.stored+1 >= l.r.log.tailStart() {
 			keepingUp++
 		}
 	}

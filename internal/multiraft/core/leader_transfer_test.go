@@ -85,3 +85,23 @@ func TestASmallNodeSettlesOnFewerGroups(t *testing.T) {
 	c.run(time.Minute, func(int) time.Duration { return 0 })
 	require.Equal(t, 32, leading(small), "it has become as quick as the others")
 }
+
+func TestANodeThatIsSeveralTimesSlowerShedsItsGroupsThoughAllAreBusy(t *testing.T) {
+	for ownRoundTrip, left := range map[time.Duration]int{40 * time.Millisecond: 0, 20 * time.Millisecond: 16} {
+		c := newLockstep(t, 16*benchNodes)
+		for _, n := range c.nodes {
+			for _, peer := range n.peers {
+				peer.sample = 10 * time.Millisecond
+				if n.cfg.Self == 1 || peer.id == 1 {
+					peer.sample = ownRoundTrip
+				}
+				peer.roundTrip = peer.sample
+			}
+		}
+		elections := c.run(30*time.Second, func(node int) time.Duration {
+			return [benchNodes]time.Duration{25, 10, 10, 10, 10, 10}[node] * time.Millisecond
+		})
+		require.Equal(t, left, leading(c.nodes[0]))
+		require.Equal(t, 16-left, elections)
+	}
+}

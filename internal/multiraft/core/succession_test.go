@@ -37,7 +37,7 @@ func TestTheGroupsOfAProcessThatHasEndedNeedNoTickToFindLeaders(t *testing.T) {
 				c.quiesce()
 			}
 			require.Equal(t, groups, c.leaders())
-			require.Zero(t, c.run(10*time.Second, func(int) time.Duration { return 0 }))
+			require.Zero(t, c.run(10*time.Second, allIdle))
 		})
 	}
 }
@@ -46,6 +46,6 @@ func TestOneNodeThatIsWrongAboutADeathDeposesNobody(t *testing.T) {
 	c := newLockstep(t, benchGroups)
 	c.nodes[1].PeerEnded(1)
 	c.quiesce()
-	require.Zero(t, c.run(10*time.Second, func(int) time.Duration { return 0 }))
+	require.Zero(t, c.run(10*time.Second, allIdle))
 	require.Equal(t, benchGroups, c.commitRound(1, []byte("x")))
 }
