@@ -10,6 +10,8 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
+func memoryDisk() vfs.FS { return vfstest.NewMemory() }
+
 func allBusy(int) time.Duration { return 10 * time.Millisecond }
 func allIdle(int) time.Duration { return 0 }
 
@@ -27,7 +29,7 @@ func TestAFollowerIsSentWhatItHasMissedAtAPace(t *testing.T) {
 		"when the majority needs it":   {delay: allBusy, otherDies: true, most: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newLockstepOn(t, 1, func() vfs.FS { return vfstest.NewMemory() })
+			c := newLockstepOn(t, 1, memoryDisk)
 			leader, other, absent := c.nodes[0], c.nodes[1], c.nodes[3]
 			write := func(entries int) {
 				for range entries {
@@ -59,7 +61,7 @@ func TestAFollowerIsSentWhatItHasMissedAtAPace(t *testing.T) {
 func TestANodeGetsNoGroupBackWhileOneOfItsMachinesCatchesUp(t *testing.T) {
 	for name, catchesUp := range map[string]bool{"until it has": true, "but not for ever": false} {
 		t.Run(name, func(t *testing.T) {
-			c := newLockstep(t, 4*benchNodes)
+			c := newLockstepOn(t, 4*benchNodes, memoryDisk)
 			back := c.nodes[0]
 			slow := back.replicas[0]
 			slow.machine.busy = true

@@ -2,9 +2,9 @@ package core
 
 // This file decides when leaders move for the sake of processor time. A move costs both nodes work, so in an overload
 // it must not be a reflex: a node sheds groups only to one with time to spare, a few at a time, and not at all while
-// most nodes are busy, unless its round trips show it to be several times slower than they are.
-// It gets them back one by one, for as long as it keeps up. So a slow or small node comes to lead
-// as many groups as it can bear. See journal/calm-in-trouble.md.
+// most nodes are busy, unless its round trips show it to be several times slower than they are. It gets them back one by
+// one, for as long as it keeps up. So a slow or small node comes to lead as many groups as it can bear.
+// See journal/calm-in-trouble.md.
 
 const (
 	// coolDownTicks is how long a new leader keeps its group, however short of CPU its node is.
