@@ -91,3 +91,8 @@ func (r *replica) isCatchingUp() bool {
 	}
 	return r.n.now < min(m.backAt, m.pacedUntil) && (!m.replayed || !m.current)
 }
+
+// isRestarting reports whether the replica's group may be going on without it, and it is too early to have heard so.
+func (r *replica) isRestarting() bool {
+	return r.n.startSyncSeq > 0 && r.n.now < diskCheckTicks && len(r.members.Voters) > 1
+}

@@ -66,10 +66,10 @@ func (vs *Views) add(g Group) *view {
 	return v
 }
 
-func (v *view) followsOtherThan(self rpc.NodeID) bool {
+func (v *view) leader() rpc.NodeID {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.status.Leader != 0 && v.status.Leader != self
+	return v.status.Leader
 }
 
 // Status describes this node's replica of a group, if it has one.
