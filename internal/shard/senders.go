@@ -123,26 +123,26 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		slices.SortFunc(own, func(a, b int) int { return cmp.Compare(selections[a].Via, selections[b].Via) })
 	}
 	tallies, wholes := make([]seriestable.Tally, len(selections)), make([]seriestable.Tally, len(byTenant))
-	count := func(rec *seriestable.Record, own []int, via uint32) {
+	count := func(rec *seriestable.Record, n int, own []int, via uint32) {
 		first, _ := slices.BinarySearchFunc(own, via, func(i int, via uint32) int { return cmp.Compare(selections[i].Via, via) })
 		for _, i := range own[first:] {
 			if s := &selections[i]; s.Via != via {
 				return
 			} else if rec.At >= seconds(s.From) && rec.At <= seconds(s.To) {
-				tallies[i].Add(rec, true)
+				tallies[i].AddRun(rec, n, true)
 			}
 		}
 	}
-	for _, rec := range sh.table.All() {
+	for rec, n := range seriestable.Runs(sh.table.All()) {
 		own := byTenant[rec.Tenant]
 		if len(own) == 0 || rec.Forgotten {
 			continue
 		}
-		if wholes[rec.Tenant].Add(rec, false); rec.Running() {
-			count(rec, own, 0)
-			count(rec, own, max(rec.Via&^model.SourceMayDrop, 1))
+		if wholes[rec.Tenant].AddRun(rec, n, false); rec.Running() {
+			count(rec, n, own, 0)
+			count(rec, n, own, max(rec.Via&^model.SourceMayDrop, 1))
 			if rec.MayRoam() {
-				count(rec, own, model.AnySource)
+				count(rec, n, own, model.AnySource)
 			}
 		}
 	}

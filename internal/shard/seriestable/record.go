@@ -93,11 +93,14 @@ type Tally struct {
 }
 
 // Add counts a series of the tenant, which may be one of those that came through the intake.
-func (t *Tally) Add(rec *Record, through bool) {
+func (t *Tally) Add(rec *Record, through bool) { t.AddRun(rec, 1, through) }
+
+// AddRun is Add for n series that were written alike.
+func (t *Tally) AddRun(rec *Record, n int, through bool) {
 	if rec.Via != 0 {
-		t.all++
+		t.all += n
 		if rec.Roams() {
-			t.roaming++
+			t.roaming += n
 		}
 	}
 	if !through {
@@ -106,12 +109,12 @@ func (t *Tally) Add(rec *Record, through bool) {
 	if t.Through == 0 || rec.At < t.Oldest {
 		t.Oldest = rec.At
 	}
-	t.Through++
+	t.Through += n
 	if !rec.Roams() {
-		t.notRoaming++
+		t.notRoaming += n
 	}
 	if rec.Habits.Roaming() == 0 {
-		t.unmoved++
+		t.unmoved += n
 	}
 }
 
