@@ -7,6 +7,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
+- [Real agents in a rolling restart](agents-in-a-rolling-restart.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
 - [The tests of a pair's rates across a takeover](edges-of-a-pair.md)
 - [The first runs of the stories with real senders](first-runs-with-real-senders.md)
