@@ -17,7 +17,7 @@ We meant to end a backfill at the first live window, but no API knows that windo
 
 A dry run of an alert on a series that is not recorded yet would say "no alert", which is a short answer. So the dry run also evaluates the recording rules that its alerts read, and exits with 3 if they are not stored.
 
-The test's oracle is the live ruler, on random data: both must give the same changes of state, to the millisecond.
+The test's oracle is the live ruler, on random data: both must give the same changes of state, to the millisecond. It has not been compared with promtool or vmalert, nor run on Sloth's own output.
 
 ## History
 
@@ -26,5 +26,7 @@ The test's oracle is the live ruler, on random data: both must give the same cha
 | Events as series | Free text would be label values, they would count against the tenant, and they would show in its exports. Not built. |
 | Every event in a store of its own | A flapping rule would push out the one notification that someone looks for. Not built. |
 | States from `ALERTS`, and the rest in 512 KiB for each tenant | Kept. |
+
+Waits are found by a survey of the tenants' watermarks every ten seconds. We took that for cheap, but with 30,000 tenants it was a burst of 250 ms on each node, which showed in the dashboards' p99.
 
 Events are not written in the same entry as the page, and a crash can lose a few seconds of them. We chose that, so that the history can never delay or stop a page.

@@ -129,6 +129,9 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 		if err == nil {
 			answer, err = serve(q)
 		}
+		if _, isBound := rest.SelectorOf(r); isBound && answer != nil {
+			answer.nameNoOtherSeries()
+		}
 		switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 		case tooLarge:
 			rest.Fail(w, http.StatusRequestEntityTooLarge, "the request is over %d bytes", maxForm)
