@@ -3,7 +3,7 @@
 import argparse, os, shutil, subprocess, sys, tempfile, traceback
 sys.dont_write_bytecode = True
 import cluster, judge, stories
-import alert_stories, disk_stories, history_stories, limit_stories, real_stories, tenant_stories  # noqa: F401 Each adds its stories.
+import alert_stories, disk_stories, history_stories, limit_stories, real_stories, team_stories, tenant_stories  # noqa: F401 Each adds its stories.
 
 
 def play(name, args):
@@ -13,6 +13,7 @@ def play(name, args):
     cluster.Node.new_machines = args.new_machines
     run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
     run.programs = {program: getattr(args, program) for program in real_stories.PROGRAMS}
+    run.crowded = args.crowd
     try:
         stories.STORIES[name](run)
     except Exception:
@@ -34,6 +35,7 @@ def main():
     p.add_argument("--seconds", type=int, default=240, help="of random faults, or of a cut in a story with real senders")
     p.add_argument("--faults", help="only these kinds, with commas")
     p.add_argument("--new-machines", action="store_true", help="a node that loses its disk also loses what it keeps outside its folder")
+    p.add_argument("--crowd", action="store_true", help="add 1,000 small writes a second to `storm`, `upgrade` or a real-* story, so that nodes serve in sweeps")
     for name in real_stories.PROGRAMS:
         p.add_argument("--" + name, default=name, type=lambda path: os.path.abspath(shutil.which(path) or path), metavar="PATH", help="for the stories named real-*")
     p.add_argument("--dir", help="where runs are kept")
@@ -51,7 +53,7 @@ def main():
         return forge.main(args.forge)
     if args.inside:
         return play(args.stories[0], args)
-    options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir", *real_stories.PROGRAMS) if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines
+    options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir", *real_stories.PROGRAMS) if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines + ["--crowd"] * args.crowd
     failed = [name for name in args.stories or stories.STORIES
               if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
     print("failed: " + " ".join(failed) if failed else "all held")

@@ -14,6 +14,7 @@ from urllib.parse import urlencode
 
 import real_judge
 from cluster import BIN, HUB, OLD_BIN, Node, now, until
+from crowd import Crowd
 from load import RULES, Load, Tenant
 from real_judge import FOR, Page, Spell
 from senders import BALANCER, BALANCER_IP, INTERVAL, NEVER, ZONES, Pods, Sender, balance
@@ -36,6 +37,7 @@ class World:
         self.c = run.cluster("--external-url", BALANCER, tls=False, partitions=partitions, program=program)
         self.nodes = self.c.form(nodes, zones)
         self.balancer = balance(run, self.nodes, self.mode)
+        self.crowd = Crowd(self.c, [BALANCER]) if run.crowded else None
         self.tenants = {name: Tenant(self.c, name, **settings) for name in TENANTS}
         self.senders = {kind: Sender(run, self.pods, self.tenants[kind], kind, ZONES) for kind in KINDS}
         for zone, kind in zip(ZONES, run.rng.sample(KINDS, len(KINDS)), strict=True):
@@ -170,6 +172,8 @@ class World:
             if name in cut:
                 run.claim("R17", others.get("TidemarkSourceSilent", NEVER) <= IN_TIME, f"{name} has its notice in time")
             print(f"  {name}: {len(truth)} spells, slowest pages {slowest}, notices {others}", flush=True)
+        if self.crowd:
+            self.crowd.judge()
 
 
 @story

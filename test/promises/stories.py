@@ -1,6 +1,7 @@
 """How a story is played, and the stories that draw their faults from the seed. The fixed ones are in the files named *_stories.py."""
 import contextlib, json, os, random, re, shutil, signal, threading, time
 from cluster import ADMIN, BIN, OLD_BIN, Cluster, Receiver, now, until
+from crowd import Crowd
 from load import Load, Tenant
 
 STORIES = {}
@@ -16,6 +17,7 @@ class Run:
     def __init__(self, folder, record, seed, seconds, faults=None):
         self.dir, self.record, self.seed, self.seconds, self.faults = folder, record, seed, seconds, faults
         self.rng, self.receiver, self.backups = random.Random(seed), Receiver(record), []
+        self.crowded, self.crowd = False, None
 
     def cluster(self, *flags, name="cluster", partitions=32, **more):
         url = self.receiver.url
@@ -118,6 +120,8 @@ class Run:
 
     def load(self, c, lives=True, alerts=True):
         load = self.last_load = Load(c, self.seed)
+        if self.crowded:
+            self.crowd = Crowd(c, [n.url for n in c.having("intake")])
         load.tenants = [Tenant(c, "points", **QUICK), Tenant(c, "items"), Tenant(c, "reject", max_series=30, over_series_limit="reject"), Tenant(c, "retry", max_series=30)]
         load.points(load.tenants[0])
         load.items(load.tenants[1])
@@ -180,6 +184,8 @@ class Run:
         for t in load.watched:
             load.outputs(t)
         load.stop()
+        if self.crowd:
+            self.crowd.judge()
         for node in c.having("query"):
             for t in load.tenants:
                 t.get_all(node) if t.name == "items" else t.read_all(node)
