@@ -11,7 +11,7 @@ import (
 
 // A tenant's outlook costs a reading of each of its partitions, most of them on other nodes. But it is never further
 // on than that of any one partition. So the scheduler asks for it only once the owner partition's own shows that some
-// job may have work, and a hold of all tenants costs one local reading for each of them a second.
+// job may have work, and a hold of all tenants costs at most one local reading for each of them a second.
 
 // outlookEvery is how old the outlook of a tenant whose windows are overdue may get all the same. It is far less than
 // a retry horizon, so that no trouble goes unseen.
@@ -21,6 +21,9 @@ func outlookEvery(t *tenant.Tenant) time.Duration {
 
 // longestUnseen, in milliseconds, is how long a tenant with no window due goes without a look. Its lateness may be lowered.
 const longestUnseen = 5000
+
+// readingsPerSecond is how many held tenants are looked at each second. More take turns, each within longestUnseen.
+const readingsPerSecond = 1500
 
 // followWatermarks asks for the outlooks that may make a job ready.
 func (s *Scheduler) followWatermarks(ctx context.Context) {
@@ -90,9 +93,7 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	case len(l.ready[early])+len(l.ready[old]) > 0 && moved && limit > l.nextTurn:
 		return true
 	case limit <= j.due:
-		if len(l.waiting) == l.jobs {
-			l.restsBy, l.restsUntil = j.owner.Replica, clock+min(j.due-limit, longestUnseen, t.Settings.RetryHorizon().Milliseconds()/12)
-		}
+		l.rest(j.owner, clock+min(j.due-limit, longestUnseen, t.Settings.RetryHorizon().Milliseconds()/12))
 		return l.mayMissOutage(j.owner, t)
 	case now-l.askedAt >= outlookEvery(t):
 		return true
@@ -103,9 +104,27 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	}
 	own := j.owner.Outlook(t)
 	l.outages = l.outages.with(own.OwnFailures())
-	return own.Tenant > j.due || (moved && slices.ContainsFunc(l.waiting, func(j *job) bool {
-		return j.due < own.Limit && j.work.early.mayBeDue(&own, now)
-	}))
+	mayPass := func(j *job) bool { return j.due < own.Limit && j.work.early.mayBeDue(&own, now) }
+	if own.Tenant > j.due || (moved && slices.ContainsFunc(l.waiting, mayPass)) {
+		return true
+	}
+	if own.Held() && len(s.tenants) > readingsPerSecond {
+		// The tenants that one failure holds must not all be looked at in the same second. Their dues are spread evenly.
+		round := min(int64(len(s.tenants))*1000/readingsPerSecond, longestUnseen)
+		l.rest(j.owner, clock+round-(clock-j.due)%round)
+	}
+	return false
+}
+
+// rest has ticks pass over a tenant until a partition's clock has passed a time, if all its jobs are waiting.
+func (l *tenantQueue) rest(by *ownerPartition, until int64) {
+	if len(l.waiting) < l.jobs {
+		return
+	}
+	l.restsBy, l.restsUntil = by.Replica, until
+	if due := l.waiting[0].work.early.limitDue; due > l.waiting[0].due {
+		l.restsUntil = min(until, due+l.known.Settings.Lateness().Milliseconds())
+	}
 }
 
 func (s *Scheduler) fetchOutlooks(ctx context.Context, queues []*tenantQueue) {

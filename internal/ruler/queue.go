@@ -65,7 +65,7 @@ const (
 // A tenantQueue is one tenant's jobs on this node, earliest first. They share a
 // watermark, so a tick has to look only at the first.
 type tenantQueue struct {
-	// While all its jobs wait for windows to come, a tick passes over the tenant until restsBy's clock passes restsUntil.
+	// While all its jobs wait for the watermark, a tick passes over the tenant until restsBy's clock passes restsUntil.
 	restsBy    Replica
 	restsUntil int64
 

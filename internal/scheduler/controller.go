@@ -40,8 +40,14 @@ const (
 	CatchUp
 )
 
-// widestWindow is the window of an idle node, in units.
-const widestWindow = 256
+// widest is the window of an idle node, in units. Early passes and old windows come due by the thousand, and all that
+// start before the delay has had time to rise stand in the way of dashboards.
+func (c Class) widest() float64 {
+	if c == EarlyPass || c == OldWindow {
+		return 4
+	}
+	return 256
+}
 
 // terms shape a class's window, in units. A unit is about what keeps all of a node's processors busy.
 type terms struct {
@@ -72,7 +78,7 @@ func (c Class) terms() terms {
 // add up to more than it has.
 func (c Class) Window(delay time.Duration, cores, had float64) float64 {
 	t := c.terms()
-	units := min(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), widestWindow)
+	units := min(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), c.widest())
 	return max(units*cores, t.guarantee*min(had, cores))
 }
 

@@ -38,6 +38,8 @@ type Machine interface {
 	Had() float64
 	// Yield offers the caller's processor to other threads.
 	Yield()
+	// StandBack lets the goroutines go first that are waiting for a processor or for news from the network.
+	StandBack()
 	// Stopwatch returns a function, for the same goroutine to call once, that says how long it has run since.
 	Stopwatch() func() time.Duration
 }
@@ -50,6 +52,7 @@ func (Idle) Pressure() float64    { return 0 }
 func (Idle) Delay() time.Duration { return 0 }
 func (n Idle) Had() float64       { return float64(n) }
 func (Idle) Yield()               {}
+func (Idle) StandBack()           {}
 
 func (Idle) Stopwatch() func() time.Duration {
 	began := time.Now()
@@ -101,6 +104,13 @@ func (p *Process) InUse() bool { return p.inUse.Load() }
 // Yield is better than a low priority, with which a thread could be kept waiting while it holds a lock, or while the
 // garbage collector waits for it.
 func (*Process) Yield() { yieldThread() }
+
+// StandBack sleeps, because Go polls the network only when it has nothing to run, or else every 10 ms. Then it joins the
+// global run queue, because what that poll wakes waits there, and gets one turn in 61 while a processor has work of its own.
+func (*Process) StandBack() {
+	time.Sleep(slowYield)
+	runtime.Gosched()
+}
 
 // Stopwatch counts only the time on a processor. By the wall clock, a busy machine would make every job look large.
 func (*Process) Stopwatch() func() time.Duration {

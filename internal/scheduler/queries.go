@@ -57,7 +57,11 @@ func (s *Scheduler) QueryWait(usual time.Duration) time.Duration {
 
 // AdmitRules is AdmitQuery for all the queries of a rule group's CurrentWindow, EarlyPass or OldWindow. It never refuses.
 func (s *Scheduler) AdmitRules(ctx context.Context, tenant string, class Class) (leave func(), err error) {
-	return s.admit(ctx, class, rulesHold, Claim{Flow: Flow{Tenant: tenant}})
+	leave, err = s.admit(ctx, class, rulesHold, Claim{Flow: Flow{Tenant: tenant}})
+	if err == nil && class > Dashboard {
+		s.machine.StandBack()
+	}
+	return leave, err
 }
 
 func (s *Scheduler) admit(ctx context.Context, class Class, hold time.Duration, c Claim) (leave func(), err error) {

@@ -40,8 +40,8 @@ type Scheduler struct {
 	machine Machine
 
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
-	small, large             *Queue
-	writes, alerts, decoding *Queue
+	small, large                    *Queue
+	writes, alerts, decoding, whole *Queue
 	// starts has a queue for each class whose work is counted in places.
 	starts map[Class]*Queue
 
@@ -71,6 +71,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	}
 	s.starts[CatchUp] = s.NewQueue(QueueConfig{places: func(*Queue, *flow) int64 { return s.places(CatchUp) }})
 	s.decoding = s.NewQueue(QueueConfig{places: s.decodingPlaces})
+	s.whole = s.NewQueue(QueueConfig{places: s.smallTurnPlaces})
 	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
 	s.writes = s.NewQueue(QueueConfig{
 		Room:   func() int64 { return min(memoryForWrites()/4, maxWriteBytes) },

@@ -167,6 +167,7 @@ func (*crowdedMachine) Pressure() float64    { return 1 }
 func (*crowdedMachine) Delay() time.Duration { return overloadedDelay }
 func (*crowdedMachine) Had() float64         { return 1 }
 func (*crowdedMachine) Yield()               {}
+func (*crowdedMachine) StandBack()           {}
 
 func (m *crowdedMachine) Stopwatch() func() time.Duration {
 	began := m.ran.Load()

@@ -36,6 +36,7 @@ func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
 func (m *machine) Had() float64      { return float64(m.Cores()) }
 func (m *machine) Yield()            { m.yields.Add(1) }
+func (*machine) StandBack()          {}
 
 // Delay is negligible on a machine that is half busy, and that of an overload at a pressure of 100%.
 func (m *machine) Delay() time.Duration {

@@ -11,6 +11,14 @@ import (
 // for which no small query waits, and the tenant is charged for all that it takes. It fails only if the context ends.
 func (s *Scheduler) RunWhole(ctx context.Context, tenant string, work func()) error {
 	const largeJob = 8 // turns
+	// Pieces that are runnable together would each find the turn free, and run one after another with nothing between.
+	place, err := s.whole.Acquire(ctx, Claim{Flow: Flow{Tenant: tenant}})
+	if err != nil {
+		return err
+	}
+	s.machine.StandBack()
+	place.Release()
+
 	job := s.NewJob(tenant, true)
 	job.Expect(largeJob)
 	turn, err := job.Begin(ctx)

@@ -51,7 +51,7 @@ func (e *evidence) wake(t *team) { e.agenda[t.place].at = nextTick }
 // noteCircumstances reports whether they have changed since it was last called.
 func (s *State) noteCircumstances() (changed bool) {
 	alike := func(a, b Intake) bool {
-		a.At = b.At
+		a.At, a.Unready, a.Leaving = b.At, b.Unready, b.Leaving
 		return a == b
 	}
 	seen, closed := &s.circumstances, s.way == WayClosed

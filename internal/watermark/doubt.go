@@ -270,8 +270,12 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 	var doubts []*doubt
 	for _, t := range teams {
 		for _, d := range t.doubts {
-			if d.closed || !(all || (d.began == s.now && d.source != nil)) {
+			isDue := all || (d.began == s.now && d.source != nil)
+			if d.closed || !isDue || (d.lost != nil && s.Clock() <= d.quietTo) {
 				continue
+			}
+			if doubts == nil {
+				selections, doubts = make([]Selection, 0, len(teams)), make([]*doubt, 0, len(teams))
 			}
 			selections = append(selections, Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo})
 			doubts = append(doubts, d)
@@ -282,7 +286,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 	}
 	for i, running := range shard.CountRunning(selections) {
 		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
-		case !s.hasMoved(d.source, running) || (d.lost != nil && s.Clock() <= d.quietTo):
+		case !s.hasMoved(d.source, running):
 		case d.began == s.now:
 			t.dropDoubts(func(other *doubt) bool { return other == d })
 		default:
@@ -347,7 +351,7 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		// by.
 		isBack := t.openDoubt(d.source) == nil &&
 			(s.isFirstRetry(d.lastFailure, d.horizon) || d.quietTo-d.began > 2*minOutage)
-		if isBack || d.source == t.whole() {
+		if isBack || (d.source != nil && d.source == t.whole()) {
 			own.Unseen = min(own.Unseen, mark)
 		}
 		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))

@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -159,12 +160,9 @@ func (t *team) toProto() *watermarkpb.Team {
 
 // team also enters the tenant's sources under their serial numbers.
 func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
-	t := &team{
-		Terms:   TermsFromProto(m.Terms),
-		failed:  momentFromProto(m.Failed),
-		givenUp: codec.Convert(m.GivenUp, WaitFromProto),
-	}
-	t.sources = codec.Convert(m.Sources, sourceFromProto)
+	t := newTeam(TermsFromProto(m.Terms))
+	t.failed, t.givenUp = momentFromProto(m.Failed), codec.Convert(m.GivenUp, WaitFromProto)
+	t.sources = append(t.sources, codec.Convert(m.Sources, sourceFromProto)...)
 	slices.SortStableFunc(t.sources, func(a, b *source) int { return a.compare(b.name, b.token) })
 	for _, c := range t.sources {
 		c.team, bySerial[c.serial] = t, c
@@ -191,7 +189,7 @@ func (c *source) toProto() *watermarkpb.Source {
 
 func sourceFromProto(m *watermarkpb.Source) *source {
 	return &source{
-		serial: m.Serial, name: string(m.Name), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
+		serial: m.Serial, name: unique.Make(string(m.Name)).Value(), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
 		target: m.Target, severalAt: m.SeveralAt, home: m.Home, movedAt: m.MovedAt, verdict: verdict(m.Verdict),
 		series: [2]int{int(m.Series), int(m.SeriesBefore)},
 		pauses: codec.Convert(m.Pauses, func(p *watermarkpb.Pause) pause {

@@ -42,6 +42,16 @@ type team struct {
 	failed moment
 	// place is that of its appointment.
 	place int
+	// These hold the lists while they are as short as most are, which spares a reader their cache misses.
+	fewSources        [2]*source
+	oneDoubt, oneLost [1]*doubt
+}
+
+func newTeam(terms Terms) *team {
+	t := &team{Terms: terms}
+	t.Tenant = unique.Make(t.Tenant).Value()
+	t.sources, t.doubts, t.lost = t.fewSources[:0], t.oneDoubt[:0], t.oneLost[:0]
+	return t
 }
 
 func (t *team) whole() *source { return t.sources[0] }
@@ -209,7 +219,7 @@ func (c *source) isRelayed() bool { return c.name != "" && c.home == 0 }
 func (s *State) teamOf(terms Terms) *team {
 	t := s.teams[terms.Tenant]
 	if t == nil {
-		t = &team{Terms: terms}
+		t = newTeam(terms)
 		s.addTeam(t)
 		s.sourceOf(t, "", "")
 	}

@@ -38,7 +38,7 @@ func patternCharge(expr parser.Expr) (bytes int) {
 // The text of a rule says little about this: the matcher =~"[a-p][a-p]" becomes a table of 256 strings.
 // Walking the parsed value needs no knowledge of such cases, or of the libraries' next versions.
 func heapBytes(pointer any) int {
-	w := heapWalk{seen: map[unsafe.Pointer]struct{}{}}
+	w := heapWalk{seen: make(map[unsafe.Pointer]struct{}, 56)} // About the objects of a small rule.
 	w.visit(reflect.ValueOf(pointer))
 	return w.bytes
 }

@@ -92,7 +92,12 @@ func decodeYAML(text []byte) (group Definition, nodes groupNodes, _ error) {
 		return group, nodes, err
 	}
 
-	// Only a Decoder can refuse unknown fields, and it does not take a tree.
+	// Only a Decoder can refuse unknown fields, and it does not take a tree. Most groups need not be scanned again for that.
+	nodesErr := root.Decode(&nodes)
+	if nodesErr == nil && nodes.areUsual(root.Content[0]) && root.Decode(&group) == nil {
+		return group, nodes, nil
+	}
+	group = Definition{}
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true)
 	if err := WithoutIdleFields(strict.Decode(&group)); err != nil {
@@ -102,8 +107,26 @@ func decodeYAML(text []byte) (group Definition, nodes groupNodes, _ error) {
 		}
 		return group, nodes, err
 	}
-	err := root.Decode(&nodes)
-	return group, nodes, err
+	return group, nodes, nodesErr
+}
+
+// areUsual reports whether a group and its rules have only Prometheus's fields.
+func (n *groupNodes) areUsual(group *yaml.Node) bool {
+	for i := range n.Rules {
+		if !hasOnlyKeys(&n.Rules[i], "alert", "record", "expr", "for", "keep_firing_for", "labels", "annotations") {
+			return false
+		}
+	}
+	return hasOnlyKeys(group, "name", "interval", "query_offset", "limit", "labels", "rules")
+}
+
+func hasOnlyKeys(n *yaml.Node, keys ...string) bool {
+	for i := 0; i < len(n.Content); i += 2 {
+		if key := n.Content[i]; key.Kind != yaml.ScalarNode || key.Tag != "!!str" || !slices.Contains(keys, key.Value) {
+			return false
+		}
+	}
+	return n.Kind == yaml.MappingNode
 }
 
 // ParsingBytes estimates the memory that Parse takes for the YAML of a group, whether or not that is valid.
