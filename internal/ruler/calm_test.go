@@ -159,3 +159,21 @@ func TestASleepingRuleNeedsNoOutlooksWhileNoSenderIsHeard(t *testing.T) {
 		assert.Greater(t, w.queries.Load(), queries)
 	})
 }
+
+func TestAReplicaThatIsBehindSuspectsNobodyUnlessTheOthersAreLateToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		for i := range manyOverdue {
+			w.load(fmt.Sprintf(`{name: g%d, interval: 60s, rules: [{alert: High, expr: load > 5}]}`, i), 0)
+		}
+		w.runTo(70)
+		w.fail("replay", true)
+		require.Empty(t, w.runTo(500))
+		behind := &watchdog{Scheduler: w.nodes[nodes-1].scheduler}
+		assert.Empty(t, behind.suspects(t.Context()))
+
+		w.fail("agents", true)
+		assert.Contains(t, w.runTo(920), delayedAlert)
+		assert.NotEmpty(t, behind.suspects(t.Context()))
+	})
+}

@@ -27,6 +27,8 @@ const (
 	// A suspect's replicas are asked once in checkEvery, and those of maxChecks tenants at a time.
 	checkEvery = 30 * time.Second
 	maxChecks  = 64
+	// If manyOverdue of a replica's groups are, one is asked about first.
+	manyOverdue = 4
 )
 
 // The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds. It must
@@ -86,7 +88,7 @@ func (w *watchdog) run(ctx context.Context) {
 
 // watch checks each suspect now and then, and a tenant that no longer looks delayed at once.
 func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
-	suspects := w.suspects()
+	suspects := w.suspects(ctx)
 	w.followStranded(ctx)
 	w.addStranded(suspects)
 	mono := w.cfg.Clock.Mono()
@@ -125,11 +127,12 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 }
 
 // suspects returns the tenants that look delayed from this node's replicas, and sets the gauges.
-func (w *watchdog) suspects() (suspects map[string]bool) {
+func (w *watchdog) suspects(ctx context.Context) (suspects map[string]bool) {
 	suspects = map[string]bool{}
 	now := w.present()
 	oldest := time.Duration(0)
 	waiting := 0
+	overdue := map[model.Partition][]overdueGroup{}
 	for owner, r := range *w.replicas.Load() {
 		leading := r.Status().Leading
 		for _, source := range w.cfg.Catalog.RuleRevisionsAt(owner) {
@@ -139,8 +142,7 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 			}
 			age := behind(source, progressOf(source.Created, rulestate.Whole(lanes)), now)
 			if age > tooLong {
-				t, ok := w.cfg.Catalog.Tenant(source.Tenant)
-				suspects[source.Tenant] = suspects[source.Tenant] || (ok && age > tooLong+t.Settings.Lateness())
+				overdue[owner] = append(overdue[owner], overdueGroup{source, age})
 			}
 			if leading {
 				oldest = max(oldest, age)
@@ -152,7 +154,39 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	}
 	w.metrics.behind.Set(oldest.Seconds())
 	w.metrics.pages.Set(float64(waiting))
+	w.dropReplaying(ctx, overdue, now)
+	for _, groups := range overdue {
+		for _, g := range groups {
+			t, ok := w.cfg.Catalog.Tenant(g.Tenant)
+			suspects[g.Tenant] = suspects[g.Tenant] || (ok && g.age > tooLong+t.Settings.Lateness())
+		}
+	}
 	return suspects
+}
+
+type overdueGroup struct {
+	*catalog.RuleGroup
+	age time.Duration
+}
+
+// dropReplaying leaves out the partitions in which many groups look overdue only because this node's replica is behind
+// another, whose node watches them. After a restart, checking each of their tenants took a quarter of the node.
+func (w *watchdog) dropReplaying(ctx context.Context, overdue map[model.Partition][]overdueGroup, now int64) {
+	var samples []*catalog.RuleGroup
+	for _, groups := range overdue {
+		if len(groups) >= manyOverdue {
+			samples = append(samples, groups[0].RuleGroup)
+		}
+	}
+	if len(samples) == 0 {
+		return
+	}
+	answers := w.gather(ctx, samples, false)
+	for _, source := range samples {
+		if p, ok := answers[source.Created]; ok && behind(source, p, now) <= tooLong {
+			delete(overdue, source.Owner)
+		}
+	}
 }
 
 // check judges by all of a tenant's groups and all their replicas, so that a

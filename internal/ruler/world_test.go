@@ -441,7 +441,7 @@ func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
 	}
 	var result any
 	for _, n := range w.nodes {
-		if other := n.replicas[r.id]; other.deposed != 0 || (w.failing["cut"] && other.node == nodes-1) {
+		if other := n.replicas[r.id]; other.deposed != 0 || ((w.failing["cut"] || w.failing["replay"]) && other.node == nodes-1) {
 			other.missed = append(other.missed, entry)
 		} else {
 			result = other.state.Apply(entry)

@@ -19,6 +19,10 @@ type appointment struct {
 	followed bool
 	// counted says that a recount of series could end one of its doubts, and silent that a source is awaited.
 	counted, silent bool
+	// lost is the cutoff of its one open doubt, if that is all that the intakes could change. Otherwise direct says
+	// whether they could change anything.
+	direct bool
+	lost   *cutoff
 }
 
 // nextTick is the appointment of a team that is awake.
@@ -48,28 +52,36 @@ func (e *evidence) removeTeam(t *team) {
 // wake must accompany each change of a team that no change of the circumstances does.
 func (e *evidence) wake(t *team) { e.agenda[t.place].at = nextTick }
 
-// noteCircumstances reports whether they have changed since it was last called.
-func (s *State) noteCircumstances() (changed bool) {
+// noteCircumstances reports which have changed since it was last called.
+func (s *State) noteCircumstances() (intakes, way bool) {
 	alike := func(a, b Intake) bool {
 		a.At, a.Unready, a.Leaving = b.At, b.Unready, b.Leaving
 		return a == b
 	}
 	seen, closed := &s.circumstances, s.way == WayClosed
-	sameWay := seen.closed == closed && seen.closedAt == s.closedAt
-	if sameWay && seen.intakesVersion == s.intakesVersion && slices.EqualFunc(seen.intakes, s.intakes, alike) {
-		return false
+	way = seen.closed != closed || seen.closedAt != s.closedAt
+	intakes = seen.intakesVersion != s.intakesVersion || !slices.EqualFunc(seen.intakes, s.intakes, alike)
+	if intakes || way {
+		*seen = circumstances{slices.Clone(s.intakes), s.intakesVersion, closed, s.closedAt}
 	}
-	*seen = circumstances{slices.Clone(s.intakes), s.intakesVersion, closed, s.closedAt}
-	return true
+	return intakes, way
 }
 
 // judgeSources looks at the sources of the teams that are due, lists those teams, and counts the turnout of all.
 func (s *State) judgeSources(tick *Tick, next int64, recount bool) {
 	s.awake, s.turnout = s.awake[:0], Turnout{}
-	all := s.noteCircumstances() || len(tick.Removed) > 0 // Those are removed later in the tick.
+	intakesChanged, wayChanged := s.noteCircumstances()
+	all := wayChanged || len(tick.Removed) > 0 // Those are removed later in the tick.
+	var lasting *cutoff                        // Most teams share one.
+	dependsOnIntakes := func(a *appointment) bool {
+		if a.lost != nil && a.lost != lasting && s.isCutOff(a.lost) {
+			lasting = a.lost
+		}
+		return a.direct || (a.lost != nil && a.lost != lasting)
+	}
 	for i := range s.agenda {
 		a := &s.agenda[i]
-		if all || a.at <= next || (recount && a.counted) {
+		if all || a.at <= next || (recount && a.counted) || (intakesChanged && dependsOnIntakes(a)) {
 			for _, c := range a.team.sources {
 				s.judgeSilence(c, next, tick.MostStopped)
 			}
@@ -88,14 +100,18 @@ func (s *State) judgeSources(tick *Tick, next int64, recount bool) {
 // makeAppointment ends a tick's look at a team.
 func (s *State) makeAppointment(t *team) {
 	a := &s.agenda[t.place]
-	a.at, a.counted, a.silent = never, false, false
+	*a = appointment{team: t, at: never, dueBy: a.dueBy, followed: a.followed}
 	for _, c := range t.sources {
 		a.at = min(a.at, c.nextJudgement(s.Clock()))
+		a.direct = a.direct || c.home != 0
 	}
 	for _, d := range t.doubts {
 		a.at = min(a.at, s.nextChange(t, d))
 		a.counted = a.counted || !d.closed || d.isAboutANode()
 		a.silent = a.silent || (!d.closed && d.source != nil)
+		if !d.closed && d.lost != nil {
+			a.direct, a.lost = a.direct || a.lost != nil, d.lost
+		}
 	}
 }
 
@@ -110,7 +126,7 @@ func (c *source) nextJudgement(clock int64) int64 {
 // nextChange returns when passTime could next change a doubt, in the same circumstances.
 func (s *State) nextChange(t *team, d *doubt) int64 {
 	switch {
-	case d.began >= s.now: // Another tick of the same date would count its series.
+	case d.source != nil && d.began >= s.now: // Another tick of the same date would count its series.
 		return nextTick
 	case d.closed: // The open clock runs no faster than the partition's.
 		return min(d.lastFailure.at, s.Clock()+d.lastFailure.open-s.open) + d.horizon

@@ -90,7 +90,9 @@ func TestPassingOverTenantsChangesNoDecision(t *testing.T) {
 			if r.now%(29*second) == 0 {
 				r.restoreTwin()
 			}
-			r.twin.circumstances = circumstances{}
+			for _, team := range r.twin.teams {
+				r.twin.wake(team)
+			}
 		})
 	}
 }

@@ -73,33 +73,31 @@ func (c *source) compare(name, token string) int {
 
 func (t *team) isFull() bool { return len(t.sources) > MaxSources }
 
+// The fields that every look at a source reads come first, so that they share a cache line.
 type source struct {
 	team *team
+	// token is set if the record follows only the source's requests with that token, which has expired.
+	token       string
+	first, last int64
+	// gap is the longest that it usually stays silent.
+	gap int64
+	// home is the address of the intake that it last wrote straight to, or zero. movedAt is when that last changed.
+	home    uint32
+	verdict verdict
+	movedAt int64
+	name    string
 	// serial stands for it in the log.
 	serial uint64
-	name   string
-	// token is set if the record follows only the source's requests with that token, which has expired.
-	token string
 
-	first, last int64
 	// age is that of the oldest point when it was last heard.
 	age    int64
 	pauses []pause
-	// gap is the longest that it usually stays silent.
-	gap int64
-
 	// target is the last that it was heard with, and severalAt when it was last heard with another.
 	target    uint32
 	severalAt int64
-	// home is the address of the intake that it last wrote straight to, or zero. movedAt is when that last changed.
-	home    uint32
-	movedAt int64
-
 	// series is how many it had running at each of the last two full minutes.
 	series [2]int
-
-	verdict verdict
-	doubts  []*doubt // oldest first
+	doubts []*doubt // oldest first
 
 	// room holds the pauses. A node has 240,000 sources, and each object more is a miss for a tick and for the collector.
 	room [maxPauses + 1]pause
