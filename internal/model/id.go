@@ -28,6 +28,13 @@ const (
 // series that has none of them is a target by itself.
 func (id SeriesID) TargetHash() uint16 { return uint16(id.Hi) }
 
+const hostLabel, instanceLabel, podLabel = "host", "instance", "pod"
+
+// IsTargetLabel reports whether a label is one of those that TargetHash goes by.
+func IsTargetLabel(name []byte) bool {
+	return string(name) == hostLabel || string(name) == instanceLabel || string(name) == podLabel
+}
+
 // IsDelta reports whether each of the series' points is the change since the one before. See TemporalityLabel.
 func (id SeriesID) IsDelta() bool { return id.Hi&deltaBit != 0 }
 
@@ -97,7 +104,7 @@ func (h Hasher) ID(l Labels) SeriesID {
 			at = len(l) - len(rest)
 		}
 		switch string(name) {
-		case "host", "instance", "pod":
+		case hostLabel, instanceLabel, podLabel:
 			target = xxh3.HashSeed(value, target)
 			id.Hi = id.Hi&^targetBits | target&targetBits
 		case TemporalityLabel:

@@ -46,6 +46,7 @@ type Writer struct {
 	offset   int64
 	synced   int64
 	baseTime int64
+	version  byte
 	page     []byte
 	packed   []byte
 	lastKey  []byte
@@ -75,7 +76,7 @@ type Destination interface {
 
 // NewWriter begins a table in a file that the caller owns. It is completed by End, and not by Finish.
 func NewWriter(dest Destination, format Format) *Writer {
-	return &Writer{format: format, dest: dest, out: bufio.NewWriterSize(dest, 128<<10)}
+	return &Writer{version: version, format: format, dest: dest, out: bufio.NewWriterSize(dest, 128<<10)}
 }
 
 // SetFormat ends the page, and uses another format for the pages that follow.
@@ -83,6 +84,12 @@ func (w *Writer) SetFormat(format Format) {
 	w.endPage()
 	w.format = format
 }
+
+// MarkCompact says that the table may have what only cluster version 9 can read.
+func (w *Writer) MarkCompact() { w.version = compactVersion }
+
+// IsCompact reports whether it has been marked so.
+func (w *Writer) IsCompact() bool { return w.version == compactVersion }
 
 // Offset is the size of the pages that have been ended.
 func (w *Writer) Offset() int64 { return w.offset }
@@ -223,7 +230,7 @@ func (w *Writer) footer(twoLevel bool) []byte {
 	for _, n := range w.rowBytes {
 		total += n
 	}
-	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.baseTime), twoLevel)
+	b := codec.AppendBool(binary.AppendVarint([]byte{w.version}, w.baseTime), twoLevel)
 	b = codec.AppendCount(b, len(w.extents))
 	for i, e := range w.extents {
 		share := min(float64(w.rowBytes[i])/float64(total)*float64(w.offset), math.MaxUint32)
