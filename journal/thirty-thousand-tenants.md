@@ -17,3 +17,44 @@ Each tick read every source of every tenant. Now each tenant has an *appointment
 We also played 300 of its random histories on the code before and after: every snapshot, outlook and watermark had the same bytes.
 
 A tenant's inherited ceiling was looked up in a map of each rough span, which was 12% of a node without a load balancer. Tenants now have a number, so there is one lookup for all spans.
+
+Ticks fell from 1.84 s to 0.41 s of a node's 29 s in health. Most of what is left is one cache miss for each tenant that is heard. `BenchmarkPartition` hides those misses, since one partition fits in the cache.
+
+## A hold of all tenants
+
+| What a node did | What it does now |
+|---|---|
+| While any sender was awaited, early passes ran *every* rule, to tell the tenant what would fire. Nobody is told before 90 s, and a lost zone's waits end after 20 s if the hosts live. | Only the last pass before a notice could be due does that. The others run the quarter of the rules that can page early. |
+| It gathered those rules from all nodes in JSON every 10 s, with an outlook for each tenant. | There is nothing to gather until then. |
+| A sleeping rule cost an outlook every 3 s, to find that nothing had been written. | None is fetched while the owner partition hears no sender of the tenant. |
+| It fetched each held tenant's outlook every 10 s all the same. | Every third of a retry horizon, which the early pass's own usually covers. |
+| It read each held tenant in the owner partition every second, and looked each healthy one up five times a second. | A tenant rests until its window is due. Beyond 1,500 on a node, held tenants take turns. **So the end of a hold is seen up to 5 s later.** |
+| A third of the readings went to a dead node first. If the others took over 100 ms, all replicas were asked. | Nodes that answered go first, and the hedge follows how long answers take. |
+
+An earlier idea was to let a held rule sleep until something that it awaits could change. Most of these rules awaited nothing: they ran for the notice.
+
+## Bursts
+
+Processor profiles were flat, and did not show the tail. An execution trace did, summed by goroutine over each 100 ms. Go polls the network only when it has nothing to run, or else every 10 ms, and what that poll wakes joins the global queue.
+So a hundred runnable goroutines of a millisecond each stop every call for 100 ms, and a dashboard needs several calls in a row.
+
+| Burst, on one node | Length | Now |
+|---|---|---|
+| A new leader parses the groups that have come due | 100 to 250 ms, each second | Each stands back for the network first. Parsing is a third cheaper: `BenchmarkParse` took 1.27 and 1.32 ms, and then 0.82 and 0.88, once usual YAML was scanned only once. |
+| 62 early passes start before the delay has risen | Likewise | At most eight on two cores |
+| The catalog's snapshot, marshalled into a buffer that doubles up to 150 MB | 1.1 s, and a dashboard of 841 ms | One group at a time, into a buffer of the right size |
+| The balancer sorts all tenants three times | 70 ms every 3 s | Sorted once for each version |
+| The history's survey reads every tenant's outlook | 250 ms every 10 s | A hundred at a time. With 5,000 tenants on a node, it can miss a wait of under 25 s. |
+| All tenants are looked at as intakes are lost, and in the two ticks after | 150 ms, three times | Once |
+| A restarted node takes the groups in its old snapshots for overdue, and has each tenant's wait explained | A quarter of that node for 20 s | It asks about one group in each partition first. |
+
+## The collector
+
+With 1.1 GB live in 7 million objects, marking takes 1 to 1.4 s of processor time. On one core that is spread over 2 to 5 s of every 20, and the slowest dashboards fall there.
+
+| Tried | Result |
+|---|---|
+| Huge pages for 3 GiB of the heap, on three of six nodes side by side | No gain: 17.0, 15.9 and 15.9 s of processor time in 30 s, against 17.9, 15.3 and 15.5. A trial, not committed. |
+| Letting twice as much garbage gather | A node of 4 GiB is already near its memory limit, so the goal hardly moved. Likewise. |
+| A group's rules share their equal matchers, labels and annotations. A source holds its pauses, and names are interned. | Kept. Parsed rules had 2.9 million of the objects. |
+| Heartbeats' reports encoded by hand | Kept. They were about a tenth of the garbage. |

@@ -185,12 +185,12 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 // haveMostStopped reports whether over half of the tenants that a node knows of have just stopped writing, and at
 // least three.
 func haveMostStopped(replicas []Replica) bool {
-	const leastTenants = 3
+	const leastTenants = watermark.MostNamed
 	all, overdue, distinct := 0, 0, map[string]bool{}
 	for _, replica := range replicas {
 		turnout := replica.Watermark().Turnout()
-		all, overdue = all+turnout.Tenants, overdue+len(turnout.Overdue)
-		for _, tenant := range turnout.Overdue[:min(len(turnout.Overdue), leastTenants)] {
+		all, overdue = all+turnout.Tenants, overdue+turnout.Overdue
+		for _, tenant := range turnout.Named {
 			distinct[tenant] = true
 		}
 	}

@@ -153,6 +153,7 @@ func (p pendingReports) add(source watermark.Source, partitions []model.Partitio
 
 // due returns what a heartbeat at this time must carry, each report with the partitions that still lack it.
 func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) {
+	due = slices.Grow(due, len(p)/2) // The others have been delivered.
 	for _, tenant := range slices.Sorted(maps.Keys(p)) {
 		left := p[tenant][:0]
 		for _, r := range p[tenant] {

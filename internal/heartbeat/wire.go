@@ -61,7 +61,7 @@ func (m *message) encode() []byte {
 	})
 	encoded := &heartbeatpb.Message{
 		Heartbeat: m.ToProto(), Age: uint32(m.age), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
-		Reports: watermark.ReportsToProto(m.reports, m.At), ReportTargets: m.reportTargets,
+		Reports: watermark.AppendReports(nil, m.reports, m.At), ReportTargets: m.reportTargets,
 	}
 	if c := m.probes; c != nil {
 		encoded.Probes = &heartbeatpb.Probes{
@@ -95,13 +95,17 @@ func decodeMessage(body []byte) (*message, error) {
 	if err != nil {
 		return nil, err
 	}
+	reports, err := watermark.DecodeReports(m.Reports, hb.At)
+	if err != nil {
+		return nil, err
+	}
 	if len(m.Targets) != len(hb.Holds) {
 		return nil, fmt.Errorf("%w: a heartbeat has %d holds and targets for %d", codec.ErrMalformed, len(hb.Holds), len(m.Targets))
 	}
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
 	decoded := &message{
 		Heartbeat: hb, age: int64(m.Age), complete: m.Complete, targets: targets, senders: testimony(m.Senders),
-		reports: watermark.ReportsFromProto(m.Reports, hb.At), reportTargets: m.ReportTargets,
+		reports: reports, reportTargets: m.ReportTargets,
 	}
 	if c := m.Probes; c != nil {
 		decoded.probes = &probeCount{

@@ -93,7 +93,7 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	case len(l.ready[early])+len(l.ready[old]) > 0 && moved && limit > l.nextTurn:
 		return true
 	case limit <= j.due:
-		l.rest(j.owner, clock+min(j.due-limit, longestUnseen, t.Settings.RetryHorizon().Milliseconds()/12))
+		l.rest(j.owner, min(j.due-limit, longestUnseen))
 		return l.mayMissOutage(j.owner, t)
 	case now-l.askedAt >= outlookEvery(t):
 		return true
@@ -111,16 +111,18 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	if own.Held() && len(s.tenants) > readingsPerSecond {
 		// The tenants that one failure holds must not all be looked at in the same second. Their dues are spread evenly.
 		round := min(int64(len(s.tenants))*1000/readingsPerSecond, longestUnseen)
-		l.rest(j.owner, clock+round-(clock-j.due)%round)
+		l.rest(j.owner, round-(clock-j.due)%round)
 	}
 	return false
 }
 
-// rest has ticks pass over a tenant until a partition's clock has passed a time, if all its jobs are waiting.
-func (l *tenantQueue) rest(by *ownerPartition, until int64) {
+// rest has ticks pass over a tenant for so long by a partition's clock, if all its jobs are waiting. The rest ends
+// for an early pass, and is far shorter than a retry horizon, so that no outage goes unseen.
+func (l *tenantQueue) rest(by *ownerPartition, length int64) {
 	if len(l.waiting) < l.jobs {
 		return
 	}
+	until := l.lookedAt + min(length, l.known.Settings.RetryHorizon().Milliseconds()/12)
 	l.restsBy, l.restsUntil = by.Replica, until
 	if due := l.waiting[0].work.early.limitDue; due > l.waiting[0].due {
 		l.restsUntil = min(until, due+l.known.Settings.Lateness().Milliseconds())

@@ -88,7 +88,17 @@ func (s *Scheduler) window(c Class, least float64) float64 {
 }
 
 // places is a class's window for work of which one at a time keeps a processor busy.
-func (s *Scheduler) places(c Class) int64 { return int64(math.Ceil(s.window(c, 2))) }
+func (s *Scheduler) places(c Class) int64 {
+	places := int64(math.Ceil(s.window(c, 2)))
+	if c == Dashboard && s.machine.Delay() < CurrentWindow.terms().patience {
+		return max(places, leastDashboards)
+	}
+	return places
+}
+
+// leastDashboards may be under way until current windows, too, are down to their guarantee. On a small node that is full
+// for a moment, a query spends nearly all its time waiting for other nodes, and one at a time would make a queue.
+const leastDashboards = 4
 
 // Overloaded reports whether dashboards, and all that comes after them, have only their guarantees.
 func (s *Scheduler) Overloaded() bool { return s.machine.Delay() >= Dashboard.terms().patience }

@@ -91,7 +91,7 @@ func (s *State) judgeSources(tick *Tick, next int64, recount bool) {
 		if next < a.dueBy+Recent {
 			s.turnout.Tenants++
 			if a.followed && next > a.dueBy {
-				s.turnout.Overdue = append(s.turnout.Overdue, a.team.Tenant)
+				s.turnout.addOverdue(a.team)
 			}
 		}
 	}

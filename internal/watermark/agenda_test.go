@@ -80,7 +80,7 @@ func TestPassingOverTenantsChangesNoDecision(t *testing.T) {
 			marks[i] = s.MarkFor(terms)
 		}
 		turnout := s.Turnout()
-		return fmt.Sprint(marks, turnout.Tenants, slices.Sorted(slices.Values(turnout.Overdue)), s.Hopeless(noPatience, noneDeleted))
+		return fmt.Sprint(marks, turnout.Tenants, turnout.Overdue, s.Hopeless(noPatience, noneDeleted))
 	}
 	for seed := range *histories {
 		r := newRig(t)

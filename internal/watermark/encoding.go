@@ -19,7 +19,7 @@ func (t *Tick) Encode() []byte {
 		Lost:       idsToProto(t.Lost), Removed: idsToProto(t.Removed),
 		Gone: idsToProto(t.Gone), PresumedGone: idsToProto(t.PresumedGone), Running: idsToProto(t.Running),
 		LongHorizons: horizonsToProto(t.LongHorizons), LongestHorizon: t.LongestHorizon,
-		Reports: ReportsToProto(t.Reports, t.Now), SerialReports: serialReportsToProto(t.SerialReports, t.Now),
+		Reports: reportsToProto(t.Reports, t.Now), SerialReports: serialReportsToProto(t.SerialReports, t.Now),
 		GivenUp: t.GivenUp, Way: uint32(t.Way), MostStopped: t.MostStopped,
 	}
 	if t.All != 0 {
@@ -89,7 +89,7 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Lost:       idsFromProto(m.Lost), Removed: idsFromProto(m.Removed),
 		Gone: idsFromProto(m.Gone), PresumedGone: idsFromProto(m.PresumedGone), Running: idsFromProto(m.Running),
 		LongHorizons: horizonsFromProto(m.LongHorizons), LongestHorizon: m.LongestHorizon,
-		Reports: ReportsFromProto(m.Reports, m.Now), SerialReports: d.serialReports(m.SerialReports, m.Now),
+		Reports: reportsFromProto(m.Reports, m.Now), SerialReports: d.serialReports(m.SerialReports, m.Now),
 		GivenUp: m.GivenUp, Way: d.way(m.Way), MostStopped: m.MostStopped,
 	}
 	if m.AllWithin != nil {

@@ -9,8 +9,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
 )
 
-// ReportsToProto returns the messages of the reports of a heartbeat or tick with the given time.
-func ReportsToProto(reports []Report, now int64) []*watermarkpb.Report {
+// reportsToProto returns the messages of the reports of a tick with the given time.
+func reportsToProto(reports []Report, now int64) []*watermarkpb.Report {
 	var name string
 	return codec.Convert(reports, func(r Report) *watermarkpb.Report {
 		m := &watermarkpb.Report{
@@ -24,8 +24,8 @@ func ReportsToProto(reports []Report, now int64) []*watermarkpb.Report {
 	})
 }
 
-// ReportsFromProto is the inverse of ReportsToProto.
-func ReportsFromProto(ms []*watermarkpb.Report, now int64) []Report {
+// reportsFromProto is the inverse of reportsToProto.
+func reportsFromProto(ms []*watermarkpb.Report, now int64) []Report {
 	var name string
 	return codec.Convert(ms, func(m *watermarkpb.Report) Report {
 		if m.Name != nil {

@@ -126,8 +126,18 @@ func (s *State) applyReports(tick *Tick) {
 // A Turnout counts the tenants that have written in the last few minutes.
 type Turnout struct {
 	Tenants int
-	// Overdue are those among them that have stopped.
-	Overdue []string
+	// Overdue counts those among them that have stopped, and Named has up to MostNamed of these.
+	Overdue int
+	Named   []string
+}
+
+// MostNamed bounds Turnout.Named.
+const MostNamed = 3
+
+func (t *Turnout) addOverdue(team *team) {
+	if t.Overdue++; len(t.Named) < MostNamed {
+		t.Named = append(t.Named, team.Tenant)
+	}
 }
 
 // Turnout returns the partition's, as of its last tick.

@@ -33,8 +33,9 @@ type Message struct {
 	// What the senders' timestamps say of the intake's time: 1 that it is right, 2 nothing, and 3 that it is behind.
 	Senders uint32 `protobuf:"varint,15,opt,name=senders,proto3" json:"senders,omitempty"`
 	// The rest are set from cluster version 9 on. probes then always is, which tells a leader of that version.
-	Probes  *Probes               `protobuf:"bytes,4,opt,name=probes,proto3" json:"probes,omitempty"`
-	Reports []*watermarkpb.Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
+	Probes *Probes `protobuf:"bytes,4,opt,name=probes,proto3" json:"probes,omitempty"`
+	// As docs/formats/watermark.md describes them.
+	Reports []byte `protobuf:"bytes,7,opt,name=reports,proto3" json:"reports,omitempty"`
 	// For each report, how many of the node's partitions it is for, and then those.
 	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
 	// How long after its time the heartbeat was sent, if that is a second or more. An intake that is slow to read its requests repeats its last.
@@ -108,7 +109,7 @@ func (x *Message) GetProbes() *Probes {
 	return nil
 }
 
-func (x *Message) GetReports() []*watermarkpb.Report {
+func (x *Message) GetReports() []byte {
 	if x != nil {
 		return x.Reports
 	}
@@ -626,16 +627,16 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xd6\x02\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xc0\x02\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
 	"\atargets\x18\x03 \x03(\v2\x1b.tidemark.heartbeat.TargetsR\atargets\x12\x18\n" +
 	"\asenders\x18\x0f \x01(\rR\asenders\x122\n" +
-	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x124\n" +
-	"\areports\x18\x05 \x03(\v2\x1a.tidemark.watermark.ReportR\areports\x12%\n" +
+	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x12\x18\n" +
+	"\areports\x18\a \x01(\fR\areports\x12%\n" +
 	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\x12\x10\n" +
-	"\x03age\x18\x0e \x01(\rR\x03age\"\xb4\x01\n" +
+	"\x03age\x18\x0e \x01(\rR\x03ageJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
@@ -700,25 +701,23 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*Readings)(nil),              // 6: tidemark.heartbeat.Readings
 	(*Reading)(nil),               // 7: tidemark.heartbeat.Reading
 	(*watermarkpb.Heartbeat)(nil), // 8: tidemark.watermark.Heartbeat
-	(*watermarkpb.Report)(nil),    // 9: tidemark.watermark.Report
-	(*watermarkpb.Terms)(nil),     // 10: tidemark.watermark.Terms
-	(*watermarkpb.Wait)(nil),      // 11: tidemark.watermark.Wait
+	(*watermarkpb.Terms)(nil),     // 9: tidemark.watermark.Terms
+	(*watermarkpb.Wait)(nil),      // 10: tidemark.watermark.Wait
 }
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	8,  // 0: tidemark.heartbeat.Message.heartbeat:type_name -> tidemark.watermark.Heartbeat
 	2,  // 1: tidemark.heartbeat.Message.targets:type_name -> tidemark.heartbeat.Targets
 	1,  // 2: tidemark.heartbeat.Message.probes:type_name -> tidemark.heartbeat.Probes
-	9,  // 3: tidemark.heartbeat.Message.reports:type_name -> tidemark.watermark.Report
-	5,  // 4: tidemark.heartbeat.Questions.questions:type_name -> tidemark.heartbeat.Question
-	10, // 5: tidemark.heartbeat.Question.terms:type_name -> tidemark.watermark.Terms
-	7,  // 6: tidemark.heartbeat.Readings.readings:type_name -> tidemark.heartbeat.Reading
-	11, // 7: tidemark.heartbeat.Reading.waits:type_name -> tidemark.watermark.Wait
-	11, // 8: tidemark.heartbeat.Reading.given_up:type_name -> tidemark.watermark.Wait
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 3: tidemark.heartbeat.Questions.questions:type_name -> tidemark.heartbeat.Question
+	9,  // 4: tidemark.heartbeat.Question.terms:type_name -> tidemark.watermark.Terms
+	7,  // 5: tidemark.heartbeat.Readings.readings:type_name -> tidemark.heartbeat.Reading
+	10, // 6: tidemark.heartbeat.Reading.waits:type_name -> tidemark.watermark.Wait
+	10, // 7: tidemark.heartbeat.Reading.given_up:type_name -> tidemark.watermark.Wait
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }

@@ -197,7 +197,9 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 func uncompiled(matchers []*labels.Matcher) []*labels.Matcher {
 	copies := make([]*labels.Matcher, len(matchers))
 	for i, m := range matchers {
-		copies[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+		if copies[i] = m; m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+			copies[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+		}
 	}
 	return copies
 }

@@ -120,9 +120,9 @@ func parseGroup(text []byte) (*Group, error) {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
 	}
 	twins := map[rulestate.RuleKey]int{}
-	compiled := fieldCache{}
+	compiled, shared := fieldCache{}, newSharedParts()
 	for i := range nodes.Rules {
-		if err := g.add(&nodes.Rules[i], head.Labels, twins, compiled); err != nil {
+		if err := g.add(&nodes.Rules[i], head.Labels, twins, compiled, shared); err != nil {
 			return nil, err
 		}
 		if g.Bytes > maxGroupBytes {
@@ -184,7 +184,9 @@ func countTemplates(fields map[string]string) (n int) {
 }
 
 // add parses the group's next rule. twins counts the rules so far that share a kind, name and labels.
-func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[rulestate.RuleKey]int, compiled fieldCache) error {
+func (g *Group) add(
+	node *yaml.Node, groupLabels map[string]string, twins map[rulestate.RuleKey]int, compiled fieldCache, shared sharedParts,
+) error {
 	var written rulefmt.Rule
 	var places rulefmt.RuleNode
 	if err := errors.Join(node.Decode(&written), node.Decode(&places)); err != nil {
@@ -210,6 +212,10 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	}
 	if err := r.validate(written, places, compiled); err != nil {
 		return fail(0, err)
+	}
+	if shared.shareMatchers(expr); !r.Recording {
+		r.Labels, r.labels = shared.shareFields(r.Labels, r.labels)
+		r.Annotations, r.annotations = shared.shareFields(r.Annotations, r.annotations)
 	}
 	r.Expr = query.PrepareParsed(written.Expr, expr)
 	r.analysis = analyse(r, expr)

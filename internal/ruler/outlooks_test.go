@@ -1,0 +1,103 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A crowd is a node's share of 30,000 tenants, with one group each. It is their owner partition, and counts its readings.
+type crowd struct {
+	Replica
+	Catalog
+	Watermarks
+	tenant           *tenant.Tenant
+	clock, heldAt    int64
+	lookUps, reading int
+}
+
+func (c *crowd) Clock() int64 { return c.clock }
+
+func (c *crowd) Tenant(string) (*tenant.Tenant, bool) {
+	c.lookUps++
+	return c.tenant, true
+}
+
+func (c *crowd) Outlook(t *tenant.Tenant) watermark.Outlook {
+	c.reading++
+	limit := c.clock - t.Settings.Lateness().Milliseconds()
+	return watermark.Outlook{Tenant: min(limit, c.heldAt), Unseen: min(limit, c.heldAt), Limit: limit}
+}
+
+func (*crowd) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
+	return make([]watermark.Outlook, len(tenants))
+}
+
+const crowdSize, crowdsFirstWindow = 7500, 1_800_000_000_000
+
+// newCrowd also returns a function that lets seconds pass, and counts the tenants whose outlooks have been asked for.
+// Their windows are spread over 30 s, and no early pass is due.
+func newCrowd(t *testing.T) (*crowd, func(seconds int) (asked int)) {
+	c := &crowd{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, heldAt: never}
+	c.clock = crowdsFirstWindow + c.tenant.Settings.Lateness().Milliseconds()
+	s := &Scheduler{cfg: Config{Catalog: c, Marks: c, Clock: clock.System()}, tenants: map[string]*tenantQueue{}}
+	s.cfg.Processors = scheduler.New(s.cfg.Clock, scheduler.Idle(1), nil)
+	owner := &ownerPartition{Replica: c}
+	for i := range int64(crowdSize) {
+		l := &tenantQueue{tenant: fmt.Sprint(i), jobs: 1, askedAt: s.cfg.Clock.Mono()}
+		j := &job{owner: owner, queue: l, work: work{early: earlyWork{limitDue: never / 2, unseenDue: never / 2}}}
+		l.enqueue(j, crowdsFirstWindow+30_000*i/crowdSize)
+		s.tenants[l.tenant] = l
+	}
+	return c, func(seconds int) (asked int) {
+		for i := range 5 * seconds {
+			if time.Sleep(tick); i%5 == 0 {
+				c.clock += 1000
+			}
+			s.followWatermarks(t.Context())
+		}
+		for _, l := range s.tenants {
+			if l.asking {
+				asked++
+			}
+			if c.heldAt != never { // The ruler has learnt of the hold.
+				l.asking, l.outlook = false, watermark.Outlook{Tenant: c.heldAt, Limit: c.clock}
+			}
+		}
+		return asked
+	}
+}
+
+func TestATenantRestsUntilTheSecondInWhichItsWindowIsDue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, pass := newCrowd(t)
+		for second := 1; second <= 10; second++ {
+			assert.Equal(t, second*crowdSize/30, pass(1))
+		}
+		assert.Less(t, c.lookUps, 3*crowdSize)
+	})
+}
+
+func TestManyHeldTenantsAreLookedAtInTurns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, pass := newCrowd(t)
+		c.clock, c.heldAt = c.clock+30_000, crowdsFirstWindow
+		pass(2)
+		for range 10 {
+			c.reading = 0
+			assert.Zero(t, pass(1))
+			assert.InDelta(t, readingsPerSecond, c.reading, readingsPerSecond/10)
+		}
+		c.heldAt = never
+		assert.Equal(t, crowdSize, pass(longestUnseen/1000+1))
+	})
+}
