@@ -29,6 +29,7 @@ type machine struct {
 	pressure atomic.Int64 // in percent
 	stolen   atomic.Int64 // how long others take the processor in each large turn
 	yields   atomic.Int64
+	queued   atomic.Int64 // how long other goroutines run when one stands back
 	delay    atomic.Int64 // unless it is 0, in place of the one that follows from the pressure
 }
 
@@ -36,7 +37,7 @@ func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
 func (m *machine) Had() float64      { return float64(m.Cores()) }
 func (m *machine) Yield()            { m.yields.Add(1) }
-func (*machine) StandBack()          {}
+func (m *machine) StandBack()        { time.Sleep(time.Duration(m.queued.Load())) }
 
 // Delay is negligible on a machine that is half busy, and that of an overload at a pressure of 100%.
 func (m *machine) Delay() time.Duration {
