@@ -5,9 +5,9 @@ import random
 from collections import Counter
 from collections.abc import Callable
 
-from cluster import Node, now
+from cluster import Answer, Node, now
 from judge import millis
-from load import Load, Tenant, key, key_of, labels_of
+from load import Load, Tenant, encode, key, key_of, labels_of
 from steps import ask, ms, recorded, sure
 from stories import Run, story
 
@@ -73,6 +73,14 @@ class Team:
         n = next(self.serial)
         return key("pod_x", pod=f"p{n}", zone=f"z{n % 3 if n % 40 else n}")
 
+    def write(self, points: list[list], protocol: str) -> Answer:
+        """Adds a series that the team drops, and leaves it out of the record, so that no answer may have it."""
+        t = points[0][1]
+        path, body, headers = encode(protocol, [*points, [key("pod_x", pod=f"junk{t}", zone="z0"), t, 1.0]])
+        a = self.tenant.call(self.node(), "POST", path, body, headers=headers, timeout=12)
+        return self.tenant.add("write", a, points=points, bad=0, protocol=protocol, describe=[], backfill=False,
+                               retry_after=a.headers.get("retry-after"))
+
     def change(self, rng: random.Random) -> int:
         """A pod is replaced, one that has ended is deleted, and one that was deleted returns."""
         self.ended[self.running.pop(rng.randrange(len(self.running)))] = now()
@@ -85,9 +93,7 @@ class Team:
             del self.ended[series]
             self.last.pop(series, None)
         t, fresh = ms(), {s: float(rng.randrange(100)) for s in self.running}
-        lines = [f"{s.replace('pod_x', 'pod').replace(';', ',')} x={v} {t}" for s, v in fresh.items()]
-        lines.append(f"pod,pod=junk{t},zone=z0 x=1 {t}")
-        self.insist(self.tenant, "POST", "/api/v2/write?precision=ms", "\n".join(lines))
+        sure(lambda: self.write([[s, t, v] for s, v in fresh.items()], rng.choice(["remote", "lines", "otlp"])), 180)
         self.last |= fresh
         return t
 
