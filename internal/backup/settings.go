@@ -62,6 +62,9 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	if len(tenants) > 0 && here.RetentionDays > r.catalog.Template().RetentionDays {
 		delete(o, "retention_days")
 	}
+	if rules := r.catalog.Template().RetentionRules; len(tenants) > 0 && len(rules) > 0 {
+		here.setRetentionRules(o, r.harmlessRules(tenant.Template, rules, here.RetentionRules))
+	}
 	body, err := json.Marshal(o)
 	if err != nil {
 		return err
@@ -92,6 +95,11 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
 		delete(o, "retention_days")
 	}
+	rules := t.Settings.RetentionRules
+	if exists {
+		rules = r.harmlessRules(t.ID, rules, here.RetentionRules)
+	}
+	here.setRetentionRules(o, rules)
 	// The tenant may be older than these labels, and its senders must go on with the series that are restored.
 	if here.OTLPScopeLabels != t.Settings.OTLPScopeLabels || o["otlp_scope_labels"] != nil {
 		o["otlp_scope_labels"] = json.RawMessage(fmt.Sprint(t.Settings.OTLPScopeLabels))

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/insight"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func TestATeamFindsTheMetricsThatNothingUses(t *testing.T) {
@@ -68,4 +70,41 @@ func TestRetentionRulesSpareWhatARuleHasYetToRead(t *testing.T) {
 	// Nothing is left to make the same deletion due again.
 	old := fmt.Sprint(time.Now().Add(-150 * time.Minute).Unix())
 	require.Contains(t, m.must("GET", "/api/v1/series?match[]=debug_idle&end="+old, "").body, `"data":[]`)
+}
+
+// A rule that came back with a backup would delete what the cluster has kept since the rule was removed.
+func TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints(t *testing.T) {
+	t.Parallel()
+	n, empty, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	set := func(id, rules string) {
+		team{t, n.URL, "a"}.must("PUT", "/admin/tenants/"+id, `{"retention_rules": [`+rules+`]}`)
+	}
+	expect := func(node *localcluster.Node, id string, want ...tenant.RetentionRule) {
+		t.Helper()
+		assert.ElementsMatch(t, want, decode[tenant.Settings](t, call("GET", node.URL+"/admin/tenants/"+id, "")).RetentionRules, id)
+	}
+	rule := func(match string, hours float64) tenant.RetentionRule {
+		return tenant.RetentionRule{Match: match, Hours: hours}
+	}
+	set("_default", `{"match": "everyones", "hours": 1}`)
+	set("a", `{"match": "removed", "hours": 1}, {"match": "raised", "hours": 1}, {"match": "lowered", "hours": 9}`)
+	writeHosts(t, n, "inheriting", "m", 1, time.Now())
+	shell{node: n}.run(t, "backup "+place, 0)
+
+	set("inheriting", "")
+	shell{node: n}.run(t, "restore --tenant inheriting "+place, 3, `the retention rule for "everyones" of tenant inheriting`)
+	expect(n, "inheriting")
+
+	set("_default", "")
+	set("a", `{"match": "mistaken", "hours": 1}, {"match": "raised", "hours": 9}, {"match": "lowered", "hours": 1}`)
+	writeHosts(t, n, "newer", "m", 1, time.Now())
+	shell{node: n}.run(t, "restore "+place, 3, `"removed" of tenant a`, `"raised" of tenant a`, `"everyones" of tenant _default`)
+	expect(n, "a", rule("raised", 9), rule("lowered", 9))
+	expect(n, "newer")
+
+	for range 2 {
+		shell{node: empty}.run(t, "restore "+place, 0)
+		expect(empty, "a", rule("removed", 1), rule("raised", 1), rule("lowered", 9))
+		expect(empty, "inheriting", rule("everyones", 1))
+	}
 }
