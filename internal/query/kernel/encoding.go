@@ -71,19 +71,29 @@ func appendColumn(dst []byte, column []float64) []byte {
 			dst = codec.AppendCount(dst, (end-written)<<1)
 			at := len(dst)
 			dst = slices.Grow(dst, 8*(end-written))[:at+8*(end-written)]
-			for i, v := range column[written:end] {
-				binary.LittleEndian.PutUint64(dst[at+8*i:], math.Float64bits(v))
+			for i, out := written, dst[at:]; i < end && len(out) >= 8; i, out = i+1, out[8:] {
+				binary.LittleEndian.PutUint64(out, math.Float64bits(column[i]))
 			}
 		}
 	}
-	for i, n := 0, 0; i < len(column); i += n {
-		for n = 1; i+n < len(column) && math.Float64bits(column[i+n]) == math.Float64bits(column[i]); {
-			n++
+	same := func(i, j int) bool { return math.Float64bits(column[i]) == math.Float64bits(column[j]) }
+	// Any run that is worth repeating spans two of these strides' ends, so most values are never compared.
+	const stride = worthRepeating / 2
+	for i := 0; i+stride < len(column); i = max(i+stride, written) {
+		if !same(i, i+stride) {
+			continue
 		}
-		if n >= worthRepeating {
-			literal(i)
-			dst = codec.AppendFloat(codec.AppendCount(dst, n<<1|1), column[i])
-			written = i + n
+		from, to := i, i+1
+		for from > written && same(from-1, i) {
+			from--
+		}
+		for to < len(column) && same(to, i) {
+			to++
+		}
+		if to-from >= worthRepeating {
+			literal(from)
+			dst = codec.AppendFloat(codec.AppendCount(dst, (to-from)<<1|1), column[i])
+			written = to
 		}
 	}
 	literal(len(column))
