@@ -3,7 +3,8 @@
 //
 // There are three kinds of row for each tenant: one for each series, a posting for each label of
 // each series, and one for each distinct label and name, by which those are listed. Keys put the
-// series of a metric together, both among the series and under each label.
+// series of a metric together, both among the series and under each label. In a compact
+// table a row has many postings (postings.go), and a fourth kind has a target's labels (targets.go).
 package diskindex
 
 import (
@@ -45,6 +46,7 @@ type Writer struct {
 	tenant     uint32
 	postings   map[string]*postings
 	heldBytes  int
+	targets    *targets // nil unless the index is compact
 	key, value []byte
 }
 
@@ -68,7 +70,11 @@ func (w *Writer) Add(tenant uint32, s Series) {
 	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), table.SeriesRow), s.Key)
 	v := model.AppendID(w.value[:0], s.ID)
 	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Lifetime.First)), int64(s.Lifetime.Last))
-	w.value = append(v, s.Labels...)
+	if w.targets != nil {
+		w.value = w.targets.appendLabels(v, &s)
+	} else {
+		w.value = append(v, s.Labels...)
+	}
 	w.table.Add(w.key, w.value)
 	minT, maxT := s.Lifetime.Bounds()
 	w.table.Extend(1, minT, maxT)
@@ -96,11 +102,15 @@ func (w *Writer) Flush() { w.flushTo(w.table) }
 
 func (w *Writer) flushTo(t *table.Writer) {
 	pairs := slices.Sorted(maps.Keys(w.postings))
+	perRow := 1
+	if w.targets != nil {
+		perRow = postingsPerRow
+	}
 	for _, pair := range pairs {
 		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), table.PostingRow), pair...)
-		for _, key := range w.postings[pair].keys {
-			w.key = appendKey(prefix, key)
-			t.Add(w.key, nil)
+		for keys := range slices.Chunk(w.postings[pair].keys, perRow) {
+			w.key, w.value = appendKey(prefix, keys[len(keys)-1]), appendEarlierKeys(w.value[:0], keys)
+			t.Add(w.key, w.value)
 		}
 	}
 	w.addLabelRows(t, pairs)

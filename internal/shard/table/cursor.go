@@ -19,6 +19,8 @@ type Cursor struct {
 	behind  []byte // no row before the cursor has a higher key
 	valid   bool
 	err     error
+
+	referred *referred
 }
 
 // Use turns the cursor to a table. If it is there already it stays in its place.
