@@ -237,6 +237,8 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	}
 	if t.Kind == Pipeline {
 		selection.NeededLabels = t.Pipeline.NeededLabels()
+	} else {
+		selection.NeededLabels = t.KeysOn
 	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
 	const bytesPerSelected = 64

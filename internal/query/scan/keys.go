@@ -26,7 +26,7 @@ func (x *execution) listKeys(ctx context.Context, t *Task) (pieces, error) {
 	on := kernel.Grouping{Labels: t.KeysOn}
 	var l, key model.Labels
 	for i := range set.Len() {
-		l = set.Labels(i, l)
+		l = set.NeededLabels(i, l)
 		key = on.Append(key[:0], l)
 		hashes = binary.LittleEndian.AppendUint64(hashes, xxh3.Hash(key))
 		if i%seriesPerCheck == 0 {
