@@ -22,7 +22,7 @@ var (
 	hour      = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
 	functions = []string{
 		"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time",
-		"first_over_time", "ts_of_first_over_time", "ts_of_last_over_time", "deriv", "predict_linear",
+		"first_over_time", "ts_of_first_over_time", "ts_of_last_over_time", "deriv", "predict_linear", "stddev_over_time", "stdvar_over_time", "integral",
 	}
 	aggregations = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
 )
@@ -93,6 +93,21 @@ func TestRatesMatchPrometheusAtAnyScrapeInterval(t *testing.T) {
 	}
 }
 
+func TestCompensatedWindowsMatchPrometheusAtAnyMagnitude(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 600 {
+		var times []int64
+		var values []float64
+		scale := []float64{1, 1, 1e-320, 1e150, 1e306}[random.IntN(5)]
+		for at := int64(0); at < 600_000; at += 1 + random.Int64N(int64(10_000)<<random.IntN(5)) {
+			times, values = append(times, at), append(values, scale*random.NormFloat64()*[]float64{0, 1e-9, 1, 50}[random.IntN(4)])
+		}
+		for _, name := range []string{"stddev_over_time", "stdvar_over_time", "integral"} {
+			requireAsPrometheus(t, kernel.Window{Func: name, Range: 120_000}, kernel.Grid{Start: 0, Step: 30_000, Count: 1 + random.IntN(21)}, times, values)
+		}
+	}
+}
+
 func requireAsPrometheus(t *testing.T, w kernel.Window, g kernel.Grid, times []int64, values []float64) {
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(w.Range) * time.Millisecond}}
 	row := make([]float64, g.Count)
@@ -106,7 +121,7 @@ func requireAsPrometheus(t *testing.T, w kernel.Window, g kernel.Grid, times []i
 			}
 		}
 		want := kernel.Absent()
-		if out, _ := promql.FunctionCalls[w.Func]([]promql.Vector{{{F: 3600}}}, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: g.At(step)}); len(out) > 0 {
+		if out, _ := promql.FunctionCalls[w.Func]([]promql.Vector{{{F: 3600}}}[:len(w.Args)], promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: g.At(step)}); len(out) > 0 {
 			want = out[0].F
 		}
 		if got != want && !(math.IsNaN(got) && math.IsNaN(want) && kernel.Present(got) == kernel.Present(want)) {

@@ -107,7 +107,11 @@ func (w Window) loop() func(*WindowEvaluator, []float64) error {
 			return nil // The engine says what is wrong.
 		}
 		return (*WindowEvaluator).callPrometheus
-	case "idelta", "integral", "mad_over_time", "stddev_over_time", "stdvar_over_time", "ts_of_max_over_time", "ts_of_min_over_time":
+	case "stddev_over_time", "stdvar_over_time":
+		return (*WindowEvaluator).deviate
+	case "integral":
+		return (*WindowEvaluator).integrate
+	case "idelta", "mad_over_time", "ts_of_max_over_time", "ts_of_min_over_time":
 		return (*WindowEvaluator).callPrometheus
 	}
 	return nil
@@ -141,6 +145,7 @@ type WindowEvaluator struct {
 	prefixes   [][2]float64
 	sorted     []float64
 	prometheus *prometheusCall
+	trapezoids []trapezoid
 }
 
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
