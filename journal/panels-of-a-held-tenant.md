@@ -21,6 +21,23 @@ Each reply gives two watermarks, of the series that it found and of those that m
 
 The invariant: **an answer's watermark is no later than any partition's own outlook allows for the series that the answer selected, or could have.** A check never fails a query: if it meets a limit, the node reads again without it.
 
+## What it gained
+
+One run each of six nodes on four busy cores, with 100 queries a second:
+
+    tidemark-lab bench --scale 0.03 --rules 0 --qps 100 --duration 12s --scenario stutter,pause,kill --scenario-duration 20s
+
+| ms, old and new | One host's median | The median of all | p99 of all |
+|---|---|---|---|
+| In health | 4.5, 4.2 | 5.7, 5.1 | 56, 39 |
+| A node frozen for 300 ms of each second | 3.9, 3.9 | 4.6, 4.7 | 25, 28 |
+| A node paused | 20.5, 4.2 | 25.3, 5.0 | 73, 24 |
+| A node dead | 8.9, 4.5 | 10.2, 5.4 | 46, 36 |
+
+An earlier run of the old code, with rules, had a median of 54 ms while the node was paused.
+
+A p99 of 342 ms had been reported for the second row, by a generator that also sent requests to the frozen node. This benchmark avoids that node, and showed no such tail before or after. Only a load balancer can help a request that is inside a frozen process.
+
 ## What it costs
 
 - The bound of 2,000 series is now for each call, not for the query. While a sender is being turned away, a query of up to eight times as many is checked, and gets a better watermark for it.

@@ -60,8 +60,9 @@ Anything below is `fused` too if it is applied to the result of an aggregation. 
 **`gathered`**: single series travel to the coordinator and are combined there, so the query is bounded by that node's memory and link. It takes eight bytes for each series and step.
 
 - `a / b` and other operators between two large sides, `or`, `quantile`, `limit_ratio`, and aggregations of these use all of the coordinator's cores. Joins of a few series take this path too, since it needs only one round of calls.
-- `histogram_quantile` of classic buckets uses one core. Aggregate first where you can.
-- So does merging the nodes' results. A query for which they send over 10,000 rows or groups is therefore `gathered` too.
+- So does `histogram_quantile` of classic buckets. Aggregate first where you can.
+- A query for which the nodes send over 10,000 rows or groups is `gathered` too.
+- If one side of a join `on` some labels is a bare selector, the other side's matchers on those labels narrow it too. PromQL's error for duplicates is still found.
 - While a range includes a [resharding](../../docs/operating.md#resharding-a-tenant), the points of the windows that span it are joined on all of the coordinator's cores, in slices of the series that fit its memory. Those points are always raw. A refreshed panel pays for that once.
 
 **`mixed`**: Prometheus's engine does the rest (`info`, `fill`, a `sort` that is not outermost, subqueries with `@` or with millions of points in their windows...), and is
