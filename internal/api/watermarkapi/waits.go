@@ -15,6 +15,8 @@ import (
 
 const (
 	surveyInterval = 10 * time.Second
+	// Thousands of tenants at once would keep a core from dashboards for a quarter of a second.
+	surveyedAtOnce, surveyPause = 100, 300 * time.Millisecond
 	// When an outage holds all tenants at once, asking why must not add to it.
 	maxExplained = 100
 
@@ -30,7 +32,10 @@ func NoteWaits(ctx context.Context, cfg Config, isMine func(*tenant.Tenant) bool
 		watched := slices.DeleteFunc(slices.Clone(cfg.Tenants.Tenants()), func(t *tenant.Tenant) bool {
 			return waiting[t.ID] == "" && !isMine(t)
 		})
-		held, reasons := cfg.heldAmong(ctx, watched), map[string]string{}
+		held, reasons := cfg.heldInTurns(ctx, watched), map[string]string{}
+		if ctx.Err() != nil {
+			break
+		}
 		// Over several surveys, each of many held tenants gets its turn to be explained.
 		rand.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
 		asking, cancel := context.WithTimeout(ctx, surveyInterval)
@@ -54,4 +59,15 @@ func NoteWaits(ctx context.Context, cfg Config, isMine func(*tenant.Tenant) bool
 		waiting = reasons
 	}
 	return nil
+}
+
+// heldInTurns is heldAmong for a few tenants at a time.
+func (cfg Config) heldInTurns(ctx context.Context, tenants []*tenant.Tenant) (held []*tenant.Tenant) {
+	for some := range slices.Chunk(tenants, surveyedAtOnce) {
+		held = append(held, cfg.heldAmong(ctx, some)...)
+		if len(some) == surveyedAtOnce && !clock.Sleep(ctx, surveyPause) {
+			break
+		}
+	}
+	return held
 }
