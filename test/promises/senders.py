@@ -31,7 +31,8 @@ def balance(run: Run, nodes: list[Node], mode: str) -> subprocess.Popen[bytes]:
     """Starts HAProxy, set as on-call.md says."""
     folder = Path(run.dir, "haproxy")
     folder.mkdir(exist_ok=True)
-    lines = ["global", "maxconn 500", "nbthread 1", "listen tidemark", f"mode {mode}", f"bind {BALANCER_IP}:8080"]
+    most = 4000 if run.crowded else 500  # Near this limit, it keeps no connection to a node for a second request.
+    lines = ["global", f"maxconn {most}", "nbthread 1", "listen tidemark", f"mode {mode}", f"bind {BALANCER_IP}:8080"]
     lines += ["log stdout format iso local0", "option dontlog-normal", f"option {mode}log", "option redispatch"]
     lines += ["timeout connect 2s", "timeout client 60s", "timeout server 60s", "timeout check 2s"]
     lines += ["option httpchk GET /-/ready", *["option forwardfor"] * (mode == "http")]
