@@ -231,8 +231,11 @@ func (s *State) takeBackLoss(in *Intake) {
 	if s.hindered == s.rough[i].end {
 		s.hindered = moment{}
 	}
-	if s.rough = slices.Delete(s.rough, i, i+1); len(s.rough) > 0 {
-		s.hindered = latest(s.hindered, s.rough[len(s.rough)-1].end)
+	s.rough = slices.Delete(s.rough, i, i+1)
+	for _, r := range s.rough {
+		if r.cause.hinders() {
+			s.hindered = latest(s.hindered, r.end)
+		}
 	}
 	for _, t := range s.teams {
 		t.dropDoubts(func(d *doubt) bool {

@@ -47,6 +47,9 @@ const (
 	maybeSplit
 )
 
+// hinders reports whether requests may have failed by it. Those that hang with the probes have not, so far.
+func (c roughCause) hinders() bool { return c != probesHang }
+
 type roughSpan struct {
 	cause roughCause
 	// intake and name are set if the span is one intake's alone.
@@ -88,7 +91,7 @@ func (r *roughSpan) isOutage() bool { return r.shut && r.end.at-r.clock > 2*minO
 // noteRough makes the time from the partition's clock until now rough. in is the intake concerned, or nil.
 func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 	s.shut = s.shut || shut
-	if cause != probesHang {
+	if cause.hinders() {
 		s.hindered = s.thisMoment()
 	}
 	r := s.takeOngoingSpan(cause, shut, in == nil)

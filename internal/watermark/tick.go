@@ -13,6 +13,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	before, served := s.now, s.anyInService()
 	s.shut = false
 	heartbeats := s.beginTick(t)
+	s.takeBackPauses(t, heartbeats)
 	s.applyReports(t)
 	s.applyGivenUp(t.GivenUp)
 	s.applyHolds(t, heartbeats)
@@ -63,6 +64,27 @@ func (s *State) tick(t *Tick, shard Shard) {
 	}
 }
 
+// takeBackPauses comes before the reports. An intake that wakes reports the requests that waited for it, and their
+// sources' silences would otherwise be put down to a failure that never was.
+func (s *State) takeBackPauses(t *Tick, heartbeats []Heartbeat) {
+	if len(t.Lost) > 0 {
+		return // These may have been the survivors, so applyHeartbeat decides.
+	}
+	for _, hb := range heartbeats {
+		if hb.Resumes == 0 {
+			continue
+		}
+		if i, known := s.find(hb.Intake); known && s.hasOnlyPaused(&s.intakes[i], hb) {
+			s.takeBackLoss(&s.intakes[i])
+		}
+	}
+}
+
+// hasOnlyPaused reports whether a heartbeat shows that its intake has missed no request since its last.
+func (s *State) hasOnlyPaused(in *Intake, hb Heartbeat) bool {
+	return in.Epoch == hb.Resumes && (s.way == WayOpen || s.way == WaySlow) && s.anySurvivor()
+}
+
 func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	_, known := s.find(hb.Intake)
 	in := s.findOrAdd(hb.Intake)
@@ -70,7 +92,7 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	case !known:
 		in.Away = true
 	case in.Epoch == hb.Epoch:
-	case in.Epoch == hb.Resumes && (s.way == WayOpen || s.way == WaySlow) && s.anySurvivor():
+	case s.hasOnlyPaused(in, hb):
 		s.takeBackLoss(in)
 	case hb.Goodbye:
 		s.noteAway(in, intakeSilent, shard) // It may have missed senders, and it stays away.

@@ -1,0 +1,51 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A source's requests lie at a paused node, as do some probes. Its first heartbeat afterwards reports them.
+func TestASourceThatAPausedNodeSilencedIsAwaitedOnlyIfRequestsMayHaveFailed(t *testing.T) {
+	for name, c := range map[string]struct{ missedNone, anotherLost, probesFail, awaited bool }{
+		"it has missed none":      {missedNone: true},
+		"it may have missed some": {awaited: true},
+		"another node was lost":   {missedNone: true, anotherLost: true, awaited: true},
+		"the probes then fail":    {missedNone: true, probesFail: true, awaited: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a := newRig(t), usual("a")
+			hosts := r.add(a, "lb", 5)
+			r.pass(3 * minute)
+			paused := r.now
+			stop(hosts, true)
+			r.lose(0)
+			r.way = WaySlow
+			r.pass(4 * second)
+			if c.anotherLost {
+				r.lose(2)
+			}
+			r.pass(4 * second)
+
+			if c.missedNone {
+				r.beats[0].Resumes = r.beats[0].Epoch
+			}
+			r.restart(0)
+			stop(hosts, false)
+			if r.way = WayOpen; c.probesFail {
+				r.way = WayRough
+			}
+			r.pass(second)
+			r.way = WayOpen
+			require.Less(t, r.state.MarkFor(a), paused)
+			if c.awaited {
+				r.pass(a.Horizon - 10*second)
+				require.Less(t, r.state.MarkFor(a), paused)
+			} else {
+				r.pass(15 * second)
+				require.Zero(t, r.delay(a))
+			}
+		})
+	}
+}
