@@ -112,3 +112,16 @@ Twice as many workers for a call changed nothing there (7.7 and 15.3), nor on th
 ## A trap in the benchmark
 
 In a folder of `--keep` that was 35 minutes old, the node found its series in the indexes on disk, which took 70% of a query of one pod. So compare only fresh folders. The figures after narrowing are of such an old one.
+
+## Where it ended
+
+This is one round of c5cd159c, with the faster scans of the same day, on fresh folders and four cores of a crowded machine. None of the 610 answers was wrong or refused.
+
+| VictoriaMetrics's time over ours | Target | Measured | In processor time |
+|---|---|---|---|
+| Small | 1.5 | 1.21 | 1.78 |
+| Large | 4 | 2.21 | 2.38 |
+
+Nineteen queries took over twice its time. The worst were the listing `handlers` (106 times), a native histogram's sum (11) and the list of metrics (6). One pod joined to `kube_pod_info` took 0.85 ms against 0.34.
+
+Some rules of the small set take 3 ms on one core. A scan chooses its number of workers by the points in the window, not by how long they took. Going by the time is the next thing to try.
