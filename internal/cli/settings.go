@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -36,14 +37,40 @@ func (c *invocation) applySettings(paths []string) error {
 	if err != nil {
 		return err
 	}
-	var changes map[string]any
-	if err := yaml.Unmarshal(text, &changes); err != nil {
+	changes, err := parseSettingsFile(text)
+	if err != nil {
 		return fmt.Errorf(`%s must name settings, as in "metric_relabel_configs: [...]": %w`, paths[0], err)
 	}
 	if len(changes) == 0 {
 		return fmt.Errorf("%s names no setting", paths[0])
 	}
 	return c.callSettings(http.MethodPut, changes)
+}
+
+func parseSettingsFile(text []byte) (changes map[string]any, _ error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, err
+	}
+	keepText(&document, false)
+	err := document.Decode(&changes)
+	return changes, err
+}
+
+// keepText has the values in metric_relabel_configs stay as they were typed, as they do in Prometheus. YAML would make 1.1 of
+// "regex: 1.10", and a time of "regex: 2027-01-08". isText says that n lies within that setting.
+func keepText(n *yaml.Node, isText bool) {
+	if value := cmp.Or(n.Alias, n); isText && value.Kind == yaml.ScalarNode && value.ShortTag() != "!!null" {
+		*n = yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: value.Value}
+	}
+	for i, child := range n.Content {
+		if n.Kind != yaml.MappingNode {
+			keepText(child, isText)
+		} else if i%2 == 1 {
+			key := n.Content[i-1].Value
+			keepText(child, key == "metric_relabel_configs" || (isText && key != "modulus"))
+		}
+	}
 }
 
 func (c *invocation) callSettings(method string, changes any) error {

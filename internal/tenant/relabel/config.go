@@ -26,23 +26,36 @@ type Configs string
 // A config is one rule. Modulus and Replacement have no effect, but Prometheus prints them for any action.
 type config struct {
 	SourceLabels []string `json:"source_labels,omitempty"`
-	Separator    *string  `json:"separator,omitempty"`
-	Regex        *pattern `json:"regex,omitempty"`
+	Separator    optional `json:"separator,omitzero"`
+	Regex        optional `json:"regex,omitzero"`
 	Modulus      uint64   `json:"modulus,omitempty"`
 	TargetLabel  string   `json:"target_label,omitempty"`
 	Replacement  *string  `json:"replacement,omitempty"`
 	Action       string   `json:"action"`
 }
 
-// A pattern may be a bare number or true, which is what "regex: 500" in YAML becomes.
-type pattern string
+// An optional is text that has a default if it is left out. As in Prometheus, null is the empty text and not the default,
+// and a bare number or true is its own spelling.
+type optional struct {
+	text    string
+	isGiven bool
+}
 
-func (p *pattern) UnmarshalJSON(data []byte) error {
-	if !bytes.ContainsAny(data[:1], `"[{`) {
-		*p = pattern(data)
-		return nil
+func (o optional) or(otherwise string) string {
+	if o.isGiven {
+		return o.text
 	}
-	return json.Unmarshal(data, (*string)(p))
+	return otherwise
+}
+
+func (o optional) MarshalJSON() ([]byte, error) { return json.Marshal(o.text) }
+
+func (o *optional) UnmarshalJSON(data []byte) error {
+	if *o = (optional{isGiven: true}); bytes.ContainsAny(data[:1], `"[{n`) {
+		return json.Unmarshal(data, &o.text)
+	}
+	o.text = string(data)
+	return nil
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -90,7 +103,7 @@ func (c config) check() error {
 		return fmt.Errorf("action must be drop, keep, dropequal or keepequal, not %.50q", c.Action)
 	case len(c.SourceLabels) == 0 || len(c.SourceLabels) > maxNames || slices.Contains(c.SourceLabels, ""):
 		return fmt.Errorf("source_labels must name 1 to %d labels", maxNames)
-	case c.Separator != nil && len(*c.Separator) > maxSeparatorBytes:
+	case len(c.Separator.text) > maxSeparatorBytes:
 		return fmt.Errorf("separator may have %d bytes at most", maxSeparatorBytes)
 	case c.comparesLabels() && c.TargetLabel == "":
 		return fmt.Errorf("%s needs a target_label", c.Action)

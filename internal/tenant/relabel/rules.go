@@ -65,9 +65,7 @@ func (c Configs) Compile(replicaLabel string) (*Rules, error) {
 	}
 	r, steps := &Rules{}, 0
 	for i, rule := range configs {
-		if rule.Regex != nil {
-			steps += regex.MatcherSize(string(*rule.Regex), maxSteps)
-		}
+		steps += regex.MatcherSize(rule.Regex.text, maxSteps)
 		if steps > maxSteps {
 			return nil, fmt.Errorf("rule %d: regex: the patterns are too large together; shorten or remove some", i+1)
 		}
@@ -88,26 +86,23 @@ func (c Configs) Compile(replicaLabel string) (*Rules, error) {
 }
 
 func (r *Rules) add(c config) error {
-	from, keep := source{separator: ";"}, strings.HasPrefix(c.Action, "keep")
+	from, keep := source{}, strings.HasPrefix(c.Action, "keep")
 	for _, name := range c.SourceLabels {
 		from.labels = append(from.labels, r.position(name))
 		from.mask |= 1 << r.position(name)
 	}
-	if c.Separator != nil && len(from.labels) > 1 {
-		from.separator = *c.Separator
+	if len(from.labels) > 1 {
+		from.separator = c.Separator.or(";")
 	}
 	if c.comparesLabels() {
 		r.comparisons = append(r.comparisons, comparison{from, r.position(c.TargetLabel), keep})
 		return nil
 	}
-	kind, text := labels.MatchNotRegexp, ".*"
+	kind := labels.MatchNotRegexp
 	if keep {
 		kind = labels.MatchRegexp
 	}
-	if c.Regex != nil {
-		text = string(*c.Regex)
-	}
-	m, err := labels.NewMatcher(kind, "", text)
+	m, err := labels.NewMatcher(kind, "", c.Regex.or(".*"))
 	i := slices.IndexFunc(r.groups, func(g group) bool {
 		return g.separator == from.separator && slices.Equal(g.labels, from.labels)
 	})
