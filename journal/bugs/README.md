@@ -492,6 +492,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C670: a replica that had been away could be paced for good](c670-paced-for-good.md)
 - [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
+- [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
