@@ -38,6 +38,8 @@ type restore struct {
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex
 	done Restored
+	// suspended has the tenants whose retention_rules wait for their rule groups.
+	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
 	configured map[string]bool
 	// retentions are those in the cluster, of the tenants that it has taken.
@@ -113,6 +115,7 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 
 func (r *restore) plan(only []string) (err error) {
 	r.configured = map[string]bool{}
+	r.suspended = map[string]bool{}
 	r.retentions = map[string]time.Duration{}
 	r.tooOld = map[string]int64{}
 	r.recoveredAt = map[string]int64{}
@@ -191,7 +194,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 			return err
 		}
 	}
-	return nil
+	return r.goOn(r.resumeRetentionRules(ctx, t.ID), "the retention_rules of tenant %s, which wait until you set restoring=null", t.ID)
 }
 
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"math"
 	"slices"
@@ -35,4 +36,20 @@ func (here settingsHere) setRetentionRules(changes tenant.Overrides, rules tenan
 		// The list is never null, which would mean the defaults. Its numbers came as JSON.
 		changes["retention_rules"], _ = json.Marshal(append(tenant.RetentionRules{}, rules...))
 	}
+}
+
+// suspendRetentionRules adds to a tenant's changes. Its rules spare what its rule groups read, and those are loaded last.
+func (r *restore) suspendRetentionRules(id string, changes tenant.Overrides, rules tenant.RetentionRules) {
+	if len(rules) > 0 {
+		changes["restoring"] = json.RawMessage("true")
+		r.note(func() { r.suspended[id] = true })
+	}
+}
+
+// resumeRetentionRules must follow the last call of suspendRetentionRules, for any tenant.
+func (r *restore) resumeRetentionRules(ctx context.Context, id string) (err error) {
+	if r.suspended[id] {
+		_, err = r.configure(ctx, id, tenant.Overrides{"restoring": json.RawMessage("null")})
+	}
+	return err
 }

@@ -26,6 +26,7 @@ type settingsHere struct {
 // which cannot be lowered, and the retention, since a shorter one would delete points. The mark of a loss is left to restoreMark.
 func (here settingsHere) replacedBy(backup tenant.Overrides) tenant.Overrides {
 	changes := backup.Merge(nil)
+	delete(changes, "restoring")
 	for _, name := range here.Overridden {
 		if changes[name] == nil && name != "partitions" && name != "retention_days" {
 			changes[name] = json.RawMessage("null")
@@ -100,6 +101,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 		rules = r.harmlessRules(t.ID, rules, here.RetentionRules)
 	}
 	here.setRetentionRules(o, rules)
+	r.suspendRetentionRules(t.ID, o, rules)
 	// The tenant may be older than these labels, and its senders must go on with the series that are restored.
 	if here.OTLPScopeLabels != t.Settings.OTLPScopeLabels || o["otlp_scope_labels"] != nil {
 		o["otlp_scope_labels"] = json.RawMessage(fmt.Sprint(t.Settings.OTLPScopeLabels))

@@ -61,7 +61,7 @@ func (n *node) sureTime(ctx context.Context, retention time.Duration) int64 {
 func (n *node) retentionConfirmer() func(context.Context) bool {
 	warn := sync.OnceFunc(func() {
 		n.cfg.Logger.Warn("no expired point is dropped, since the catalog was recovered and may have forgotten a longer retention; " +
-			"check each tenant's retention_days, and then set that of _default")
+			"check each tenant's retention_days and retention_rules, and then set retention_days of _default")
 	})
 	return func(ctx context.Context) bool {
 		current := n.catalog.Confirm(ctx)

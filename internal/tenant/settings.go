@@ -76,6 +76,8 @@ type Settings struct {
 	// RestoredLossAt is in Unix seconds, or 0. It is the time of a recovery in the cluster that the tenant was restored from,
 	// and marks answers as a recovery of its partitions here would.
 	RestoredLossAt int64 `json:"restored_loss_at"`
+	// Restoring suspends RetentionRules, because a restore has yet to load the rule groups whose points they must spare.
+	Restoring bool `json:"restoring"`
 	// MaxStoredBytes bounds the tenant's files and blocks, not counting replicas.
 	MaxStoredBytes int64 `json:"max_stored_bytes"`
 	// ExemplarBytes is the memory for the tenant's newest exemplars. With 0, none are stored.

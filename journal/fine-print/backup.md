@@ -34,6 +34,7 @@ The target is any running cluster, with any number of nodes and partitions, empt
 live traffic. They carry the header `X-Tidemark-Verbatim`, which needs the admin scope, so that what only a rule can write is taken too. Where the cluster has a point already, that one stays, and the restore says so if their values differ. A restore waits up to five minutes for a partition that is down. One that was interrupted is simply run again.
 The backup's settings and dashboards replace the cluster's, except that a tenant which is there already keeps its partitions and its retention where those are greater.
 Such a tenant, and the defaults of a cluster that has any tenant, get only the `retention_rules` whose `match` they have already, with the greater `hours`. The restore names the others, and exits with 3.
+The rules delete nothing while the setting `restoring` is on, so after an interrupted restore they wait until it has been run again.
 
 A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers) is restored with both its halves, and the new cluster may prefer the other one.
 

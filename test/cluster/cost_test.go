@@ -3,7 +3,11 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,15 +41,7 @@ func TestATeamFindsTheMetricsThatNothingUses(t *testing.T) {
 func TestRetentionRulesSpareWhatARuleHasYetToRead(t *testing.T) {
 	t.Parallel()
 	m := team{t, start(t, 1).Nodes[0].URL, "a"}
-	var lines strings.Builder
-	for hour := range 10 {
-		at := time.Now().Add(-time.Duration(hour)*time.Hour - 30*time.Minute)
-		fmt.Fprintf(&lines, "debug idle=1,read=1 %d\nkept value=1 %[1]d\n", at.UnixNano())
-	}
-	eventually(t, func(t *assert.CollectT) {
-		a := call("POST", m.url+"/api/v2/write", lines.String(), "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
-		require.Equal(t, http.StatusNoContent, a.status, a.body)
-	})
+	writeTenHours(m)
 	m.must("PUT", "/api/v1/settings", `{"lateness_seconds": 1}`)
 	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{record: seen, expr: "count_over_time(debug_read[5h])"}]}`)
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, m.instant("seen"), `"5"]`) })
@@ -107,4 +103,53 @@ func TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints(t *testing.T) {
 		expect(empty, "a", rule("removed", 1), rule("raised", 1), rule("lowered", 9))
 		expect(empty, "inheriting", rule("everyones", 1))
 	}
+}
+
+// Rule groups are restored last, and until then nothing tells a retention rule what they will read.
+func TestRetentionRulesWaitUntilARestoreHasLoadedTheRuleGroups(t *testing.T) {
+	t.Parallel()
+	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	const shorten = `{"retention_rules": [{"match": "debug_read", "hours": 2}, {"match": "debug_idle", "hours": 2}]}`
+	from, to, witness := team{t, source.URL, "a"}, team{t, target.URL, "a"}, team{t, target.URL, "witness"}
+	writeTenHours(from)
+	from.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Gap, expr: "count_over_time(debug_read[1d]) < 10"}]}`)
+	from.must("PUT", "/api/v1/settings", shorten)
+	shell{node: source}.run(t, "backup "+place, 0)
+
+	address, err := url.Parse(target.URL)
+	require.NoError(t, err)
+	outlastALook := sync.OnceFunc(func() {
+		to.must("PUT", "/api/v1/settings", `{"lateness_seconds": 16}`) // A change spares the minute until the next look.
+		writeTenHours(witness)
+		witness.must("PUT", "/api/v1/settings", shorten)
+		awaitPointsOfADay(witness, "debug_idle", 2)
+	})
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/rules/") {
+			outlastALook()
+		}
+		httputil.NewSingleHostReverseProxy(address).ServeHTTP(w, r)
+	}))
+	defer slow.Close()
+	shell{node: target}.run(t, "restore "+place+" --url "+slow.URL, 0)
+	require.Contains(t, to.instant("count_over_time(debug_read[1d])"), `"10"]`)
+	awaitPointsOfADay(to, "debug_idle", 2)
+}
+
+func awaitPointsOfADay(m team, metric string, points int) {
+	eventually(m.t, func(t *assert.CollectT) {
+		require.Contains(t, m.instant("count_over_time("+metric+"[1d])"), fmt.Sprintf(`"%d"]`, points))
+	})
+}
+
+func writeTenHours(m team) {
+	var lines strings.Builder
+	for hour := range 10 {
+		at := time.Now().Add(-time.Duration(hour)*time.Hour - 30*time.Minute)
+		fmt.Fprintf(&lines, "debug idle=1,read=1 %d\nkept value=1 %[1]d\n", at.UnixNano())
+	}
+	eventually(m.t, func(t *assert.CollectT) {
+		a := call("POST", m.url+"/api/v2/write", lines.String(), "X-Scope-OrgID", m.id, "X-Tidemark-Backfill", "true")
+		require.Equal(t, http.StatusNoContent, a.status, a.body)
+	})
 }

@@ -13,7 +13,7 @@ import (
 var settingsOfV9 = []string{
 	"max_series_per_metric", "metric_relabel_configs", "usage_series", "own_limits", "blocked_queries", "retention_rules",
 	"alertmanager_wait_seconds", "patience_seconds", "skip_owed_windows", "otlp_scope_labels", "influx_bucket_label",
-	"otlp_translation_strategy", "otlp_promote_resource_attributes",
+	"otlp_translation_strategy", "otlp_promote_resource_attributes", "restoring",
 }
 
 // checkSettingsOfV8 refuses such a change until the upgrade is finalized.

@@ -72,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 		looks, now := map[string]look{}, cfg.Clock.Mono()
 		var work errgroup.Group
 		work.SetLimit(concurrentTenants)
-		for _, t := range cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return len(t.Settings.RetentionRules) > 0 }) {
+		for _, t := range cfg.Catalog.TenantsWhere(hasRulesInForce) {
 			if !cfg.Leads(t.Layout.First()) {
 				continue
 			}
@@ -89,25 +89,29 @@ func Run(ctx context.Context, cfg Config) error {
 	return nil
 }
 
+func hasRulesInForce(t *tenant.Tenant) bool {
+	return len(t.Settings.RetentionRules) > 0 && !t.Settings.Restoring
+}
+
 func (cfg Config) enforce(ctx context.Context, t *tenant.Tenant) (failures error) {
 	// The caller keeps a deletion from reaching a later tenant of the name.
 	ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation, Catalog: cfg.Catalog})
 	ctx, cancel := context.WithTimeout(ctx, tenantTimeout)
 	defer cancel()
 	for i, rule := range t.Settings.RetentionRules {
-		if err := cfg.enforceRule(ctx, t.ID, rule); err != nil {
+		if err := cfg.enforceRule(ctx, t, rule); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("tenant %s, rule %d: %w", t.ID, i+1, err))
 		}
 	}
 	return failures
 }
 
-func (cfg Config) enforceRule(ctx context.Context, id string, rule tenant.RetentionRule) error {
+func (cfg Config) enforceRule(ctx context.Context, t *tenant.Tenant, rule tenant.RetentionRule) error {
 	selector, err := rule.Selector()
 	if err != nil {
 		return err
 	}
-	d := shard.Deletion{Tenant: id, Selectors: [][]*labels.Matcher{selector}, MinT: math.MinInt64, MaxT: cfg.Clock.Ago(rule.Retention())}
+	d := shard.Deletion{Tenant: t.ID, Selectors: [][]*labels.Matcher{selector}, MinT: math.MinInt64, MaxT: cfg.Clock.Ago(rule.Retention())}
 	slack := max(rule.Retention()/slackParts, leastSlack)
 	// Most looks end here, without a word to the catalog or the rule groups.
 	if due, err := cfg.isDue(ctx, d, slack); !due {
@@ -116,7 +120,7 @@ func (cfg Config) enforceRule(ctx context.Context, id string, rule tenant.Retent
 	if err := cfg.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	needed, err := cfg.neededFrom(ctx, id, selector)
+	needed, err := cfg.neededFrom(ctx, t.ID, selector)
 	if err != nil {
 		return err
 	}
@@ -127,9 +131,9 @@ func (cfg Config) enforceRule(ctx context.Context, id string, rule tenant.Retent
 	if err := cfg.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	// A recovery may have brought back a rule that had been removed.
-	t, ok := cfg.Catalog.Tenant(id)
-	if !ok || !slices.Contains(t.Settings.RetentionRules, rule) || cfg.Catalog.UnconfirmedRetentions() {
+	// Changed settings get a look of their own. And a recovery may have brought back a rule that had been removed.
+	latest, ok := cfg.Catalog.Tenant(t.ID)
+	if !ok || latest.Revision != t.Revision || cfg.Catalog.UnconfirmedRetentions() {
 		return nil
 	}
 	return cfg.Delete(ctx, d)
