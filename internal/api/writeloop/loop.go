@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/convoy"
 )
 
@@ -121,9 +122,12 @@ func (l *loop) serve() bool {
 	if l.body.err != nil || l.answer.header.Get("Connection") == "close" {
 		return false
 	}
+	l.untilParked, l.answered = max(0, l.untilParked-1), now
+	if rest.IsBackfill(r) { // It waits for no flush, so a sweep would only slow it.
+		l.untilParked = max(l.untilParked, writesToPark)
+	}
 	*r = *l.blank
 	l.answer.reset()
-	l.untilParked, l.answered = max(0, l.untilParked-1), now
 	l.server.ConnState(l.conn, http.StateIdle)
 	return true
 }

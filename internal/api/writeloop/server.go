@@ -21,6 +21,7 @@ package writeloop
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -130,7 +131,12 @@ func (s *Server) closeLoops(state int32) int {
 	defer s.mu.Unlock()
 	for l := range s.loops {
 		if l.state.CompareAndSwap(state, closed) {
-			go l.conn.Close() // With TLS, this may wait for the client.
+			conn := l.accepted
+			// A task may be using the connection, and then nobody else may write to it, as TLS would in order to close.
+			if secure, ok := conn.(*tls.Conn); ok && state == serving {
+				conn = secure.NetConn()
+			}
+			go conn.Close() // With TLS, this may wait for the client.
 		}
 	}
 	return len(s.loops)

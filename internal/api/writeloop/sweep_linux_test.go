@@ -146,6 +146,13 @@ func TestOnlyTheSmallWritesOfACrowdedNodeAreSwept(t *testing.T) {
 		agent := c.parkedClient()
 		require.Equal(t, "200 task hi", agent.send(smallWrite).answer())
 		c.awaitParked(1)
+		backfill := withHeader("X-Tidemark-Backfill: true")
+		agent.send(backfill).answer()
+		require.Equal(t, "200 goroutine hi", agent.send(backfill).answer())
+		for range writesToPark {
+			agent.send(smallWrite).answer()
+		}
+		c.awaitParked(1)
 		require.Equal(t, "200 goroutine", agent.send(query).answer())
 		for range mixedWritesToPark {
 			require.Equal(t, "200 goroutine hi", agent.send(smallWrite).answer())

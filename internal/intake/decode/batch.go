@@ -118,6 +118,8 @@ type shortcuts struct {
 	pattern    pattern
 	shared     sharedLabels
 	transcoded []byte
+	// plainSymbols says which of the symbols are.
+	plainSymbols []bool
 }
 
 // findings are what a Builder knows of a request besides its series.

@@ -136,6 +136,9 @@ type line struct {
 	tags   []pair
 	fields []field
 	t      int64
+	// plainT is the timestamp of the last plain line, and plainDigits how that spelled it.
+	plainT      int64
+	plainDigits []byte
 }
 
 type field struct {

@@ -51,7 +51,17 @@ func (l *line) parsePlain(text []byte, b *Builder) bool {
 		l.fields = append(l.fields, field{l.keep(measurement, []byte("_"), p.name), v})
 	}
 	digits := bytes.TrimSuffix(rest, []byte("\n"))
-	return stop == ' ' && len(digits) > 0 && isDigit(digits[0]) && l.stamp(digits, 0) == nil
+	if stop != ' ' || len(digits) == 0 || !isDigit(digits[0]) {
+		return false
+	}
+	if !bytes.Equal(digits, l.plainDigits) {
+		if l.stamp(digits, 0) != nil {
+			return false
+		}
+		l.plainDigits, l.plainT = digits, l.t
+	}
+	l.t = l.plainT
+	return true
 }
 
 // spellPlain is spell after parsePlain.

@@ -61,7 +61,7 @@ func (d *otlpDecoder) shareLabels() bool {
 	}
 	b.shared.reset()
 	for _, p := range all {
-		if len(p.value) > 0 && !b.shared.add(p, &b.rules) {
+		if len(p.value) > 0 && !(p.isASCII() && b.shared.add(p, &b.rules)) {
 			return false
 		}
 	}

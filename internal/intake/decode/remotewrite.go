@@ -147,6 +147,7 @@ func nativeHistogram(message []byte, b *Builder) error {
 
 // RemoteWrite2 is the Decoder of Prometheus remote write 2.0: io.prometheus.write.v2.Request.
 func RemoteWrite2(body []byte, b *Builder) error {
+	b.plainSymbols = b.plainSymbols[:0]
 	// The symbols may come after the series that refer to them.
 	f := fields{rest: body}
 	for f.next() {
@@ -155,6 +156,7 @@ func RemoteWrite2(body []byte, b *Builder) error {
 			return errors.New("the body looks like remote write 1.0, but its Content-Type names 2.0")
 		case 4<<3 | wireBytes:
 			b.symbols = append(b.symbols, f.bytes)
+			b.plainSymbols = append(b.plainSymbols, !b.rules.noShortcuts && b.rules.hasPlainLength(f.bytes) && ascii(f.bytes))
 			if !b.fits(0) {
 				return b.err
 			}
@@ -168,7 +170,11 @@ func RemoteWrite2(body []byte, b *Builder) error {
 	}
 	for f.rest = body; f.next(); {
 		if f.tag == 5<<3|wireBytes {
-			f.check(timeSeries2(f.bytes, b))
+			taken, err := plainSeries2(f.bytes, b)
+			if !taken {
+				err = timeSeries2(f.bytes, b)
+			}
+			f.check(err)
 		}
 	}
 	return f.err
@@ -210,18 +216,18 @@ func timeSeries2(message []byte, b *Builder) error {
 	case refs.count%2 != 0:
 		b.Drop("it has an odd number of label references")
 	default:
-		f.check(metadata2(metadata, b))
+		f.check(metadata2(metadata, b.open.metric(), b))
 		b.End()
 	}
 	return f.err
 }
 
 // metadata2 describes the family of the open series. A reference beyond the symbols counts as no text.
-func metadata2(message []byte, b *Builder) error {
+func metadata2(message, metric []byte, b *Builder) error {
 	if len(message) == 0 {
 		return nil
 	}
-	var d model.Metadata
+	d := model.Metadata{Metric: metric}
 	f := fields{rest: message}
 	for f.next() {
 		switch known := f.number < uint64(len(b.symbols)); {
@@ -233,17 +239,21 @@ func metadata2(message []byte, b *Builder) error {
 			d.Unit = b.symbols[f.number]
 		}
 	}
-	for _, p := range b.open.pairs {
-		if string(p.name) == model.MetricName {
-			d.Metric = p.value
-			break
-		}
-	}
 	if native := len(b.histograms) > b.open.histograms; !native {
 		d.Metric = family(d.Metric, d.Type)
 	}
 	b.AddMetadata(d)
 	return f.err
+}
+
+// metric returns the series' name, or nil.
+func (s *pendingSeries) metric() []byte {
+	for _, p := range s.pairs {
+		if string(p.name) == model.MetricName {
+			return p.value
+		}
+	}
+	return nil
 }
 
 // family gives the name of the metric that a series of floats is part of.

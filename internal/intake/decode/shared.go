@@ -3,6 +3,7 @@ package decode
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -18,9 +19,9 @@ type sharedLabels struct {
 
 func (s *sharedLabels) reset() { s.encoded, s.starts = s.encoded[:0], s.starts[:0] }
 
-// add appends a label, or reports false if that is not plain or not in order.
+// add appends a label that is ASCII, or reports false if that is not plain or not in order.
 func (s *sharedLabels) add(p pair, rules *Rules) bool {
-	if !p.isPlain(rules) || len(s.encoded)+len(p.value) > maxPlainSeriesBytes {
+	if !p.hasPlainLengths(rules) || len(s.encoded)+len(p.value) > maxPlainSeriesBytes {
 		return false
 	}
 	if last := len(s.starts) - 1; last >= 0 && compareNames(s.name(last), p.name) >= 0 {
@@ -36,14 +37,18 @@ func (s *sharedLabels) name(i int) []byte {
 	return label[1 : 1+int(label[0])]
 }
 
-// isPlain reports whether a label is valid, is ASCII, and has a short name.
-func (p *pair) isPlain(rules *Rules) bool {
-	if len(p.name) == 0 || len(p.name) >= 0x80 || len(p.value) == 0 {
-		return false
-	}
-	fits := rules.MaxLabelBytes == 0 || max(len(p.name), len(p.value)) <= rules.MaxLabelBytes
-	return fits && len(p.value) <= maxPlainSeriesBytes && ascii(p.name) && ascii(p.value)
+// hasPlainLengths reports whether a label's lengths are valid, and its name is short.
+func (p *pair) hasPlainLengths(rules *Rules) bool {
+	return len(p.name) < 0x80 && rules.hasPlainLength(p.name) && rules.hasPlainLength(p.value)
 }
+
+func (p *pair) isASCII() bool { return ascii(p.name) && ascii(p.value) }
+
+func (r *Rules) hasPlainLength(text []byte) bool {
+	return len(text) > 0 && len(text) <= maxPlainSeriesBytes && (r.MaxLabelBytes == 0 || len(text) <= r.MaxLabelBytes)
+}
+
+func (r *Rules) allows(t int64) bool { return r.MinT <= t && t <= r.MaxT }
 
 // compareNames is bytes.Compare for names that are not empty. Most differ in their first byte.
 func compareNames(a, b []byte) int {
@@ -62,13 +67,13 @@ func (b *Builder) plainSeries(shared *sharedLabels, own []pair, point model.Poin
 	}
 	size := len(shared.encoded)
 	for i := range own {
-		if !own[i].isPlain(&b.rules) {
+		if !own[i].hasPlainLengths(&b.rules) || !own[i].isASCII() {
 			return false
 		}
 		const lengthsPerLabel = 3
 		size += len(own[i].name) + len(own[i].value) + lengthsPerLabel
 	}
-	if point.T < b.rules.MinT || point.T > b.rules.MaxT || sortPairs(own) >= 0 || !b.fits(size) {
+	if !b.rules.allows(point.T) || sortPairs(own) >= 0 || !b.fits(size) {
 		return false
 	}
 	b.growLabels(size)
@@ -85,9 +90,18 @@ func (b *Builder) plainSeries(shared *sharedLabels, own []pair, point model.Poin
 		}
 		labels, copied = model.AppendLabel(append(labels, shared.encoded[copied:end]...), own[i].name, own[i].value), end
 	}
-	start := len(b.labels)
-	b.labels = append(labels, shared.encoded[copied:]...)
-	b.points = append(codec.Double(b.points, 1), point)
-	b.keep(start)
+	b.keepPlain(append(labels, shared.encoded[copied:]...), point)
 	return true
+}
+
+// keepPlain keeps a valid series of one point. labels is b.labels with the series' labels appended.
+func (b *Builder) keepPlain(labels model.Labels, point model.Point) {
+	start := len(b.labels)
+	b.labels = labels
+	b.points = append(codec.Double(b.points, 1), point)
+	b.Series = append(codec.Double(b.Series, 1), model.Series{})
+	s := &b.Series[len(b.Series)-1]
+	s.Labels, s.Points = slices.Clip(labels[start:]), slices.Clip(b.points[len(b.points)-1:])
+	b.Oldest, b.Newest = min(b.Oldest, point.T), max(b.Newest, point.T)
+	b.Points, b.open.points = b.Points+1, len(b.points)
 }

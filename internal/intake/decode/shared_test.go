@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 	common "go.opentelemetry.io/proto/slim/otlp/common/v1"
 	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
@@ -46,6 +47,26 @@ func someRemoteWrite(t testing.TB, rng *rand.Rand) (body []byte) {
 		message := plainMessage(t, model.Point{T: seldom[int64](rng, 1000, 1, 1e5), V: float64(rng.IntN(3))}, labels...)
 		body = protowire.AppendBytes(append(body, 1<<3|wireBytes), message)
 	}
+	return body
+}
+
+func someRemoteWrite2(t testing.TB, rng *rand.Rand) []byte {
+	var request writev2.Request
+	symbols := writev2.NewSymbolTable()
+	for range rng.IntN(30) {
+		var refs []uint32
+		for _, text := range someLabels(rng, "A", "__name__", "host", "hostess", "le", "zone") {
+			refs = append(refs, symbols.Symbolize(text))
+		}
+		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{
+			LabelsRefs: append(refs, seldom(rng, nil, []uint32{1}, []uint32{1, 999})...),
+			Samples:    slices.Repeat([]writev2.Sample{{Timestamp: seldom[int64](rng, 1000, 1, 1e5), Value: 1}}, seldom(rng, 1, 0, 2)),
+			Metadata:   oneOf(rng, writev2.Metadata{}, writev2.Metadata{Type: writev2.Metadata_METRIC_TYPE_GAUGE, HelpRef: 1}),
+		})
+	}
+	request.Symbols = symbols.Symbols()
+	body, err := request.Marshal()
+	require.NoError(t, err)
 	return body
 }
 
@@ -149,8 +170,9 @@ func fuzzShortcuts(f *testing.F, decoder Decoder, some func(testing.TB, *rand.Ra
 	})
 }
 
-func FuzzShortcutsOfRemoteWrite(f *testing.F) { fuzzShortcuts(f, RemoteWrite1, someRemoteWrite) }
-func FuzzShortcutsOfOTLP(f *testing.F)        { fuzzShortcuts(f, OTLP, someOTLP) }
+func FuzzShortcutsOfRemoteWrite2(f *testing.F) { fuzzShortcuts(f, RemoteWrite2, someRemoteWrite2) }
+func FuzzShortcutsOfRemoteWrite1(f *testing.F) { fuzzShortcuts(f, RemoteWrite1, someRemoteWrite) }
+func FuzzShortcutsOfOTLP(f *testing.F)         { fuzzShortcuts(f, OTLP, someOTLP) }
 
 func FuzzShortcutsOfLines(f *testing.F) {
 	decoder, err := LineProtocol("ms", "b")

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -28,12 +27,10 @@ func plainSeries1(message []byte, b *Builder) bool {
 		return false
 	}
 	point, ok := plainSample(message[2:])
-	if !ok || point.T < b.rules.MinT || point.T > b.rules.MaxT {
+	if !ok || !b.rules.allows(point.T) {
 		return false
 	}
-	b.labels = b.labels[:start+written]
-	b.points = append(codec.Double(b.points, 1), point)
-	b.keep(start)
+	b.keepPlain(b.labels[:start+written], point)
 	return true
 }
 
