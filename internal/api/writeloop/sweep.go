@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type sweeper struct {
 	set   *conntrack.QuietSet
 	tasks convoy.Pool
 	ready []conntrack.Member
+	sink  int
 	// open says that connections may be parked.
 	open atomic.Bool
 }
@@ -78,10 +80,21 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 func (w *sweeper) sweep() {
 	var c convoy.Convoy
 	w.ready = w.set.Readable(w.ready[:0])
+	w.ready = slices.DeleteFunc(w.ready, func(m conntrack.Member) bool { return m.(*loop).state.Load() != parked })
+	// A connection's memory has left every cache since its last request. Loads that do not depend on each other overlap.
 	for _, m := range w.ready {
-		if l := m.(*loop); l.state.CompareAndSwap(parked, serving) {
-			w.tasks.Add(&c, l.swept)
+		l := m.(*loop)
+		w.sink += len(l.request.Method) + len(l.request.Host) + len(l.request.RequestURI) + len(l.request.Pattern) +
+			len(l.blank.Method) + len(l.blank.Host) + len(l.blank.RequestURI) + len(l.blank.Pattern) +
+			l.buffers.Reader.Buffered() + l.buffers.Writer.Buffered() + len(l.head.header) + len(l.answer.header) + conntrack.Touch(l.accepted)
+		if l.head.url != nil && len(l.head.values) > 0 {
+			w.sink += int(l.head.url.Path[0]) + len(l.head.values[0])
 		}
+	}
+	for _, m := range w.ready {
+		l := m.(*loop)
+		l.state.Store(serving)
+		w.tasks.Add(&c, l.swept)
 	}
 	clear(w.ready)
 	c.Start()
