@@ -87,9 +87,3 @@ const (
 
 // SetReach applies to the following reads of a connection of a Listener. Only its reader may call it.
 func SetReach(accepted net.Conn, r Reach) { unwrap(accepted).reach = r }
-
-// Touch reads a connection's memory, so that it is in the processor's cache.
-func Touch(accepted net.Conn) int {
-	c := unwrap(accepted)
-	return int(c.handle.Load().fd) + len(c.address) + int(c.since.Load()) + int(c.charged.Load()) + c.readInRound
-}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,6 @@ type sweeper struct {
 	set   *conntrack.QuietSet
 	tasks convoy.Pool
 	ready []conntrack.Member
-	sink  int
 	// open says that connections may be parked.
 	open atomic.Bool
 }
@@ -80,21 +78,10 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 func (w *sweeper) sweep() {
 	var c convoy.Convoy
 	w.ready = w.set.Readable(w.ready[:0])
-	w.ready = slices.DeleteFunc(w.ready, func(m conntrack.Member) bool { return m.(*loop).state.Load() != parked })
-	// A connection's memory has left every cache since its last request. Loads that do not depend on each other overlap.
 	for _, m := range w.ready {
-		l := m.(*loop)
-		w.sink += len(l.request.Method) + len(l.request.Host) + len(l.request.RequestURI) + len(l.request.Pattern) +
-			len(l.blank.Method) + len(l.blank.Host) + len(l.blank.RequestURI) + len(l.blank.Pattern) +
-			l.buffers.Reader.Buffered() + l.buffers.Writer.Buffered() + len(l.head.header) + len(l.answer.header) + conntrack.Touch(l.accepted)
-		if l.head.url != nil && len(l.head.values) > 0 {
-			w.sink += int(l.head.url.Path[0]) + len(l.head.values[0])
+		if l := m.(*loop); l.state.CompareAndSwap(parked, serving) {
+			w.tasks.Add(&c, l.swept)
 		}
-	}
-	for _, m := range w.ready {
-		l := m.(*loop)
-		l.state.Store(serving)
-		w.tasks.Add(&c, l.swept)
 	}
 	clear(w.ready)
 	c.Start()
