@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// A request's decoded series take twenty times the memory of its batches, and are seldom needed once those are encoded.
+// A request's decoded series take over ten times the memory of its batches, and are seldom needed once those are encoded.
 // If each request kept its own until its answer, the next would decode into memory that has long left the processor's
 // cache. So a request sheds them while it waits. If a leader then asks about a series, the body is decoded again.
 

@@ -4,7 +4,7 @@ Area: Tenants, strangers and overload
 
 ## How it showed
 
-Six nodes shared five cores under load, and in two runs of five one of them ended with a nil pointer in `convoy.(*trip).settle`. The bug was in no release.
+Six nodes shared five cores under load, and in two runs of five one of them ended. The one log that was kept showed a nil pointer in `convoy.(*trip).settle`. The bug was in no release.
 
 ## The cause
 

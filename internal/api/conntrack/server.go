@@ -57,7 +57,7 @@ func (c *conn) begin(ctx context.Context, secure bool) context.Context {
 	return context.WithValue(ctx, key{}, c)
 }
 
-// Shortcut returns a context like ctx in which this package finds the connection at once. A write asks for it nine times.
+// Shortcut returns a context like ctx in which this package finds the connection at once. A write asks for it often.
 func Shortcut(ctx context.Context) context.Context {
 	return context.WithValue(ctx, key{}, ctx.Value(key{}))
 }
