@@ -40,8 +40,14 @@ const (
 	CatchUp
 )
 
-// widestWindow is the window of an idle node, in units.
-const widestWindow = 256
+// widest is the window of an idle node, in units. Early passes and old windows come due by the thousand, and all that
+// start before the delay has had time to rise stand in the way of dashboards.
+func (c Class) widest() float64 {
+	if c == EarlyPass || c == OldWindow {
+		return 4
+	}
+	return 256
+}
 
 // terms shape a class's window, in units. A unit is about what keeps all of a node's processors busy.
 type terms struct {
@@ -72,7 +78,7 @@ func (c Class) terms() terms {
 // add up to more than it has.
 func (c Class) Window(delay time.Duration, cores, had float64) float64 {
 	t := c.terms()
-	units := min(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), widestWindow)
+	units := min(t.atHalf*(float64(t.patience)/float64(max(delay, 1))-1), c.widest())
 	return max(units*cores, t.guarantee*min(had, cores))
 }
 
@@ -82,7 +88,17 @@ func (s *Scheduler) window(c Class, least float64) float64 {
 }
 
 // places is a class's window for work of which one at a time keeps a processor busy.
-func (s *Scheduler) places(c Class) int64 { return int64(math.Ceil(s.window(c, 2))) }
+func (s *Scheduler) places(c Class) int64 {
+	places := int64(math.Ceil(s.window(c, 2)))
+	if c == Dashboard && s.machine.Delay() < CurrentWindow.terms().patience {
+		return max(places, leastDashboards)
+	}
+	return places
+}
+
+// leastDashboards may be under way until current windows, too, are down to their guarantee. On a small node that is full
+// for a moment, a query spends nearly all its time waiting for other nodes, and one at a time would make a queue.
+const leastDashboards = 4
 
 // Overloaded reports whether dashboards, and all that comes after them, have only their guarantees.
 func (s *Scheduler) Overloaded() bool { return s.machine.Delay() >= Dashboard.terms().patience }
