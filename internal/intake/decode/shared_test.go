@@ -171,7 +171,7 @@ func fuzzShortcuts(f *testing.F, decoder Decoder, some func(testing.TB, *rand.Ra
 	})
 }
 
-func FuzzShortcutsOfRemoteWrite2(f *testing.F) { fuzzShortcuts(f, RemoteWrite2, someRemoteWrite2) }
+func FuzzShortcutsOfSymbols(f *testing.F)      { fuzzShortcuts(f, RemoteWrite2, someRemoteWrite2) }
 func FuzzShortcutsOfRemoteWrite1(f *testing.F) { fuzzShortcuts(f, RemoteWrite1, someRemoteWrite) }
 func FuzzShortcutsOfOTLP(f *testing.F)         { fuzzShortcuts(f, OTLP, someOTLP) }
 
