@@ -110,7 +110,7 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 		c.mergeHeads()
 		return nil, nil, fmt.Errorf("snapshot of partition %d: %w", sh.partition, err)
 	}
-	state = c.appendState(nil)
+	state = c.appendState(make([]byte, 0, usualRecordBytes*len(c.series)))
 	for _, f := range c.next.all() {
 		names = append(names, f.Name())
 	}
@@ -234,22 +234,34 @@ func (c *snapshot) keepBlocks() (names []string, err error) {
 
 // byKey returns the captured series in the order of chunk files and index files.
 func (c *snapshot) byKey() []*capturedSeries {
-	// Sorting words is several times faster than sorting through pointers. A word is a
-	// series' key, with its position in place of its serial number, which has the same order.
-	const positionBits = 48
-	sorted := make([]*capturedSeries, 0, len(c.series))
-	var words []uint64
-	for rest := c.series; len(rest) > 0; rest = rest[len(words):] {
-		words = words[:0]
-		for i := 0; i < len(rest) && rest[i].Tenant == rest[0].Tenant; i++ {
-			words = append(words, uint64(rest[i].Key)-rest[i].Key.Serial()+uint64(i))
+	// They are in order of serial number, so it is enough to deal each tenant's out by the two bytes of their metrics' hashes.
+	sorted := make([]*capturedSeries, len(c.series))
+	var spare []*capturedSeries
+	for from, to := 0, 0; from < len(sorted); from = to {
+		for ; to < len(sorted) && c.series[to].Tenant == c.series[from].Tenant; to++ {
+			sorted[to] = &c.series[to]
 		}
-		slices.Sort(words)
-		for _, w := range words {
-			sorted = append(sorted, &rest[w&(1<<positionBits-1)])
-		}
+		spare = slices.Grow(spare[:0], to-from)[:to-from]
+		dealByMetric(spare, sorted[from:to], 0)
+		dealByMetric(sorted[from:to], spare, 8)
 	}
 	return sorted
+}
+
+// dealByMetric is a stable sort by one byte of the metric's hash.
+func dealByMetric(dst, series []*capturedSeries, shift int) {
+	var next [256 + 1]int
+	for _, m := range series {
+		next[int(byte(m.Key.Metric()>>shift))+1]++
+	}
+	for pile := range 256 {
+		next[pile+1] += next[pile]
+	}
+	for _, m := range series {
+		pile := byte(m.Key.Metric() >> shift)
+		dst[next[pile]] = m
+		next[pile]++
+	}
 }
 
 // create writes one file. It returns none if fill adds no rows.

@@ -25,8 +25,9 @@ import (
 // The records change with every write, so they are encoded by hand, in about five bytes each.
 // The layout is in docs/formats/shard.md.
 const (
-	stateVersion = 4
-	roamings     = seriestable.MaxRoaming + 1
+	stateVersion     = 4
+	usualRecordBytes = 6
+	roamings         = seriestable.MaxRoaming + 1
 )
 
 func (c *snapshot) header() *shardpb.Header {

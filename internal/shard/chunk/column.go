@@ -101,8 +101,15 @@ func divideByCommonFactor(xs []int64) int64 {
 	if int64(factor) <= 0 {
 		return 1
 	}
-	for i := range xs {
-		xs[i] /= int64(factor)
+	// The divisions leave no remainder, so a shift and the odd part's inverse modulo 2^64 do them.
+	shift := bits.TrailingZeros64(factor)
+	odd := int64(factor >> shift)
+	inverse := odd
+	for range 5 { // Each step of Newton's method doubles the bits that are right, from three.
+		inverse *= 2 - odd*inverse
+	}
+	for i, x := range xs {
+		xs[i] = x >> (shift & 63) * inverse
 	}
 	return int64(factor)
 }
@@ -180,7 +187,7 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 	width := uint(p.width)
 	for _, r := range rs {
 		var u uint64
-		if p.fits(r) {
+		if p.patches == 0 || p.fits(r) {
 			u = uint64(r - p.base)
 		}
 		word |= u << (used & 63)

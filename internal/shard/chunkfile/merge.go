@@ -51,18 +51,29 @@ type source struct {
 	table.Cursor
 	baseTime int64
 	points   chunk.Points // what is left of the last chunk decoded
+	// next describes the chunk at the cursor, if that is of the series that is being merged.
+	next    chunk.Summary
+	hasNext bool
 }
 
-// peek summarizes the source's next chunk of a series.
-func (s *source) peek(key []byte) (chunk.Summary, bool) {
-	if !s.Valid() || !bytes.Equal(s.Key(), key) {
-		return chunk.Summary{}, false
+// look sets the source's next chunk, given the series that is being merged.
+func (s *source) look(key []byte) {
+	if s.hasNext = s.Valid() && bytes.Equal(s.Key(), key); s.hasNext {
+		s.next = chunk.Summarize(s.Value(), s.baseTime)
 	}
-	return chunk.Summarize(s.Value(), s.baseTime), true
+}
+
+// pass moves the source beyond that chunk.
+func (s *source) pass(key []byte) {
+	s.Next()
+	s.look(key)
 }
 
 // series merges the chunks under m.key.
 func (m *merger) series(cutoff int64) {
+	for i := range m.sources {
+		m.sources[i].look(m.key)
+	}
 	for more := true; more; {
 		more = m.copyChunk(cutoff) || m.mergeSome(cutoff)
 	}
@@ -79,11 +90,11 @@ func (m *merger) copyChunk(cutoff int64) bool {
 		s := &m.sources[i]
 		if s.points.Len() > 0 {
 			others = min(others, s.points.T[0])
-		} else if next, ok := s.peek(m.key); ok && earliest == nil {
-			earliest, own = s, next
+		} else if next, ok := &s.next, s.hasNext; ok && earliest == nil {
+			earliest, own = s, *next
 		} else if ok && next.MinT < own.MinT {
 			others = min(others, own.MinT)
-			earliest, own = s, next
+			earliest, own = s, *next
 		} else if ok {
 			others = min(others, next.MinT)
 		}
@@ -96,7 +107,7 @@ func (m *merger) copyChunk(cutoff int64) bool {
 	m.out.Add(m.key, &m.pending)
 	m.pending.Reset()
 	m.out.addChunk(m.key, earliest.Value(), earliest.baseTime)
-	earliest.Next()
+	earliest.pass(m.key)
 	return true
 }
 
@@ -110,7 +121,7 @@ func (m *merger) mergeSome(cutoff int64) bool {
 		if n := s.points.Len(); n > 0 {
 			until = min(until, s.points.T[n-1])
 			more = true
-		} else if next, ok := s.peek(m.key); ok {
+		} else if next, ok := &s.next, s.hasNext; ok {
 			until = min(until, next.MaxT)
 			more = true
 		}
@@ -121,12 +132,12 @@ func (m *merger) mergeSome(cutoff int64) bool {
 	m.step.Reset()
 	for i := range m.sources {
 		s := &m.sources[i]
-		if next, ok := s.peek(m.key); ok && s.points.Len() == 0 && min(next.MinT, next.MaxT) <= until {
+		if next, ok := &s.next, s.hasNext; ok && s.points.Len() == 0 && min(next.MinT, next.MaxT) <= until {
 			if err := chunk.Decode(&s.points, s.Value(), s.baseTime); err != nil {
 				s.points.Reset()
 				s.Fail(err)
 			}
-			s.Next()
+			s.pass(m.key)
 		}
 		n := s.points.Until(until)
 		m.step.Add(&s.points, 0, n)

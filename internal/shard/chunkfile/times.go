@@ -22,6 +22,7 @@ const (
 	bytesPerColumn     = 96
 	// A column of fewer points is quickly encoded again.
 	minRememberedPoints = 8
+	maxKeptPoints       = 32
 	// A shorter column, as that of times without jitter is, is not worth another page to a reader.
 	minLentBytes = 12
 )
@@ -31,6 +32,7 @@ type knownTimes struct {
 	numbers map[timesSummary]int
 	columns []timesColumn
 	bytes   []byte
+	short   []int64
 	lent    map[chunkName]int // numbers of columns
 }
 
@@ -45,6 +47,8 @@ type chunkName struct {
 type timesColumn struct {
 	chunkName     // the first that had it
 	from, to  int // in bytes
+	// times are kept, in short, if they are few. They are compared more quickly than the column is decoded.
+	times []int64
 }
 
 func serialOf(key []byte) uint64 { return seriestable.Key(binary.BigEndian.Uint64(key[5:])).Serial() }
@@ -66,7 +70,7 @@ func (w *Writer) appendTimes(dst []byte, times []int64) []byte {
 	if number, ok := known.numbers[summary]; ok {
 		c := &known.columns[number]
 		switch column := known.bytes[c.from:c.to]; {
-		case !w.encoder.AreTimes(column, times):
+		case !slices.Equal(c.times, times) && !w.encoder.AreTimes(column, times):
 		case w.table.IsCompact() && len(column) >= minLentBytes && known.lend(number):
 			return chunk.AppendLender(dst, int64(c.serial-w.serial))
 		default:
@@ -75,19 +79,24 @@ func (w *Writer) appendTimes(dst []byte, times []int64) []byte {
 	}
 	start := len(dst)
 	dst = w.encoder.AppendTimes(dst, times)
-	known.add(summary, w.serial, dst[start:])
+	known.add(summary, w.serial, times, dst[start:])
 	return dst
 }
 
-func (k *knownTimes) add(summary timesSummary, serial uint64, column []byte) {
-	if len(k.bytes)+len(k.columns)*bytesPerColumn >= maxRememberedBytes {
+func (k *knownTimes) add(summary timesSummary, serial uint64, times []int64, column []byte) {
+	if len(k.bytes)+8*len(k.short)+len(k.columns)*bytesPerColumn >= maxRememberedBytes {
 		return
 	}
 	if k.numbers == nil {
 		k.numbers, k.lent = map[timesSummary]int{}, map[chunkName]int{}
 	}
 	k.numbers[summary] = len(k.columns)
-	k.columns = append(k.columns, timesColumn{chunkName{serial, summary.first}, len(k.bytes), len(k.bytes) + len(column)})
+	c := timesColumn{chunkName: chunkName{serial, summary.first}, from: len(k.bytes), to: len(k.bytes) + len(column)}
+	if len(times) <= maxKeptPoints {
+		k.short = append(k.short, times...)
+		c.times = k.short[len(k.short)-len(times):]
+	}
+	k.columns = append(k.columns, c)
 	k.bytes = append(k.bytes, column...)
 }
 
@@ -113,7 +122,7 @@ func (w *Writer) EndTenant() {
 		w.buf = appendTimesKey(w.buf[:0], w.tenant, name)
 		w.table.Add(w.buf, known.bytes[c.from:c.to])
 	}
-	*known = knownTimes{columns: known.columns[:0], bytes: known.bytes[:0]}
+	*known = knownTimes{columns: known.columns[:0], bytes: known.bytes[:0], short: known.short[:0]}
 }
 
 // decode appends the points of the chunk at a cursor, given its summary.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/bits"
 
 	"github.com/klauspost/compress/s2"
 
@@ -134,6 +135,11 @@ func (w *Writer) add(key, value []byte, pageBytes int) (size int) {
 
 func commonPrefix(a, b []byte) int {
 	n := 0
+	for ; n+8 <= min(len(a), len(b)); n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}
