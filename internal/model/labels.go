@@ -143,6 +143,18 @@ func (l Labels) Compare(other Labels) int {
 // Valid reports whether l is in the canonical encoding.
 func (l Labels) Valid() bool {
 	var last []byte
+	// Every replica checks every new series. This loop takes the labels that are short, without the cost of Next.
+	for len(l) > 1 && l[0]-1 < 0x7f {
+		valueAt := 2 + int(l[0])
+		if valueAt > len(l) || l[valueAt-1]-1 >= 0x7f || valueAt+int(l[valueAt-1]) > len(l) {
+			break
+		}
+		name := l[1 : valueAt-1]
+		if len(last) > 0 && last[0] >= name[0] && bytes.Compare(last, name) >= 0 {
+			return false
+		}
+		last, l = name, l[valueAt+int(l[valueAt-1]):]
+	}
 	for len(l) > 0 {
 		name, value, rest, ok := l.Next()
 		if !ok || len(value) == 0 || bytes.Compare(last, name) >= 0 || len(l)-len(rest) != fieldSize(name)+fieldSize(value) {

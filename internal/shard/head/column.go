@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/harborlight/tidemark/internal/codec/decimal"
+	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
 // A column is a string of records, one for each value or step of time. The usual record is the change of an integer, in one
@@ -146,9 +147,9 @@ func (h *Head) spill(c *column, more []byte) {
 // extend returns room at the end of a column's pieces. It lengthens the last if it can, as when a series brings many points.
 func (h *Head) extend(c *column, size int) []byte {
 	if c.piece != 0 && c.piece == h.lastPiece && size <= h.pageRoom() {
-		if had := int(h.pieces.From(c.piece)[pieceHeader-1]); had > 0 && had+size <= maxPieceBytes {
+		if had := int(slab.BytesFrom(&h.pieces, c.piece)[pieceHeader-1]); had > 0 && had+size <= maxPieceBytes {
 			h.pieces.Grow(h.pool, h.pieces.Len()+uint32(size))
-			piece := h.pieces.From(c.piece)
+			piece := slab.BytesFrom(&h.pieces, c.piece)
 			piece[pieceHeader-1] += byte(size)
 			return piece[pieceHeader+had:]
 		}
@@ -167,7 +168,7 @@ func (h *Head) addPiece(c *column, size int) []byte {
 		at += uint32(room)
 	}
 	h.pieces.Grow(h.pool, at+pieceHeader+uint32(size))
-	piece := h.pieces.From(at)
+	piece := slab.BytesFrom(&h.pieces, at)
 	binary.LittleEndian.PutUint32(piece, c.piece)
 	c.piece, h.lastPiece = at, at
 	return piece

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec/decimal"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
 // A stream is a copy of a series' segments, which can be decoded without the shard's lock. Streams may be joined. Each segment
@@ -40,7 +40,7 @@ func (h *Head) Stream(dst []byte, slot uint32) []byte {
 	start := len(dst)
 	dst = pad(dst)
 	for _, at := range slices.Backward(pieces) {
-		if piece := h.pieces.From(at); !endsSegment(piece) {
+		if piece := slab.BytesFrom(&h.pieces, at); !endsSegment(piece) {
 			dst = append(dst, bytesOf(piece)...)
 		} else {
 			number, count := positionIn(piece)
@@ -75,7 +75,7 @@ func positionIn(piece []byte) (timeline uint32, count uint16) {
 
 // piecesOf appends the offsets of a column's pieces, the last first.
 func (h *Head) piecesOf(dst []uint32, c *column) []uint32 {
-	for at := c.piece; at != 0; at = binary.LittleEndian.Uint32(h.pieces.From(at)) {
+	for at := c.piece; at != 0; at = binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)) {
 		dst = append(dst, at)
 	}
 	return dst
@@ -90,7 +90,7 @@ func (h *Head) appendPieces(dst []byte, last uint32) []byte {
 	if last == 0 {
 		return dst
 	}
-	piece := h.pieces.From(last)
+	piece := slab.BytesFrom(&h.pieces, last)
 	return append(h.appendPieces(dst, binary.LittleEndian.Uint32(piece)), bytesOf(piece)...)
 }
 
@@ -103,7 +103,7 @@ func (h *Head) streamBytes(s *series, pieces []uint32) int {
 	}
 	size := int(s.values.size) + segment(s.timeline)
 	for _, at := range pieces {
-		if piece := h.pieces.From(at); endsSegment(piece) {
+		if piece := slab.BytesFrom(&h.pieces, at); endsSegment(piece) {
 			timeline, _ := positionIn(piece)
 			size += segment(timeline)
 		} else {
@@ -116,26 +116,35 @@ func (h *Head) streamBytes(s *series, pieces []uint32) int {
 // PrefetchStreams makes Stream quicker for a few slots. It follows their pieces side by side, so that the cache misses overlap.
 func (h *Head) PrefetchStreams(slots []uint32) {
 	h.PrefetchAppend(slots)
-	pieces := make([]uint32, 0, 64)
-	var read uint16
+	pieces, timelines := make([]uint32, 0, 64), make([]uint32, 0, 32)
 	for _, slot := range slots {
 		if slot < h.series.Len() {
 			if s := h.series.At(slot); s.count > 0 {
-				tl := h.timelines.At(s.timeline)
-				pieces, read = append(pieces, s.values.piece, tl.steps.piece), read+tl.count
+				h.timelines.Prefetch(s.timeline)
+				pieces, timelines = h.prefetchPiece(pieces, s.values.piece), append(timelines, s.timeline)
 			}
 		}
 	}
-	runtime.KeepAlive(read)
+	for _, number := range timelines {
+		pieces = h.prefetchPiece(pieces, h.timelines.At(number).steps.piece)
+	}
 	for depth := 0; depth < fewPieces && len(pieces) > 0; depth++ {
 		earlier := pieces[:0]
 		for _, at := range pieces {
-			if at != 0 {
-				earlier = append(earlier, binary.LittleEndian.Uint32(h.pieces.From(at)))
-			}
+			earlier = h.prefetchPiece(earlier, binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)))
 		}
 		pieces = earlier
 	}
+}
+
+// prefetchPiece begins to fetch a piece, if there is one, and appends it to a list.
+func (h *Head) prefetchPiece(pieces []uint32, at uint32) []uint32 {
+	const usualPieceBytes = 28
+	if at == 0 {
+		return pieces
+	}
+	h.pieces.PrefetchRun(at, usualPieceBytes)
+	return append(pieces, at)
 }
 
 // Count returns the number of points in a stream, without decoding them.

@@ -35,6 +35,12 @@ func (l *List[T]) From(i uint32) []T {
 	return unsafe.Slice(l.At(i), min(l.PerPage()-i%l.PerPage(), l.len-i))
 }
 
+// BytesFrom is From for a list of bytes, and is small enough to be inlined.
+func BytesFrom(l *List[byte], i uint32) []byte {
+	start := i / PageBytes * PageBytes
+	return unsafe.Slice((*byte)(l.pages[i/PageBytes]), min(PageBytes, l.len-start))[i-start:]
+}
+
 // Prefetch begins to fetch an element into the processor's cache, if there is such an element.
 func (l *List[T]) Prefetch(i uint32) {
 	if i < l.len {
