@@ -84,6 +84,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What does a panel wait for?](waiting-for-cores.md) | The threads of larger panels, and hedges. Use fewer of both, and AVX2 | Long time slices; sharing windows again (c1ac886); no gzip |
 | [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
+| [How does a head store a scrape's time once?](shared-timelines.md) | Series share a timeline while their times agree | A copy in each series |
+| [And a block?](compact-blocks.md) | Rows refer to a target's times and labels | Zstandard on top (3a6aac5f) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
 | [Where does history live?](history.md) | In shared blocks, sealed by position in the log | Files of each replica's own (ab3d8f4); sealing by timestamp; rarer snapshots |
 | [How to delete from files that never change?](deleting.md) | A tombstone that ends the period | Sequence numbers on points; a new number or layout for a later tenant |

@@ -8,7 +8,6 @@ package arena
 import (
 	"encoding/binary"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/slab"
@@ -64,33 +63,6 @@ func (a *Arena) extend(pool *slab.Pool, r *Buffer) {
 		panic("arena: the arena is full")
 	}
 	a.bytes = slab.Grow(pool, a.bytes, end)
-}
-
-// Touch reads the byte where r goes on.
-func (a *Arena) Touch(r Buffer) byte {
-	if int(r.tail) >= len(a.bytes) {
-		return 0
-	}
-	return a.bytes[r.tail]
-}
-
-// Prefetch follows some buffers side by side, so that their cache misses overlap. It uses them up.
-func (a *Arena) Prefetch(buffers []Buffer) {
-	var read byte
-	for _, r := range buffers {
-		read += a.Touch(r)
-	}
-	runtime.KeepAlive(read)
-	for level := uint8(1); level < topLevel && len(buffers) > 0; level++ {
-		longer := buffers[:0]
-		for _, r := range buffers {
-			if r.level > level {
-				r.head = binary.LittleEndian.Uint32(a.bytes[r.head+uint32(payload(level)):])
-				longer = append(longer, r)
-			}
-		}
-		buffers = longer
-	}
 }
 
 // Read appends the contents of r to dst.

@@ -45,6 +45,20 @@ func TestATargetsSeriesShareTheirTimes(t *testing.T) {
 	require.Less(t, h.PointBytes(), int64(targets*seriesEach*scrapes/4))
 }
 
+func TestASeriesWhoseTimesAreItsOwnTakesBoundedMemory(t *testing.T) {
+	const count = 5000
+	rng := rand.New(rand.NewPCG(1, 1))
+	h := New(&slab.Pool{})
+	defer h.Free()
+	for scrape := range int64(20) {
+		// They agree at first, so each has to leave the others.
+		for slot := range uint32(count) {
+			h.Append(slot, []model.Point{{T: 1_800_000_000_000 + 15_000*scrape + min(scrape, 1)*rng.Int64N(5000), V: float64(scrape)}}, nil)
+		}
+	}
+	require.Less(t, h.Bytes()/count, int64(190))
+}
+
 // A sender gives its series the same times, but for mishaps. Its values are of one kind for a while.
 type sender struct {
 	rng     *rand.Rand

@@ -127,7 +127,11 @@ func (p *pages) give(page unsafe.Pointer) {
 	p.frames[number].spare.add(int(uintptr(page) % frameBytes / PageBytes))
 	p.firstFree = min(p.firstFree, number)
 	p.spare++
-	for last := len(p.frames) - 1; p.spare > p.used/spareShare; last-- {
+	if p.spare <= p.used/spareShare {
+		return
+	}
+	// Going well below the limit keeps this from being a call to the system for every page.
+	for last := len(p.frames) - 1; p.spare > p.used/spareShare/2; last-- {
 		p.spare -= p.frames[last].discardSpare()
 	}
 }
