@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -109,5 +112,45 @@ func TestASeriesFaresInABatchAsItWouldAlone(t *testing.T) {
 				t.Fatalf("slot %d has %+v, not %+v", slot, together.table.Get(slot), rec)
 			}
 		}
+	}
+}
+
+func TestASnapshotHasEachSeriesAsItWasAtTheCapture(t *testing.T) {
+	for name, change := range map[string]func(*Shard){
+		"written":        func(sh *Shard) { write(sh, "a", "up", 0, 2000, start+hour) },
+		"forgotten":      func(sh *Shard) { sh.Forget(start + hour) },
+		"deleted":        func(sh *Shard) { sh.DeleteTenant("a") },
+		"roaming erased": (*Shard).ForgetRoaming,
+	} {
+		sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+		var want []seriestable.Record
+		for i := range uint32(1000) {
+			sh.Append("a", Origin{Via: 1, At: start}, []model.Series{point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i))})
+			want = append(want, *sh.table.Get(i))
+		}
+		writeSnapshot := sh.Capture()
+		change(sh)
+		state, _, err := writeSnapshot()
+		require.NoError(t, err)
+		var got []seriestable.Record
+		for _, rec := range openShard(t, New(Config{}), 0, sh.dir, state).table.All() {
+			got = append(got, *rec)
+		}
+		require.True(t, slices.Equal(want, got), name)
+	}
+}
+
+func TestBlocksAreCompactOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
+	for version, want := range map[release.Version]byte{release.V8: 1, release.V9: 2} {
+		blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+		sh := openShard(t, New(Config{Blocks: blocks, ClusterVersion: func() release.Version { return version }}), 0, dir, nil)
+		write(sh, "a", "up", 0, 10, start)
+		sh.Cut(1)
+		settleBlocks(t, sh, start)
+		snapshotNow(t, sh)
+		data, err := vfs.ReadFile(dir, sh.served.Blocks[0].Name)
+		require.NoError(t, err)
+		trailer := len(data) - 12
+		require.Equal(t, want, data[trailer-int(binary.LittleEndian.Uint32(data[trailer:]))], "the version in the footer")
 	}
 }
