@@ -18,6 +18,8 @@ We had expected a tenth from Zstandard. But once the labels are shared, half of 
 
 Of the 1.58, chunks are 1.25, series' rows 0.17, postings 0.09, and the lists of labels, the shared times and the shared labels 0.01 to 0.02 each. The three changes were not measured apart. So 1.4 needs smaller values, which means an entropy coder in place of bit packing, and much slower queries. We stopped there.
 
+Merged blocks repeat the index less often. After three days of 200 hosts (`BenchmarkHistory -days 3 -hosts 200 -retention 720h -bucket`), all that is kept took 1.78 bytes a point, and takes **1.38**, downsampled points included.
+
 ## What it costs
 
 Old and new blocks, side by side on one core, three runs, for a series' last hour:
@@ -30,6 +32,17 @@ Old and new blocks, side by side on one core, three runs, for a series' last hou
 | Six counters of every host | 4.1, 3.7, 5.2 | 3.9, 3.7, 5.3 |
 
 A host's panel reads one more page of each block. In one run, finding a host's or a service's series in a block's index was a third quicker, and finding all of a metric's took as long as before.
+
+From a bucket that is 30 ms away, with a cold cache, in three runs of that benchmark. The new code also has quicker decoding.
+
+| One metric over | 3650af9d, ms | Now |
+|---|---|---|
+| A day | 388, 375, 386 | 354, 325, 332 |
+| Three days | 657, 628, 640 | 591, 569, 538 |
+| A day, downsampled | 212, 280, 292 | 272, 304, 282 |
+| Three days, downsampled | 269, 342, 315 | 297, 354, 385 |
+
+So cold downsampled reads are about a tenth slower. Their last hours are raw, and a read learns where a block's times are only once it has the chunks. We take that second trip to be the cause, but have not shown it.
 
 ## Smaller things
 

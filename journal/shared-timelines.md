@@ -31,7 +31,7 @@ Huge pages alone, on the old slabs, gave 183 and 129 ns, but 849 resident bytes 
 | Head, bytes a series | 88 | 55 | 90 | 59 |
 | Resident, bytes a series | 223 | 196 | 241 | 215 |
 
-With 2.45 million regular series the store was resident at 217 bytes a series, and is at 190. In three nodes with a million irregular series, one profile each, applying fell from 290 to 200 ns a point and copy, and the lookup from 220 to 100. The intake had changed between those two runs too.
+With 2.45 million regular series the store was resident at 217 bytes a series, and is at 190. With 7,500 tenants of a host or two it went from 315 to 289. In three nodes with a million irregular series, one profile each, applying fell from 290 to 200 ns a point and copy, and the lookup from 220 to 100. The intake had changed between those two runs too.
 
 Reading a series out of a cold head of 5, 10 or 20 points took 132 to 204, 243 to 301 and 402 to 428 ns. It takes 93 to 134, 183 to 210 and 282 to 299. Both heads were in one process, and took turns. At first the new one was no quicker: a piece often spans two cache lines, and we fetched only the first ahead.
 

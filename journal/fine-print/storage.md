@@ -63,9 +63,9 @@ The figures are for the benchmark's hosts, which have eight to ten labels a seri
 
 | | About | |
 |---|---|---|
-| Memory | 230 bytes for each active series on the node; 370 if tenants have only a host or two each. | `tidemark_shard_memory_bytes`. It is outside the Go heap. |
+| Memory | 200 bytes for each active series on the node; up to 340 if tenants have only a host or two each. | `tidemark_shard_memory_bytes`. It is outside the Go heap. |
 | The kernel's cache | 500 bytes a series, for an hour at 15 s. | Without it, dashboards read from the disk. A container's limit should leave room for it. |
-| Disk | 1.9 bytes a point once a day is merged, of which 0.15 is downsampled points, 2.1 until then and 2.8 in the first hour, besides the log. With a bucket, only the last five hours or so, and the cache. | `tidemark_shard_disk_bytes` |
+| Disk | 1.4 bytes a point once a day is merged, downsampled points included, 1.5 until then and 2.8 in the first hour, besides the log. With a bucket, only the last five hours or so, and the cache. | `tidemark_shard_disk_bytes` |
 | Open files | About 20 for each replica and 2,048 at most for blocks, whatever the retention, besides connections. | `tidemark_shard_files`, `tidemark_blocks_open_files`. Give a node a hard limit (`ulimit -Hn`) of 100,000 or more. A node that runs out waits, as it does for a full disk, and loses nothing. |
 | Address space | Tens of gigabytes, mostly never touched. | Don't set `ulimit -v` or `vm.overcommit_memory=2`. |
 
