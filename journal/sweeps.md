@@ -50,9 +50,9 @@ With the other changes to the write path of the same release, against 3650af9d:
 
 | µs a point | Before | After |
 |---|---|---|
-| 675,000 points a second, one run after the other | 4.5 | 2.7 |
+| 675,000 points a second, alternately | 4.5, 4.2, 3.8 | 2.7, 3.0, 2.7 |
 | 300,000, side by side | 5.4, 5.5 | 4.0, 4.0 |
-| The irregular fleet at 200,000, side by side | 6.0, 6.0 | 4.2, 4.4 |
+| The irregular fleet at 200,000, side by side | 6.0, 6.0, 6.2 | 4.2, 4.4, 4.5 |
 
 The targets were 2.0 µs, and half for the irregular fleet. **Both are missed.** About half of what is left is before the leader's proposal.
 
@@ -70,9 +70,14 @@ Six nodes with 512 partitions took 300,000 points a second, one run each. The co
 
 A p99 of 30 ms needs about 64. But an agent does not care when it is answered, and an operator pays for cores. So the default stays, and `--prompt-writes` gives 64.
 
+## Under faults
+
+`tidemark-lab verify --scale 0.02`, with 250,000 to 300,000 series, kept every promise in three runs. Seed 1001 had kills, pauses, bursts, a resharding and deletions. Seed 1002 had `--prompt-writes`.
+Seed 1003 ran on a build that parks mixed connections like any other, so that 89% of its early writes were swept. None of the three had TLS.
+
 ## What it costs
 
-- The median write takes 4 to 6 ms longer, since the last sweep comes before the flush.
+- At 300,000 points a second the median write takes 4 to 6 ms longer, since the last sweep comes before the flush.
 - A query that follows small writes on one connection waits for the next sweep, 21 ms at most. So a connection that has brought a query is parked only after 64 writes in a row.
   **A proxy that mixes both on its connections therefore gains little.** The clients of `tidemark-lab verify` do so, and only an eighth of their writes were swept. `tidemark_intake_swept_requests_total` shows the share.
 - Other systems than Linux do not sweep, and neither does gRPC.
