@@ -68,7 +68,9 @@ func (n *Node) resumeRereads() {
 	n.rereadQueue = slices.DeleteFunc(n.rereadQueue, func(r *replica) bool {
 		wanted := r.leading != nil && r.log.missed != 0 && !n.stopped
 		r.awaitsReread = wanted && !r.leading.mayReread()
-		if wanted && !r.awaitsReread {
+		if r.awaitsReread {
+			r.keepLog() // Or the wait could cost the follower a snapshot.
+		} else if wanted {
 			r.leading.reread()
 		}
 		return !r.awaitsReread

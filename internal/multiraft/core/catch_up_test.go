@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -56,6 +57,44 @@ func TestAFollowerIsSentWhatItHasMissedAtAPace(t *testing.T) {
 			require.GreaterOrEqual(t, took, tc.least)
 		})
 	}
+}
+
+// A bulkyMachine's snapshot is one file of zeros.
+type bulkyMachine struct {
+	sink
+	dir vfs.FS
+}
+
+const bulkyBytes = 1 << 20
+
+func (m bulkyMachine) Capture() func() (Snapshot, error) {
+	return func() (Snapshot, error) {
+		return Snapshot{Files: []string{"bulk"}}, vfs.WriteFile(m.dir, "bulk", make([]byte, bulkyBytes))
+	}
+}
+
+func TestASnapshotComesMoreSlowlyFromABusyNode(t *testing.T) {
+	ticksToCopy := func(delay func(int) time.Duration) (took int) {
+		c := newLockstepOn(t, 0, memoryDisk)
+		for _, n := range c.nodes {
+			n.cfg.Limits.MessageBytes, n.cfg.Limits.SnapshotBytesPerSecond = 8<<10, bulkyBytes
+			n.cfg.Open = func(_ Group, dir vfs.FS, _ Snapshot) (StateMachine, error) { return bulkyMachine{dir: dir}, nil }
+		}
+		for _, n := range c.nodes[:3] {
+			n.Bootstrap(0, []rpc.NodeID{1, 2, 3})
+		}
+		c.run(10*time.Second, delay)
+		for _, n := range c.nodes[:4] {
+			n.SetTargetVoters(0, []rpc.NodeID{1, 2, 4})
+		}
+		for ; c.nodes[3].replicas[0].raft == nil; took++ {
+			require.Less(t, took, 100)
+			c.run(TickInterval, delay)
+		}
+		return took
+	}
+	require.InDelta(t, 10, ticksToCopy(allIdle), 5)
+	require.InDelta(t, 10*busySnapshotSlowdown, ticksToCopy(allBusy), 5)
 }
 
 func TestANodeGetsNoGroupBackWhileOneOfItsMachinesCatchesUp(t *testing.T) {

@@ -18,7 +18,7 @@ func TestTheGroupsOfAProcessThatHasEndedNeedNoTickToFindLeaders(t *testing.T) {
 	const groups = 16 * benchNodes
 	for name, midRound := range map[string]bool{"at rest": false, "with entries sent to one peer only": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newLockstep(t, groups)
+			c := newLockstepOn(t, groups, memoryDisk)
 			dead := c.nodes[0]
 			if midRound {
 				for g := Group(0); g < groups; g += benchNodes {
@@ -43,7 +43,7 @@ func TestTheGroupsOfAProcessThatHasEndedNeedNoTickToFindLeaders(t *testing.T) {
 }
 
 func TestOneNodeThatIsWrongAboutADeathDeposesNobody(t *testing.T) {
-	c := newLockstep(t, benchGroups)
+	c := newLockstepOn(t, benchGroups, memoryDisk)
 	c.nodes[1].PeerEnded(1)
 	c.quiesce()
 	require.Zero(t, c.run(10*time.Second, allIdle))
