@@ -25,8 +25,12 @@ type lockstepEnv struct {
 	self rpc.NodeID
 }
 
-func (e lockstepEnv) Send(to rpc.NodeID, _ rpc.Class, body []byte) {
-	e.pending = append(e.pending, func() { e.nodes[to-1].Receive(e.self, body) })
+func (e lockstepEnv) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
+	receive := e.nodes[to-1].Receive
+	if connClass == rpc.Bulk {
+		receive = e.nodes[to-1].ReceiveBulk
+	}
+	e.pending = append(e.pending, func() { receive(e.self, body) })
 }
 
 func (e lockstepEnv) Go(_ Queue, work, then func()) { e.pending = append(e.pending, work, then) }
