@@ -33,3 +33,21 @@ A step of the witness clock waits for four timers of half a second before its re
 | **Saving and reporting at every tick, for 1.6 s, once a peer's reports have stood still for as long** | 0 | 0 |
 
 The other side is a power cut that takes the nodes within a second, after which they must go on. That passed at all 60 phases, before and after. The test is unchanged, and a new one tries 15 phases.
+
+## An idle node
+
+We expected the aligned heartbeats to halve an idle node's messages, and they changed nothing: 70 a second before and after. Counting frames by method showed why.
+Each leader looks for blocks to compact every 10 s, and confirmed the catalog each time, so the catalog's log served 51 read barriers a second for nothing. A compaction with nothing to seal, purge, expire or merge now skips that, and goes on as one that may drop no point.
+The usage meter woke 17 times a second, and now wakes once. A few polling loops share their wake-ups through `clock.Poll`.
+
+## What is left
+
+At 72 flushes a second the profile is flat. The log's loop takes 14% of a node, applying 10%, writing and syncing 9%, calls between nodes 13%, and Go's scheduler and monitor thread 17%.
+
+| Idea | Why it was not built |
+|---|---|
+| Overwriting zeroed segments, with `fdatasync` | In a probe, a sync of 12 KB fell from 404 to 202 µs at the median, and from 185 to 98 µs of processor time, with about the same p99. That is 4% of a node, for twice the bytes written or a new rule for torn tails. `fdatasync` on appends gained nothing. |
+| A leader's own entries wait for a follower's sync | It saves one sync in three at most, and a commit would wait for the slower follower. |
+| Sending each round to only one follower | Reads would lose a replica to choose from. |
+| A longer timer slack for Go's monitor thread, which is 15 to 20% of an idle node | Setting it for another thread needs a privilege. |
+| Putting the rules' and the compactor's timers on the common grid too | Under load, all nodes would do that work at the moment of a flush. |

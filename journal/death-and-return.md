@@ -21,3 +21,26 @@ But each node already keeps a *lifeline* to its peers, which the peer's kernel c
 - The first in line lacks the last entry. The other then campaigns at once.
 
 A machine that loses power or its network closes nothing, and still costs the timeout.
+
+**Retries.** After two tries, a forwarder waited for its next flush, and a new leader refuses the first write while it asks for its inheritance. So an election of a few milliseconds still cost two or three flushes.
+Twelve more tries now come 10 ms apart, with one timer for all partitions. We checked that on simulated time, and did not measure it by itself under load.
+
+**A stall that was not the log's.** Writes still stood for 500 to 900 ms about four seconds after the death. We guessed at the collector, and then at a large query.
+A profile cut into seconds showed `Shard.CountRunning`: once the intake is declared lost, every replica walks all its series inside `Apply`. The same walk came at the top of *every* minute, in health too, which had been in our traces all along.
+It now takes each run of series that were written alike in one step, with the same results.
+
+## The return
+
+**Invariants.** A follower always gains on its leaders. One that its group needs for a majority is not paced, and neither is the catalog.
+
+| What hurt | Now |
+|---|---|
+| Leaders sent old entries as fast as they could read them | Each sends twice what its own node logs, and 4 MiB a second more, or 64 if it has time to spare. |
+| Snapshots came at 128 MiB a second | They come at a quarter of that from a busy node. |
+| The node replayed its own log on all its cores, since only a replica that knows of a leader was paced | It is paced in its first 1.5 s too. After a full stop that can cost as long. |
+| It got each group back as soon as that one was current, while hundreds still replayed | A bit of its health says that it is catching up, and it gets none until that clears, or for two minutes. The last release ignores the bit. |
+
+## A slow node
+
+A starved node gave groups only to a peer whose ticks were under 3 ms late, and not at all while most of its peers were busy. On busy cores it therefore kept them, and with [sets of three](replica-sets.md) one busy peer is enough for that.
+Health has only two steps, but round trips include the waits for a processor. So a starved node now also sheds to a peer that is not starved, and whose round trips are under a third of its own. The budget and the cool-down still apply.
