@@ -1,6 +1,6 @@
 # Cheaper rounds of the log
 
-**Problem.** A write's latency is mostly its wait for the intake's flush, and flushing sooner cost too much: each round takes messages, syncs and wake-ups on every node. An idle node used 0.055 of a core.
+**Problem.** A write's latency is mostly its wait for the intake's flush, and flushing sooner cost too much: each round takes messages, syncs and wake-ups on every node. An idle node used 0.06 of a core.
 [Placing replicas in sets](replica-sets.md) cuts the messages. This page has the rest. Figures are from a shared machine, so trust the counts.
 
 ## Keeping messages from raft
@@ -39,6 +39,14 @@ The other side is a power cut that takes the nodes within a second, after which 
 We expected the aligned heartbeats to halve an idle node's messages, and they changed nothing: 70 a second before and after. Counting frames by method showed why.
 Each leader looks for blocks to compact every 10 s, and confirmed the catalog each time, so the catalog's log served 51 read barriers a second for nothing. A compaction with nothing to seal, purge, expire or merge now skips that, and goes on as one that may drop no point.
 The usage meter woke 17 times a second, and now wakes once. A few polling loops share their wake-ups through `clock.Poll`.
+
+| Six idle nodes, the three clusters side by side | Cores a node | Context switches a second |
+|---|---|---|
+| 3650af9d | 0.059, 0.061, 0.066 | 1,410 to 1,450 |
+| **With sets and all of this page** | **0.038, 0.038, 0.043** | 740 to 780 |
+| Also with the log's tick on that grid, which was one line and is not kept | 0.036, 0.038, 0.037 | 640 to 740 |
+
+Sets alone gave 0.055 to 0.047 in one run. The aim of 0.02 is missed: every group still commits a watermark entry each second, and over a third of the rest is Go's runtime waking and going back to sleep.
 
 ## What is left
 

@@ -44,3 +44,18 @@ It now takes each run of series that were written alike in one step, with the sa
 
 A starved node gave groups only to a peer whose ticks were under 3 ms late, and not at all while most of its peers were busy. On busy cores it therefore kept them, and with [sets of three](replica-sets.md) one busy peer is enough for that.
 Health has only two steps, but round trips include the waits for a processor. So a starved node now also sheds to a peer that is not starved, and whose round trips are under a third of its own. The budget and the cool-down still apply.
+
+## Measurements
+
+Six nodes shared four cores with the benchmark, on a busy machine, unless a row says otherwise. They had no rules and 40 small panels a second. No answer was wrong. Figures are write p99 in ms.
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| Electing at once | 135,000 points a second, the 10 s after the death, one run | 1,040 | 196 |
+| 3650af9d to cd2f843f, which has that and other work | The stand-in on a quiet machine, a node dead | 904, 795, 872 | 82, 82, 83 |
+| All four changes of the return | 280,000 points a second, the 12 s after an absence of 25 s. In health it is 96 to 108 | 140, 180, 161 | 144, 117, 135 |
+| The same, dashboard p99 | In health it is 20 to 36 | 33, 53, 52 | 46, 40, 36 |
+| Shedding among busy peers, with the other changes of that half hour | 135,000 points a second, `slow`, one run | 163 | 101 |
+
+So pacing gains little at this size, where a node catches up in under three seconds either way. An earlier pair on fuller cores had 340 without and 331 with the first, second and fourth change, which is how we found the third.
+The four were not measured apart, nor after a long absence, and the pace of snapshots only on simulated time.

@@ -28,3 +28,13 @@ Three ways to choose a move lost. Each was one line, and has no commit.
 
 **What it costs.** A dead node's leaders and reads go to two nodes and not to all, and its replicas are rebuilt from two sources. With three zones of two nodes and a zone lost, nothing changes.
 Two nodes of 48 that fail together used to stop a partition or two about three times in four. In a new cluster they now stop none 96 times in 100, and otherwise 32.
+
+**What it gains.** These are alternate runs of one build with and without affinity, on four cores of a busy machine, which the benchmark shared.
+
+| | Cores, without | With | Write p99 in ms, without | With |
+|---|---|---|---|---|
+| 48 nodes, 30,000 points a second | 3.38, 3.57, 3.46 | 3.01, 3.06, 2.96 | 278, 342, 331 | 199, 183, 143 |
+| 6 nodes, 120,000 points a second, `--prompt-writes` | 2.07, 1.95, 2.46 | 2.21, 1.85, 1.85 | 44, 39, 68 | 47, 38, 37 |
+
+We had expected much more with six nodes, where it is within the noise. Six nodes carry the first row's load on 1.05 cores, so 48 do 35% as much for each core. At so light a load that is mostly the cost of idling.
+Whether they reach 90% at a full load was not measured, and needs more cores.
