@@ -122,3 +122,22 @@ func TestANodeGetsNoGroupBackWhileOneOfItsMachinesCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+// Each read has raft send heartbeats, so the follower is never quiet.
+func TestAFollowerLearnsThatItNeedsASnapshotWhileItsGroupIsReadAllTheTime(t *testing.T) {
+	c := newLockstepOn(t, 1, memoryDisk)
+	leader, absent := c.nodes[0], c.nodes[3]
+	absent.Suspend(0, true)
+	leader.Propose(0, []byte("missed"), func(_ any, err error) { require.NoError(t, err) })
+	leader.Flush()
+	c.run(10*time.Minute, allIdle)
+	require.Greater(t, leader.replicas[0].log.base, absent.replicas[0].log.last)
+
+	absent.Suspend(0, false)
+	for range 50 {
+		leader.Barrier(0, func(_ uint64, err error) { require.NoError(t, err) })
+		c.quiesce()
+		c.tick()
+	}
+	require.Equal(t, leader.replicas[0].commit, absent.replicas[0].commit)
+}
