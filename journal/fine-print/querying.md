@@ -47,7 +47,8 @@ If a query is slow, add the parameter `stats=all`. The answer then names the `pa
 was asked, combines only groups. This covers any nesting of
 
 - selectors, with `offset` and `@`; `rate`, `increase`, `delta`, `irate`, `idelta`, `changes`, `resets`, `deriv`,
-  `predict_linear`, `timestamp` and the `*_over_time` functions, also over subqueries;
+  `predict_linear`, `integral`, `double_exponential_smoothing`, `timestamp` and the `*_over_time` functions, also over subqueries;
+- `histogram_count`, `histogram_sum` and `histogram_avg` of native histograms or of their `rate` or `increase`, and whatever only counts such series or asks whether they exist;
 - arithmetic and comparisons with a number or `time()`; `abs`, `ceil`, `floor`, `round`, `sqrt`, `exp`, the logarithms and the `clamp`s;
 - `label_replace` and `label_join`, unless they set `__name__` or their patterns are very large;
 - operators with a `scalar`, which are joins with one row;
@@ -65,12 +66,14 @@ Anything below is `fused` too if it is applied to the result of an aggregation. 
 - While a range includes a [resharding](../../docs/operating.md#resharding-a-tenant), the points of the windows that span it are joined on all of the coordinator's cores, in slices of the series that fit its memory. Those points are always raw. A refreshed panel pays for that once.
 
 **`mixed`**: Prometheus's engine does the rest (`info`, `fill`, a `sort` that is not outermost, subqueries with `@` or with millions of points in their windows...), and is
-handed the other parts ready made. A `sum` of the `rate` or `increase` of one metric's native histograms is such a part, so the usual
-`histogram_quantile(0.99, sum by (job) (rate(latency[5m])))` is computed on the nodes, and the engine sees only its groups.
+handed the other parts ready made. A `sum` of the `rate`, `increase` or `irate` of one metric's native histograms is such a part, so the usual
+`histogram_quantile(0.99, sum by (job) (rate(latency[5m])))` is computed on the nodes, and the engine sees only its quantiles.
 
 **`raw`**: all the points travel to the engine. That is the path of any other use of native histograms, and of the floats in the same query.
 It is ten or more times slower, and meets the
 limit on memory at some tens of thousands of series for an hour.
+
+From the second time that a selector finds 16 series or more on a node, the node [keeps them](../kept-selections.md), until five to ten minutes after their last use.
 
 ## Refreshed panels
 

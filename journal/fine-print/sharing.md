@@ -78,7 +78,7 @@ The pools of writes never shrink below a sixteenth of their size, so points of e
 What tenants keep beside their series is bounded for all of them together. Exemplars, descriptions of metrics, dashboards, and the pagers' alerts, silences and notification logs each have a 16th of `--memory`.
 Of each a tenant may keep as much as it leaves free, up to its own limit, and always 16 KiB ([a pager has more](../../docs/pager.md#limits)). Beyond that its oldest exemplars and descriptions make room, and the others are refused.
 
-Pending and firing alerts have an eighth, and parsed rules two fifths. All of these shares are ceilings, and nothing is set aside for them, so they add up to more than `--memory`.
+Pending and firing alerts have an eighth, kept selections a 64th, and parsed rules two fifths. All of these shares are ceilings, and nothing is set aside for them, so they add up to more than `--memory`.
 
 A new series counts as 1,000 bytes, or more if its labels are long or few other series share them. That excess counts once for each replica, until the series exists.
 After a burst of new series, their memory comes back 20 to 30 minutes after they fall idle.

@@ -33,8 +33,9 @@ type columns struct {
 	// Column n begins at n*stride of cells.
 	cells  []float64
 	stride int
-	// resets lists the points at which a count fell.
+	// resets lists the points at which a count fell, and falls says that of each point.
 	resets []int32
+	falls  []bool
 
 	// point is the one last decoded, and starts has where the column of each of its buckets begins, if it has these spans.
 	point              histogram.FloatHistogram
@@ -166,16 +167,20 @@ func (c *columns) startOf(p part) (start int, ok bool, _ error) {
 
 // findResets is false if some count is negative or NaN. The least of a column is its first, or one that it fell to.
 func (c *columns) findResets() bool {
-	c.resets = c.resets[:0]
+	c.falls = append(c.falls[:0], make([]bool, len(c.times))...)
 	for n := range c.parts {
 		counts := c.column(n)
 		for i := 0; n != sumColumn && i < len(counts); i += simd.Best().Rising(counts[i:]) {
 			if !(counts[i] >= 0) {
 				return false
 			}
-			if at, isKnown := slices.BinarySearch(c.resets, int32(i)); i > 0 && !isKnown {
-				c.resets = slices.Insert(c.resets, at, int32(i))
-			}
+			c.falls[i] = i > 0
+		}
+	}
+	c.resets = c.resets[:0]
+	for i, falls := range c.falls {
+		if falls {
+			c.resets = append(c.resets, int32(i))
 		}
 	}
 	return true

@@ -92,7 +92,7 @@ func (s *Splitter) Totals(ctx context.Context, series raw.Series, op kernel.Op, 
 // pause looks at the context after the nth row, if enough work has been done since the last look.
 func (s *Splitter) pause(ctx context.Context, n int) error {
 	const valuesPerLook = 4096
-	if n%(1+valuesPerLook/(16+s.grid.Count)) > 0 {
+	if n%(1+valuesPerLook/(16+s.grid.Count)) > 0 && len(s.columns.resets) == 0 {
 		return nil
 	}
 	return ctx.Err()
