@@ -32,3 +32,22 @@ Neither is a broken promise. Each test asks for more than [the guarantees](../do
 | An instant selector judged every point of the history | It judges only those in its range, and none whose time the preferred half has too |
 
 `TestARunHasAtEachStepTheWindowThatWouldBeChosenThere` compares the shortcuts with a choice at every step. We also ran the old package beside the new on 30,000 random histories, with late halves and `up` among them. Runs, instants, raw reads and disputes were all the same.
+
+A second round merges two uneven halves once, for their times, their turns and their disputes alike, and reads each half straight into the pair.
+
+## Results
+
+The runs alternated between `3650af9d` and `87b0685a`, on three cores of an AMD EPYC machine so busy that one program's runs differ by up to twice. Queries used two of the cores. The later commit also has a new head and coordinator.
+
+| Processor time | Before | After |
+|---|---|---|
+| Wide benchmark, panel of 1,320 uneven pairs, ms | 246, 220, 221 | 54, 47, 47 |
+| Panel of 2,772 even pairs | 59, 46, 45 | 37, 38, 35 |
+| Rule of the even pairs | 31, 34, 30 | 26, 21, 26 |
+| Rule of the uneven pairs | 32, 30, 25 | **39, 32, 31** |
+| `BenchmarkLiveNode`, uneven panel, µs a pair | 89, 58, 76 | 17, 12, 14 |
+| Even panel | 17, 12, 13 | 10, 8.0, 12 |
+| Rule | 13, 11, 13 | 10, 7.7, 9.6 |
+
+The rule that got slower spends over a third of its time following the pieces of the head. That benchmark leaves much of the hour there, where a running node has five minutes.
+Over all 305 queries of the pair, VictoriaMetrics's time over ours was 0.81 in one run, against 0.48 in the baseline on other cores. The aim was 2. Both halves are still read whole, because an answer says whether they disagree, and that reading is now most of the cost.

@@ -21,3 +21,14 @@ Our first version applied `histogram_count` before the mask that divides steps n
 
 The stored form is unchanged: each point is a string of varints, and a chunk compresses their differences with S2. Decompressing is now 18% of the quantile, and decoding 21%, though AVX-512 reads 16 varints at once. That took their share from 12% to 7%.
 Columns on disk would remove most of both, and would let a count be read almost without its buckets. They need a new format, and a way for every reader that wants whole points to rebuild them.
+
+## Results
+
+The runs alternated between `3650af9d` and `87b0685a`, on three cores of an AMD EPYC machine so busy that one program's runs differ by up to twice. Queries used two of the cores. The later commit also has a new head and coordinator.
+
+| A quantile of 9,768 histograms, ms | Before | After |
+|---|---|---|
+| Time | 5,668, 6,026, 6,552 | 985, 826, 974 |
+| Processor time | 11,146, 11,770, 12,929 | 1,894, 1,627, 1,926 |
+
+That is 6.5 times, where the aim was 21. The two refused queries are answered on a node of 8 GiB, in 536 and 809 ms.

@@ -25,3 +25,15 @@ A listing uses the same numbers. Once one series of a group has lived in the spa
 | For which partitions? | All that the node has | Those asked for, which change as coordinators choose between replicas |
 
 We first noted searches in a table indexed by their hash. Two rules that shared a place overwrote each other for ever, and neither was kept. The test of the budget showed that, and it is now a bounded map.
+
+## Results
+
+The runs alternated between `3650af9d` and `87b0685a`, on three cores of an AMD EPYC machine so busy that one program's runs differ by up to twice. Queries used two of the cores. The later commit also has a new head and coordinator.
+
+| Processor ms | Before | After, keeping nothing | After |
+|---|---|---|---|
+| A node's part of a rule of 450 series, in `BenchmarkLiveNode` | 1.9, 1.4, 1.6 | 1.6, 1.4, 1.3 | 1.4, 1.0, 1.1 |
+| A rule of 440 series, through the API | 4.6, 2.2, 5.1 | | 3.1, 3.1, 3.2 |
+| One label's values for 117,000 series | 18, 19, 16 | | 0.58, 0.53, 0.50 |
+
+The rule misses its aim. In a profile through the API, selecting was 2.5% of it, reading points 20%, and the coordinator and the API over half. For panels, keeping made no difference that we could measure.

@@ -31,3 +31,21 @@ Decoding unpacks, accumulates and divides eight integers at once in AVX-512. AVX
   `BenchmarkLiveNode` in `query/scan` has that layout. There the first vector decoder gained nothing for even times: 4.0 to 5.4 µs a series, against 4.8 to 5.0 before. Its three calls for each column cost what they saved.
   One pass for a short column, and quicker headers and rows, gave 4.2 to 5.3, which on that busy machine was no measurable gain either.
 - **Joining short chunks when files are merged** (`20059215`) took those panels on to 3.3 to 3.8 µs, and did nothing for rules. But merging went from 19 to 66 ns for each point written, which is over a core at Harborlight's 24 million copies a second. Most points are never graphed, so we took it out.
+
+## Results
+
+The runs alternated between `3650af9d` and `87b0685a`, on three cores of an AMD EPYC machine so busy that one program's runs differ by up to twice. Queries used two of the cores. The later commit also has a new head and coordinator.
+
+| Processor µs for a series' hour | Before | After |
+|---|---|---|
+| Wide benchmark, sum of rates, even | 6.0, 4.0, 5.9 | 3.7, 4.1, 4.2 |
+| Uneven | 13, 8.6, 11 | 6.3, 5.5, 6.6 |
+| `deriv` over 10 minutes | 114, 137, 130 | 31, 30, 31 |
+| The panel with `predict_linear`, in all, ms | 347, 315, 267 | 119, 109, 108 |
+
+| `BenchmarkLiveNode`, µs a series | Before, with AVX2 | AVX-512 | AVX2 | Portable |
+|---|---|---|---|---|
+| Even | 5.0, 5.1, 4.6 | 4.3, 3.1, 4.9 | 4.6, 5.4, 5.7 | 6.2, 6.3, 7.0 |
+| Uneven | 6.3, 4.9, 4.6 | 4.2, 4.0, 4.5 | 6.5, 5.8, 5.3 | 6.9, 6.5, 7.2 |
+
+So uneven times are about at their aim, and even ones miss it. On a running node's short chunks, reading is two thirds of the time. **With only AVX2 the new loops gain nothing there, and may lose a tenth.** `GODEBUG=cpu.avx512vbmi=off` shows that on any machine.
