@@ -61,6 +61,7 @@
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [Hedging on silence](hedging.md)
+- [Native histograms in columns](histograms-in-columns.md)
 - [Where does history live?](history.md)
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
@@ -68,6 +69,7 @@
 - [Joins, subqueries and native histograms on the nodes](joins.md)
 - [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
+- [Keeping a rule's selection](kept-selections.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
 - [How long should an alert wait for its data?](late-data.md)
@@ -157,6 +159,7 @@
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
+- [Rates in vector instructions](vector-kernels.md)
 - [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)
