@@ -415,6 +415,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
+- [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
