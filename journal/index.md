@@ -61,6 +61,7 @@
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [Hedging on silence](hedging.md)
+- [Native histograms in columns](histograms-in-columns.md)
 - [Where does history live?](history.md)
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
@@ -68,6 +69,7 @@
 - [Joins, subqueries and native histograms on the nodes](joins.md)
 - [The cluster judges its date, and not each sender](judging-the-date.md)
 - [Which limits of storage can lose data?](judging-the-storage-limits.md)
+- [Keeping a rule's selection](kept-selections.md)
 - [How to list labels among a million dead series?](label-listings.md)
 - [Large scans, and what a results cache could gain](large-scans.md)
 - [How long should an alert wait for its data?](late-data.md)
@@ -139,6 +141,7 @@
 - [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
+- [A snapshot that holds up nobody](snapshots-without-a-stall.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
@@ -156,6 +159,7 @@
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
+- [Rates in vector instructions](vector-kernels.md)
 - [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)
