@@ -71,7 +71,7 @@ func (w *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
 	return r
 }
 
-func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+func (w *Watermarks) serveMarks(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return nil, err
@@ -82,6 +82,9 @@ func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([
 	}
 	readings := make([]reading, 0, count)
 	for _, q := range questions {
+		if err := ctx.Err(); err != nil {
+			return nil, err // The caller has had another replica's answer, or has given up.
+		}
 		for _, p := range q.Partitions {
 			readings = append(readings, w.read(p, q.Terms))
 		}

@@ -30,9 +30,12 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
 	var healthy, unreachable []*tenantQueue
 	now := s.cfg.Clock.Mono()
-	if now < s.followedAt+overloadedTick && s.cfg.Processors.Overloaded() {
+	overloaded := s.cfg.Processors.Overloaded()
+	if overloaded && now < s.followedAt+overloadedTick {
 		return
 	}
+	// In an overload no replica is recent, so each outlook asks them all. For thousands of tenants that feeds the overload.
+	sparing := overloaded && len(s.tenants) > readingsPerSecond
 	s.followedAt = now
 	for id, l := range s.tenants {
 		if l.restsBy != nil && l.restsBy.Clock() <= l.restsUntil {
@@ -44,7 +47,7 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		}
 		l.endBackoffs(now)
 		s.markRunnable(l)
-		if !s.needsOutlook(l, now) {
+		if (sparing && l.wasJustFoundHeld(now)) || !s.needsOutlook(l, now) {
 			continue
 		}
 		l.asking, l.askedAt = true, now
@@ -56,6 +59,10 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 	}
 	s.fetchOutlooks(ctx, healthy)
 	s.fetchOutlooks(ctx, unreachable)
+}
+
+func (l *tenantQueue) wasJustFoundHeld(now time.Duration) bool {
+	return (l.unreachable || l.outlook.Held()) && l.known != nil && now-l.askedAt < outlookEvery(l.known)
 }
 
 func first(jobs jobHeap) *job {

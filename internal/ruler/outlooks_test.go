@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -20,10 +19,14 @@ type crowd struct {
 	Replica
 	Catalog
 	Watermarks
+	Processors
+	overloaded       bool
 	tenant           *tenant.Tenant
 	clock, heldAt    int64
 	lookUps, reading int
 }
+
+func (c *crowd) Overloaded() bool { return c.overloaded }
 
 func (c *crowd) Clock() int64 { return c.clock }
 
@@ -49,8 +52,7 @@ const crowdSize, crowdsFirstWindow = 7500, 1_800_000_000_000
 func newCrowd(t *testing.T) (*crowd, func(seconds int) (asked int)) {
 	c := &crowd{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, heldAt: never}
 	c.clock = crowdsFirstWindow + c.tenant.Settings.Lateness().Milliseconds()
-	s := &Scheduler{cfg: Config{Catalog: c, Marks: c, Clock: clock.System()}, tenants: map[string]*tenantQueue{}}
-	s.cfg.Processors = scheduler.New(s.cfg.Clock, scheduler.Idle(1), nil)
+	s := &Scheduler{cfg: Config{Catalog: c, Marks: c, Processors: c, Clock: clock.System()}, tenants: map[string]*tenantQueue{}}
 	owner := &ownerPartition{Replica: c}
 	for i := range int64(crowdSize) {
 		l := &tenantQueue{tenant: fmt.Sprint(i), jobs: 1, askedAt: s.cfg.Clock.Mono()}
@@ -99,5 +101,16 @@ func TestManyHeldTenantsAreLookedAtInTurns(t *testing.T) {
 		}
 		c.heldAt = never
 		assert.Equal(t, crowdSize, pass(longestUnseen/1000+1))
+	})
+}
+
+func TestAnOverloadedNodeAsksAboutManyHeldTenantsThriceInARetryHorizon(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, pass := newCrowd(t)
+		c.clock, c.heldAt = c.clock+30_000, crowdsFirstWindow
+		pass(2)
+		c.overloaded, c.heldAt = true, never
+		assert.Zero(t, pass(27))
+		assert.Equal(t, crowdSize, pass(7))
 	})
 }
