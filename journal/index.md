@@ -139,6 +139,7 @@
 - [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
+- [A snapshot that holds up nobody](snapshots-without-a-stall.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
@@ -146,6 +147,7 @@
 - [Taking stock](taking-stock.md)
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
+- [The coordinator's part of a query](the-coordinator.md)
 - [Where the last hour lives](the-last-hour.md)
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
