@@ -5,7 +5,7 @@ Area: Tenants, strangers and overload
 **Problem.** With 30,000 tenants and 400,000 rules, [a lost zone](admission.md) took dashboard p99 to 577 ms or more, and to seconds on nodes of one core. The target is 200 ms at 55% busy.
 No one function explained it. Many things cost a little for each tenant, and a node has 120,000 tenant-partitions: at that count each read of a record is a cache miss.
 
-All runs here have six nodes in three zones with a core each, and the benchmark on two more. The machine's other 24 cores ran other work.
+Unless they say otherwise, the runs have six nodes in three zones with a core each, and the benchmark on two more. The machine's other 24 cores ran other work.
 
     tidemark-lab bench --scale 0.4 --tenants 30000 --rules 400000 --qps 10 --fill 2m --range 2m --interval 14999ms --probes \
         --serve-arg=--memory=4GiB --write-requests 6000 --victim 5 --cpus 12/13/14/15/16/17 --scenario zone
@@ -58,3 +58,40 @@ With 1.1 GB live in 7 million objects, marking takes 1 to 1.4 s of processor tim
 | Letting twice as much garbage gather | A node of 4 GiB is already near its memory limit, so the goal hardly moved. Likewise. |
 | A group's rules share their equal matchers, labels and annotations. A source holds its pauses, and names are interned. | Kept. Parsed rules had 2.9 million of the objects. |
 | Heartbeats' reports encoded by hand | Kept. They were about a tenth of the garbage. |
+
+On a small node that was full for a moment, only one dashboard could be under way, though it mostly waits for other nodes. Now four can, until the delay is 64 ms.
+
+## Results
+
+**These are single runs, and the changes went in together.** We kept a loaded cluster and played scenarios on it in turn, with 20 dashboards a second. The machine's speed drifted: one load took 3.2 cores, and with later code 4.5.
+The run of 3650af9d had other programs on its cores, so it overstates the gain. [Earlier runs](admission.md) of older code had 577 and 811 ms at 39% busy.
+
+| `zone` | Cores | Busy | Dashboard p99 in health and without the zone, ms | As before after, s: writes, dashboards, windows |
+|---|---|---|---|---|
+| 3650af9d | One each | 66% | 653, over 1% refused | 78, 63, over 130 |
+| With the cheaper ticks and holds | One each | 75% | 422, 2,570 | 79, 79, 69 |
+| 53cf0cd7, with most bursts gone | One each | 72% | 239, 569 | Watched for only 60 |
+| cebd2269 | Two for each zone | 48% | 67, **93** | 57, 53, 59 |
+| With the last change below | Five, of which two are lost | 58% | 40, **234** | 60, 48, 65 |
+
+The last row loads the survivors as 65% would if a third were lost. **The target's 55% lies between those two rows, and was not run.** In both, p99 was 230 to 270 ms after the zone's return, while old windows caught up.
+
+- **A rolling restart,** at 54% of six shared cores, took write p99 from 95 to 150 ms. The oldest window was 17 s, and no write failed.
+- **The surge's** worst half minute was 81% of its best, with 53cf0cd7 at 72% on a core each. Every refusal was retryable, but 5,517 writes went unanswered, and windows were still late after 100 s. It was not run again.
+- No page was false in any run. The seven that were due on the new code came, five of them after a zone's hold.
+
+### Missed: the return of the load balancer
+
+After a minute without it, six nodes on four shared cores, 72% busy before, **had not recovered in 130 s.** They refused 40,000 writes, write p99 was 32 s, and the oldest backlog kept growing. On three cores, which they fill in health, it was worse. No other scenario was run at 85%.
+
+All 30,000 tenants come back late at once. Ticks are then slow to commit, so every intake repeats a report and holds for nearly every tenant each second, is taken for lost, and refuses writes, which makes more holds.
+Taking writes had 8% of a node, and heartbeats, ticks and outlooks about 40%. The benchmark's 6,000 connections were all in use too.
+
+We then had an overloaded node ask about each held tenant only thrice in a retry horizon, and stop answering a caller that has gone. The figures above include that, so it is not enough.
+What is left to try is a bound on what one heartbeat carries: beyond some thousand holds, an intake would ask for rough time, which costs the same for any number of tenants.
+
+### Also left
+
+- A restarting node spends 6 s of its 20 in `CheckFormats`, by the collector's log. It decodes the catalog and every entry twice.
+- Once a minute the balancer polls every tenant's usage in JSON, which takes its node 250 ms.
+- C6, C34 and C53 were not tried again.
