@@ -188,3 +188,12 @@ func TestANewNodeCatchesUpThroughATightLimitOnSnapshots(t *testing.T) {
 		}, w.describe)
 	})
 }
+
+// In this seed a node's uncommitted entries alone exceed the limit on its WAL, so its leaders send it no more.
+func TestANodeWhoseLogIsFullOfUncommittedEntriesHeals(t *testing.T) {
+	t.Parallel()
+	sim.RunSeed(t, 782, func(_ *testing.T, seeded *sim.World) {
+		w := &world{World: seeded}
+		w.Play(w.script, w.describe)
+	})
+}
