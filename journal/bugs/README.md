@@ -87,6 +87,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
 - [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
 - [L1020: a follower that was never quiet was never told to fetch a snapshot](l1020-a-follower-that-was-never-quiet.md)
+- [L1021: a node whose log was full of uncommitted entries never caught up](l1021-a-log-full-of-uncommitted-entries.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
 - [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
