@@ -86,6 +86,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
 - [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
 - [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
+- [L1020: a follower that was never quiet was never told to fetch a snapshot](l1020-a-follower-that-was-never-quiet.md)
+- [L1021: a node whose log was full of uncommitted entries never caught up](l1021-a-log-full-of-uncommitted-entries.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
 - [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
@@ -414,6 +416,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
+- [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
