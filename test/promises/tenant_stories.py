@@ -333,9 +333,9 @@ def guards(run):
     node, other, _ = c.form(3)
     shop = Tenant(c, "shop", **QUICK)
     fill(shop, node, "first")
-    scopes = {"write", "read", "rules", "dashboards", "delete"}
+    scopes = {"write", "read", "rules", "dashboards", "delete", "manage"}
     without = {s: c.token("shop", scopes - {s})["token"] for s in scopes | {"admin", "metrics"}}
-    stranger = c.token("stranger")["token"]
+    stranger = c.token("stranger", scopes)["token"]
     for route, scope in c.must("GET", "/admin/routes").json().items():
         method, path = route.split()
         path = re.sub(r"\{.*?\}", "shop", path)
