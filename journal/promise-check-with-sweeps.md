@@ -2,7 +2,7 @@
 
 Someone who had written none of Tidemark checked [the promises](../test/promises/PROMISES.md) with new seeds. Since [the last check](promise-check-with-real-senders.md), writes are [served in sweeps](sweeps.md), the head and the blocks have new formats, and elections, catching up, placement, the watermark's ticks and many plans have changed. Teams have controls of their own.
 
-No run lost a point, gave a wrong or silently short answer, paged falsely or lost a page. One had late pages. Every node was a process of its own, with its disk in memory. The runs shared five cores, which were mostly 40 to 85% busy and for a minute or two over 90%, and at the end sixteen. For part of the time, simulations at the lowest priority took what was left.
+No run lost a point, gave a wrong or silently short answer, paged falsely or lost a page. Two bugs made pages late, and one of them is still open. Every node was a process of its own, with its disk in memory. The runs shared five cores, which were mostly 40 to 85% busy and for a minute or two over 90%, and at the end sixteen. For part of the time, simulations at the lowest priority took what was left.
 
 | Commit | Is |
 |---|---|
@@ -10,6 +10,7 @@ No run lost a point, gave a wrong or silently short answer, paged falsely or los
 | 1601b677 | With the fix of F1080, as are all that follow |
 | b1b71ec5 | Built with that fix merged in. With the fixes of L1020 and F1090 to F1092 |
 | ad301aeb, 6da66af1 | Likewise, and with the fix of L1021 |
+| 3650af9d | Before all of it, for comparison |
 
 ## What broke
 
@@ -17,6 +18,7 @@ No run lost a point, gave a wrong or silently short answer, paged falsely or los
 |---|---|---|
 | R16, R19 | After a node's pause of 5 s, one tenant had seven pages up to 90 s late, where the story allows 27 | Tidemark's, also at 3650af9d: [F1080](bugs/f1080-a-short-pause-holds-a-tenant-for-a-horizon.md). The checker fixed it, so the later runs are not an outsider's check of that fix |
 | B12, S2 | In `upgrade`, 38 second values were not refused as such. Of those, 26 got 2xx, and 12 got a 400 from a node of 8159ec6b, which calls them deltas. The last came 26 s before the last old node was replaced | A [documented limit](../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once). The judge does not excuse it, so this story goes on failing |
+| R16, R17 | After a cut of 120 s, the sum over a healthy zone paged 186 s late, and no notice had named it | Tidemark's, and open: [F1081](bugs/f1081-a-returning-site-delays-a-healthy-zones-sum.md) |
 
 Three runs met [mistakes of the checker](changed-tests/a-new-scope-and-a-crowd.md). One of those is also the run of F1080.
 
@@ -55,7 +57,7 @@ Times of pages count from their windows, and those of notices from the fault. Th
 
 ## Every run
 
-Of 52 runs, 4 failed. Five more runs traced F1080: four are on its page, and one had a program that printed its reasons. Three short ones traced the missing sweeps. An even seed has HAProxy in HTTP mode.
+Of 63 runs, 5 failed. Five more runs traced F1080: four are on its page, and one had a program that printed its reasons. Three short ones traced the missing sweeps. An even seed has HAProxy in HTTP mode.
 
 | Story | Held: seed and commit | Failed |
 |---|---|---|
@@ -69,37 +71,41 @@ Of 52 runs, 4 failed. Five more runs traced F1080: four are on its page, and one
 | `owing-recorder` | 1100027 1601b677 |  |
 | `pairs` | 1100021 1601b677 |  |
 | `real-balancer-down` | 1100015 cebd2269 |  |
-| `real-deploy` | 1100000 bc355a31 |  |
+| `real-deploy` | 1100000 bc355a31, 1102005 6da66af1 |  |
 | `real-flapping --seconds 120` | 1100014 cebd2269 |  |
 | `real-lagging` | 1100020 1601b677 |  |
 | `real-most-die` | 1100019 1601b677 |  |
 | `real-node-dark` | 1100002 bc355a31 |  |
 | `real-node-deploy` | 1100013 cebd2269 |  |
-| `real-node-killed --crowd` | 1100001 bc355a31 |  |
+| `real-node-killed --crowd` | 1100001 bc355a31, 1102003 6da66af1 |  |
 | `real-patience` | 1100018 1601b677 |  |
-| `real-rolling --crowd` | 1100042 1601b677 | 1100006 bc355a31: F1080, and no sweeps |
+| `real-rolling --crowd` | 1100042 1601b677, 1102002 6da66af1 | 1100006 bc355a31: F1080, and no sweeps |
 | `real-storm --seconds 150` | 1100012 cebd2269 |  |
-| `real-surge` | 1100008 bc355a31 |  |
+| `real-surge` | 1100008 bc355a31, 1102007 6da66af1 |  |
 | `real-token` | 1100017 1601b677 |  |
 | `real-two-of-five` | 1100011 cebd2269 |  |
 | `real-upgrade` | 1100007 bc355a31 |  |
 | `real-upgrade --crowd` | 1100043 b1b71ec5 |  |
+| `real-uplink --seconds 120` |  | 1102000 6da66af1: F1081 |
 | `real-uplink --seconds 180` | 1100005 bc355a31 |  |
-| `real-zone-dark` | 1100004 bc355a31 |  |
-| `real-zone-killed` | 1100003 bc355a31 |  |
+| `real-zone-dark` | 1100004 bc355a31, 1102001 6da66af1 |  |
+| `real-zone-killed` | 1100003 bc355a31, 1102004 6da66af1 |  |
 | `real-zone-split --seconds 180` | 1100009 bc355a31 |  |
 | `rebirth` | 1100044 b1b71ec5 |  |
 | `recover-five --seconds 120` | 1100029 1601b677 |  |
 | `restore-defaults` | 1100046 b1b71ec5 |  |
 | `revoked-paused` | 1100047 b1b71ec5 |  |
+| `team --seconds 120 --crowd` | 1102006 6da66af1 |  |
 | `team --seconds 150` | 1100040 cebd2269 |  |
 | `team --seconds 150 --crowd` |  | 1100010 bc355a31: writes not recorded |
 | `upgrade --seconds 150` |  | 1100016 cebd2269: second values |
 | `verify --duration 2m --faults wipe,amnesia,old-disk,relapse,kill-all,full-disk,bit-rot,bucket-down,bucket-damaged --bucket --block-duration 5s` | 1101007 b1b71ec5 |  |
 | `verify --duration 2m --nodes 6 --zones 3 --faults kill,wipe,amnesia,old-disk,relapse,join,drain,outstay,starve,late-calls` | 1101004 cebd2269 |  |
 | `verify --duration 2m --pairs --varied --items --delete --panels --block-duration 5s` | 1101002 cebd2269, 1102009 6da66af1 |  |
-| `verify --scale 0.15 --series 27000 --duration 2m --faults kill,pause,restart,isolate,wipe,kill-all,failover,stutter` | 1101000 cebd2269 |  |
+| `verify --scale 0.15 --series 27000 --duration 2m --faults kill,pause,restart,isolate,wipe,kill-all,failover,stutter` | 1101000 cebd2269, 1102008 6da66af1 |  |
+| `verify --scenario pauses-in-a-row` | 1101010 ad301aeb |  |
 | `verify --scenario quick-restart --vmagent PATH` | 1101005 cebd2269 |  |
+| `verify --scenario rolling-restart --speed 1` | 1101009 ad301aeb |  |
 | `verify --scenario three-failures` | 1101006 cebd2269, 1102011 6da66af1 |  |
 | `verify --scenario upgrade --bucket --block-duration 2s --delete` | 1101001 cebd2269, 1102010 6da66af1 |  |
 | `verify --scenario zone-down` | 1101003 cebd2269, 1102012 6da66af1 |  |
