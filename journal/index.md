@@ -25,6 +25,7 @@
 - [Cheaper rounds of the log](cheap-rounds.md)
 - [Cheaper decoding](cheaper-decoding.md)
 - [Cheaper ingest](cheaper-ingest.md)
+- [Checking the faster write path against a model](checking-the-faster-writes.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
