@@ -110,6 +110,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [The promise check with real senders](promise-check-with-real-senders.md)
+- [The promise check with sweeps](promise-check-with-sweeps.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
 - [How does a team find what costs it?](query-insight-and-cost.md)

@@ -197,6 +197,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F692: new senders that take the nodes in turn are held until their series show it **(open)**](f692-new-senders-that-rotate-are-held-briefly.md)
 - [F865: `tidemark node dead` went on waiting for the sources that had died with the zone](f865-sources-of-a-zone-declared-dead.md)
 - [F921: a zone that came within reach without its node got less than a retry horizon](f921-a-zone-reached-again-without-its-node.md)
+- [F1080: a node's pause of five seconds held some tenants for a whole retry horizon](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
+- [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
