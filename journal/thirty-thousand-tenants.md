@@ -77,7 +77,7 @@ The run of 3650af9d had other programs on its cores, so it overstates the gain. 
 The last row loads the survivors as 65% would if a third were lost. **The target's 55% lies between those two rows, and was not run.** In both, p99 was 230 to 270 ms after the zone's return, while old windows caught up.
 
 - **A rolling restart,** at 54% of six shared cores, took write p99 from 95 to 150 ms. The oldest window was 17 s, and no write failed.
-- **The surge's** worst half minute was 81% of its best, with 53cf0cd7 at 72% on a core each. Every refusal was retryable, but 5,517 writes went unanswered, and windows were still late after 100 s. It was not run again.
+- **The surge's** worst half minute was 81% of its best, with 53cf0cd7 at 72% on a core each. Every refusal was retryable, but 5,517 writes went unanswered, and windows were still late after 100 s. On the final code, at 49% with two cores for each zone, it was 96%: no write was refused, 1,234 went unanswered, and all was as before after 64 s.
 - No page was false in any run. The seven that were due on the new code came, five of them after a zone's hold.
 
 ### Missed: the return of the load balancer
