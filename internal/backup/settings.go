@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/tenant/relabel"
 )
 
 const tenantsPath = "/admin/tenants"
@@ -34,6 +35,15 @@ func (here settingsHere) replacedBy(backup tenant.Overrides) tenant.Overrides {
 	}
 	delete(changes, "restored_loss_at")
 	return changes
+}
+
+// spareDropRules leaves metric_relabel_configs as they are here, since the backup's could drop live series unseen.
+func (r *restore) spareDropRules(id string, changes tenant.Overrides, backup, here relabel.Configs) {
+	delete(changes, "metric_relabel_configs")
+	if backup != "" && backup != here {
+		r.leaveOut("the metric_relabel_configs of tenant %s, since they could drop series that this cluster keeps; "+
+			"set them if you want them: %s", id, backup)
+	}
 }
 
 // configure returns the settings that are then in force.
@@ -65,6 +75,9 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	}
 	if rules := r.catalog.Template().RetentionRules; len(tenants) > 0 && len(rules) > 0 {
 		here.setRetentionRules(o, r.harmlessRules(tenant.Template, rules, here.RetentionRules))
+	}
+	if len(tenants) > 0 {
+		r.spareDropRules(tenant.Template, o, r.catalog.Template().MetricRelabelConfigs, here.MetricRelabelConfigs)
 	}
 	body, err := json.Marshal(o)
 	if err != nil {
@@ -99,6 +112,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	rules := t.Settings.RetentionRules
 	if exists {
 		rules = r.harmlessRules(t.ID, rules, here.RetentionRules)
+		r.spareDropRules(t.ID, o, t.Settings.MetricRelabelConfigs, here.MetricRelabelConfigs)
 	}
 	here.setRetentionRules(o, rules)
 	r.suspendRetentionRules(t.ID, o, rules)

@@ -19,3 +19,5 @@ The same holds for the defaults once the cluster has a tenant. A rule may be the
 That also happens in a new cluster whose senders have created the tenant just before. We could have asked whether any point is old enough to be deleted, but for the defaults that is a query of every tenant.
 
 `TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints` has each case.
+
+A removed drop rule came back in the same way, and live series were then dropped with 2xx. A tenant that is there now keeps its `metric_relabel_configs`, and the restore prints the backup's if they differ: see `TestARestoreBringsBackNoRuleThatWouldDropLiveSeries`.

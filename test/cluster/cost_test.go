@@ -153,3 +153,24 @@ func writeTenHours(m team) {
 		require.Equal(t, http.StatusNoContent, a.status, a.body)
 	})
 }
+
+func TestARestoreBringsBackNoRuleThatWouldDropLiveSeries(t *testing.T) {
+	t.Parallel()
+	n, empty, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	ids := []string{"_default", "a"}
+	set := func(rules string) {
+		for _, id := range ids {
+			team{t, n.URL, "a"}.must("PUT", "/admin/tenants/"+id, `{"metric_relabel_configs": [`+rules+`]}`)
+		}
+	}
+	set(`{"action": "drop", "source_labels": ["__name__"], "regex": "m"}`)
+	shell{node: n}.run(t, "backup "+place, 0)
+	set("")
+
+	shell{node: n}.run(t, "restore "+place, 3, "metric_relabel_configs of tenant a", "of tenant _default")
+	shell{node: empty}.run(t, "restore "+place, 0)
+	for _, id := range ids {
+		assert.Empty(t, decode[tenant.Settings](t, call("GET", n.URL+"/admin/tenants/"+id, "")).MetricRelabelConfigs)
+		assert.NotEmpty(t, decode[tenant.Settings](t, call("GET", empty.URL+"/admin/tenants/"+id, "")).MetricRelabelConfigs)
+	}
+}
