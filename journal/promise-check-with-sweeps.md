@@ -2,7 +2,7 @@
 
 Someone who had written none of Tidemark checked [the promises](../test/promises/PROMISES.md) with new seeds. Since [the last check](promise-check-with-real-senders.md), writes are [served in sweeps](sweeps.md), the head and the blocks have new formats, and elections, catching up, placement, the watermark's ticks and many plans have changed. Teams have controls of their own.
 
-No run lost a point, gave a wrong or silently short answer, paged falsely or lost a page. Two bugs made pages late, and one of them is still open. Every node was a process of its own, with its disk in memory. The runs shared five cores, which were mostly 40 to 85% busy and for a minute or two over 90%, and at the end sixteen. For part of the time, simulations at the lowest priority took what was left.
+No run lost a point, gave a wrong or silently short answer, paged falsely or lost a page. Pages came late in three ways, of which one is fixed. Every node was a process of its own, with its disk in memory. The runs shared five cores, which were mostly 40 to 85% busy and for a minute or two over 90%, and at the end sixteen. For part of the time, simulations at the lowest priority took what was left.
 
 | Commit | Is |
 |---|---|
@@ -10,7 +10,8 @@ No run lost a point, gave a wrong or silently short answer, paged falsely or los
 | 1601b677 | With the fix of F1080, as are all that follow |
 | b1b71ec5 | Built with that fix merged in. With the fixes of L1020 and F1090 to F1092 |
 | ad301aeb, 6da66af1 | Likewise, and with the fix of L1021 |
-| 3650af9d | Before all of it, for comparison |
+| 4543dc62 | The main line, once it had the fix of F1080 |
+| 3650af9d | Before all of it, for comparison, and without that fix |
 
 ## What broke
 
@@ -18,7 +19,11 @@ No run lost a point, gave a wrong or silently short answer, paged falsely or los
 |---|---|---|
 | R16, R19 | After a node's pause of 5 s, one tenant had seven pages up to 90 s late, where the story allows 27 | Tidemark's, also at 3650af9d: [F1080](bugs/f1080-a-short-pause-holds-a-tenant-for-a-horizon.md). The checker fixed it, so the later runs are not an outsider's check of that fix |
 | B12, S2 | In `upgrade`, 38 second values were not refused as such. Of those, 26 got 2xx, and 12 got a 400 from a node of 8159ec6b, which calls them deltas. The last came 26 s before the last old node was replaced | A [documented limit](../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once). The judge does not excuse it, so this story goes on failing |
-| R16, R17 | After a cut of 120 s, the sum over a healthy zone paged 186 s late, and no notice had named it | Tidemark's, and open: [F1081](bugs/f1081-a-returning-site-delays-a-healthy-zones-sum.md) |
+| R16, R17 | After a cut of 120 s, the sum over a healthy zone paged 186 s late, and no notice had named it | Tidemark's, and open: [F1081](bugs/f1081-a-returning-site-delays-a-healthy-zones-sum.md). On 3650af9d it took 183 s |
+| A target of page delay | After a pause of 6 s, doubtful pages took 62 s at the median and 111 s at most, where 60 and 110 are allowed. Without the fix of F1080 they took 63 and 113 s | Tidemark's, and open: see below |
+
+On 3650af9d the same seed of `short-pause` held, with 34 s at most, so this looked like a new fault. In the two runs that failed, the node was not ready as it woke, and HAProxy dropped it. That brings a wait of a horizon, with the sum of [F522](bugs/f522-the-slowest-page-after-a-quick-restart.md).
+But those pauses began 0.65 and 0.70 s into a second, and the third 0.45 s. We paused an idle node of 3650af9d and of bc355a31 at each of five such moments, once each. Both were unready after those at 0.65 and 0.70, and after none at 0.20, 0.45 or 0.90. So the moment seems to decide, and not the commit. We did not find why.
 
 Three runs met [mistakes of the checker](changed-tests/a-new-scope-and-a-crowd.md). One of those is also the run of F1080.
 
@@ -57,7 +62,7 @@ Times of pages count from their windows, and those of notices from the fault. Th
 
 ## Every run
 
-Of 63 runs, 5 failed. Five more runs traced F1080: four are on its page, and one had a program that printed its reasons. Three short ones traced the missing sweeps. An even seed has HAProxy in HTTP mode.
+Of 71 runs, 8 failed. Five more runs traced F1080: four are on its page, and one had a program that printed its reasons. Three short ones traced the missing sweeps. An even seed has HAProxy in HTTP mode.
 
 | Story | Held: seed and commit | Failed |
 |---|---|---|
@@ -79,6 +84,7 @@ Of 63 runs, 5 failed. Five more runs traced F1080: four are on its page, and one
 | `real-node-deploy` | 1100013 cebd2269 |  |
 | `real-node-killed --crowd` | 1100001 bc355a31, 1102003 6da66af1 |  |
 | `real-patience` | 1100018 1601b677 |  |
+| `real-rolling` | 1100048 ad301aeb, 1100049 ad301aeb |  |
 | `real-rolling --crowd` | 1100042 1601b677, 1102002 6da66af1 | 1100006 bc355a31: F1080, and no sweeps |
 | `real-storm --seconds 150` | 1100012 cebd2269 |  |
 | `real-surge` | 1100008 bc355a31, 1102007 6da66af1 |  |
@@ -86,7 +92,7 @@ Of 63 runs, 5 failed. Five more runs traced F1080: four are on its page, and one
 | `real-two-of-five` | 1100011 cebd2269 |  |
 | `real-upgrade` | 1100007 bc355a31 |  |
 | `real-upgrade --crowd` | 1100043 b1b71ec5 |  |
-| `real-uplink --seconds 120` |  | 1102000 6da66af1: F1081 |
+| `real-uplink --seconds 120` |  | 1102000 3650af9d: F1081; 1102000 6da66af1: F1081 |
 | `real-uplink --seconds 180` | 1100005 bc355a31 |  |
 | `real-zone-dark` | 1100004 bc355a31, 1102001 6da66af1 |  |
 | `real-zone-killed` | 1100003 bc355a31, 1102004 6da66af1 |  |
@@ -102,10 +108,13 @@ Of 63 runs, 5 failed. Five more runs traced F1080: four are on its page, and one
 | `verify --duration 2m --faults wipe,amnesia,old-disk,relapse,kill-all,full-disk,bit-rot,bucket-down,bucket-damaged --bucket --block-duration 5s` | 1101007 b1b71ec5 |  |
 | `verify --duration 2m --nodes 6 --zones 3 --faults kill,wipe,amnesia,old-disk,relapse,join,drain,outstay,starve,late-calls` | 1101004 cebd2269 |  |
 | `verify --duration 2m --pairs --varied --items --delete --panels --block-duration 5s` | 1101002 cebd2269, 1102009 6da66af1 |  |
+| `verify --duration 90s --pairs --varied --items --delete --panels --block-duration 5s` | 1101011 4543dc62 |  |
 | `verify --scale 0.15 --series 27000 --duration 2m --faults kill,pause,restart,isolate,wipe,kill-all,failover,stutter` | 1101000 cebd2269, 1102008 6da66af1 |  |
+| `verify --scenario lagging-partition` | 1101012 4543dc62 |  |
 | `verify --scenario pauses-in-a-row` | 1101010 ad301aeb |  |
 | `verify --scenario quick-restart --vmagent PATH` | 1101005 cebd2269 |  |
 | `verify --scenario rolling-restart --speed 1` | 1101009 ad301aeb |  |
+| `verify --scenario short-pause --prometheus PATH` | 1101008 3650af9d | 1101008 ad301aeb: late pages; 1101008 bc355a31: late pages |
 | `verify --scenario three-failures` | 1101006 cebd2269, 1102011 6da66af1 |  |
 | `verify --scenario upgrade --bucket --block-duration 2s --delete` | 1101001 cebd2269, 1102010 6da66af1 |  |
 | `verify --scenario zone-down` | 1101003 cebd2269, 1102012 6da66af1 |  |

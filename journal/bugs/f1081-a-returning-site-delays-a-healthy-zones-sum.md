@@ -10,7 +10,7 @@ An aggregate over other sites' series waits for two retry horizons, not one, if 
 
 ## How it shows
 
-`real-uplink --seconds 120` failed with seed 1102000. The sum of zone a's errors breached 26 s into a cut of zone c's site, and paged 186 s later. The notice named five other rules. With a cut of 180 s, the same sum paged after 106 s.
+`real-uplink --seconds 120` failed with seed 1102000. The sum of zone a's errors breached 26 s into a cut of zone c's site, and paged 186 s later. The notice named five other rules. With a cut of 180 s, the same sum paged after 106 s. On 3650af9d the seed fails too, with 183 s.
 
 ## The cause
 

@@ -6,11 +6,11 @@ Area: Late data
 
 ## Known issue
 
-After a node is killed and started again, an alert about missing data can page 113 s after its window. The target is 110 s.
+After a node is killed and started again, and sometimes after a pause of 6 s, an alert about missing data can page 113 s after its window. The target is 110 s.
 
 ## How it shows
 
-`verify --scenario quick-restart --prometheus --vmagent --seed 940010` has its slowest page after 112.8 s, and 109.9 s at the 99th percentile. It was 116 s before [probes were dated better](../finishing-the-wait-by-sources.md#one-quick-restart), and 111 s on 8159ec6b. Each is one run.
+`verify --scenario quick-restart --prometheus --vmagent --seed 940010` has its slowest page after 112.8 s, and 109.9 s at the 99th percentile. It was 116 s before [probes were dated better](../finishing-the-wait-by-sources.md#one-quick-restart), and 111 s on 8159ec6b. Each is one run. `short-pause` [has missed it too](../promise-check-with-sweeps.md#what-broke), and its median by 3 s.
 
 ## The cause
 
