@@ -19,9 +19,7 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 
 - The memory for checking retried points against stored ones is in no budget.
 - Twelve machines of 8 cores [carried 100 million series and 5.4 million points a second](../../docs/capacity.md#harborlight) for 30 minutes, with a dashboard p99 of 134 to 213 ms. While one was dead it was 217 to 399. They could not carry half as much again: a node that is too busy to read its requests holds every tenant, and evaluating the rules early then keeps the cluster full. [A node of 48 takes about 70%](../scale.md#figures-for-6-to-48-nodes) of the writes that a node of six does.
-- [Large panels need free cores](../waiting-for-cores.md#where-it-ended). With them, 100,000 series take about 90 ms and a million 800, or half of that when they are refreshed. With three quarters of the cores busy, they take 300 ms and 1.6 s, or 70 and 700 ms.
 - 400,000 small rules take 2.5 cores, where we aim for 2. Each node has its own results cache.
-- In [ten minutes of overload](../long-overloads.md), the worst half-minute stored 40 to 44% as much as the best in small writes, and 24 to 47% in large ones. The largest panels may time out, and an overloading tenant's alerts wait up to 90 s after it has caught up.
 - With 30,000 tenants, [a lost zone](../thirty-thousand-tenants.md#results) takes dashboard p99 to 0.1 s at 48% busy, and to 0.6 s on nodes of one core at 72%. A node with over 1,500 tenants' rules sees the end of a hold up to 5 s late, and in an overload up to 30 s. Nothing steers writes away from a slow node. A tenant's first flood of points can double its neighbours' write p99.
 - During [a flood of TLS handshakes](../second-attack.md#handshakes), every tenant's alerts about missing data wait ([X6](../bugs/x6-handshake-flood-holds-all.md)). Only on Linux is a query's sandbox limited in memory.
 
