@@ -130,6 +130,8 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	if r.tenant != nil {
 		settings = r.tenant.Settings
 		r.coverage = Coverage{Complete: true, Watermark: math.MaxInt64}
+	} else if tenant.IsSeveral(r.id) {
+		settings = tenant.SettingsAcross(r.id, r.cfg.Catalog.Tenant)
 	}
 	r.maxSeries = int64(settings.MaxQuerySeries)
 	r.maxPoints = settings.MaxQueryPoints

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -46,5 +47,23 @@ func TestWhatATeamMayNotChangeIsNamed(t *testing.T) {
 	} {
 		_, err := OwnChanges(nil, Overrides{name: json.RawMessage(value)})
 		require.ErrorContains(t, err, name)
+	}
+}
+
+func TestATinyTimeLimitIsStillALimit(t *testing.T) {
+	changes, err := OwnChanges(nil, Overrides{"max_query_seconds": json.RawMessage("1e-10")})
+	require.NoError(t, err)
+	s, err := Defaults().With(changes)
+	require.NoError(t, err)
+	require.Equal(t, time.Nanosecond, s.QueryTimeout())
+}
+
+func TestAReadOfSeveralTenantsHasTheLeastOfTheirTimeLimits(t *testing.T) {
+	lookUp := func(id string) (*Tenant, bool) {
+		limit, ok := map[string]float64{"endless": 0, "long": 600, "short": 1, "unlimited": 0}[id]
+		return &Tenant{Settings: Settings{MaxQuerySeconds: limit}}, ok
+	}
+	for id, want := range map[string]float64{"long|short": 1, "endless|long|unlimited": 600, "absent|endless": 0, "absent|gone": 60} {
+		require.Equal(t, want, SettingsAcross(id, lookUp).MaxQuerySeconds, id)
 	}
 }

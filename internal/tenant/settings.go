@@ -191,8 +191,13 @@ const latestAcceptance = 100_000_000_000
 // AcceptsLoss reports whether the operator has accepted what a recovery at the given time has lost.
 func (s Settings) AcceptsLoss(recoveredAt int64) bool { return recoveredAt/1000 <= s.LossAcceptedUntil }
 
-// QueryTimeout is how long a query may run, or 0 for no limit.
-func (s Settings) QueryTimeout() time.Duration { return seconds(s.MaxQuerySeconds) }
+// QueryTimeout is how long a query may run, or 0 for no limit. A tiny limit must not round down to that.
+func (s Settings) QueryTimeout() time.Duration {
+	if s.MaxQuerySeconds == 0 {
+		return 0
+	}
+	return max(seconds(s.MaxQuerySeconds), time.Nanosecond)
+}
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 

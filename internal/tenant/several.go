@@ -34,3 +34,14 @@ func Canonical(id string) (string, error) {
 	}
 	return strings.Join(names, separator), nil
 }
+
+// SettingsAcross returns those for the work on the joined series of several tenants. It may take only as long as each allows.
+func SettingsAcross(id string, lookUp func(id string) (*Tenant, bool)) Settings {
+	s, isFirst := Defaults(), true
+	for _, name := range Split(id) {
+		if t, ok := lookUp(name); ok && (isFirst || t.Settings.isStricter("max_query_seconds", &s)) {
+			s.MaxQuerySeconds, isFirst = t.Settings.MaxQuerySeconds, false
+		}
+	}
+	return s
+}

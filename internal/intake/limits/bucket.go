@@ -13,17 +13,43 @@ type bucket struct {
 	rate  float64
 	level float64
 	at    time.Duration
+	// granted is the largest burst that the bucket has had since it last had no limit.
+	granted float64
+	// setAside is the part of a debt that a lowered rate would take longer to repay. The unused part of the highest
+	// rate repays it, and a raise brings back what is left.
+	setAside float64
 }
 
 func (b *bucket) burst() float64 { return max(1, b.rate*burstSeconds) }
 
-// fill brings the level up to now. A change of rate starts afresh.
+// fill brings the level up to now.
 func (b *bucket) fill(rate float64, now time.Duration) {
-	if rate != b.rate {
-		b.rate, b.level = rate, math.Inf(1)
+	elapsed := max(0, now-b.at).Seconds()
+	if b.setAside > 0 {
+		b.setAside = max(0, b.setAside-max(0, b.granted/burstSeconds-rate)*elapsed)
 	}
-	b.level = min(b.burst(), b.level+rate*max(0, now-b.at).Seconds())
+	if rate != b.rate {
+		b.changeRate(rate)
+	}
+	b.level = min(b.burst(), b.level+rate*elapsed)
 	b.at = max(b.at, now)
+}
+
+// changeRate never gives more than the highest rate so far would have, since a team may change its own rate at will.
+func (b *bucket) changeRate(rate float64) {
+	switch {
+	case b.rate == 0:
+		*b = bucket{at: b.at}
+	case rate > b.rate:
+		b.level, b.setAside = b.level-b.setAside, 0
+	case b.level < 0:
+		kept := b.level * rate / b.rate
+		b.level, b.setAside = kept, b.setAside+kept-b.level
+	}
+	b.rate = rate
+	if more := b.burst() - b.granted; more > 0 {
+		b.level, b.granted = b.level+more, b.burst()
+	}
 }
 
 // until says how long the level will take to reach want.
