@@ -84,9 +84,11 @@ type Spell struct {
 func (r *Replay) Alerts(ctx context.Context, g Group, rule *rules.Rule) ([]Spell, error) {
 	var all []*Spell
 	open, trial := map[string]*Spell{}, g.NewTrial(rule)
-	// It begins early enough for an alert to be firing when the range does.
-	whole := r.grid(g, r.From-(rule.For+rule.KeepFiringFor+g.Interval).Milliseconds())
-	err := inParts(whole, rule, func(part grid) error {
+	from, err := r.beginning(ctx, g, rule)
+	if err != nil {
+		return nil, err
+	}
+	err = inParts(r.grid(g, from), rule, func(part grid) error {
 		results, err := r.evaluate(ctx, rule.Expr.String(), part)
 		for at := part.first; at <= part.last && err == nil; at += part.step {
 			fired, ended, err := trial.Alert(ctx, r, r.External, at, results[at])
