@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -20,7 +23,7 @@ func settingsCommand(c *invocation) *cobra.Command {
 	cmd := action("settings", "Show and change your own tenant's settings", 0, 0, func([]string) error {
 		return c.callSettings(http.MethodGet, nil)
 	})
-	set := action("set SETTING=VALUE...", "Change settings; the value null undoes a change", 1, many, func(args []string) error {
+	set := action("set SETTING=VALUE...", "Change settings; the value null gives back the default, or the administrator's limit", 1, many, func(args []string) error {
 		changes, err := parseSettings(args)
 		if err != nil {
 			return err
@@ -47,14 +50,32 @@ func (c *invocation) applySettings(paths []string) error {
 	return c.callSettings(http.MethodPut, changes)
 }
 
-func parseSettingsFile(text []byte) (changes map[string]any, _ error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
-		return nil, err
+// parseSettingsFile returns the settings of all of a file's documents.
+func parseSettingsFile(text []byte) (tenant.Overrides, error) {
+	changes, decoder := tenant.Overrides{}, yaml.NewDecoder(bytes.NewReader(text))
+	for {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return changes, nil
+		} else if err != nil {
+			return nil, err
+		}
+		keepText(&document, false)
+		var values map[string]any
+		if err := document.Decode(&values); err != nil {
+			return nil, err
+		}
+		for name, value := range values {
+			encoded, err := json.Marshal(value)
+			if err != nil {
+				return nil, fmt.Errorf("%s may have only finite numbers, and names that are text or in quotes: %w", name, err)
+			}
+			if changes[name] != nil {
+				return nil, fmt.Errorf("%s is given twice", name)
+			}
+			changes[name] = encoded
+		}
 	}
-	keepText(&document, false)
-	err := document.Decode(&changes)
-	return changes, err
 }
 
 // keepText has the values in metric_relabel_configs stay as they were typed, as they do in Prometheus. YAML would make 1.1 of

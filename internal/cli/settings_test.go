@@ -51,3 +51,16 @@ func dropRulesIn(t *testing.T, file string) *relabel.Rules {
 	require.NoError(t, err)
 	return rules
 }
+
+func TestASettingsFileIsReadWholeOrItsFaultIsNamed(t *testing.T) {
+	for _, file := range []string{"\ufeffa: 1\r\nb: null\r\n", "\ufeff{\r\n\t\"a\": 1, \"b\": null\r\n}", "---\na: 1\n---\nb: null\n---\n"} {
+		changes, err := parseSettingsFile([]byte(file))
+		require.NoError(t, err, file)
+		require.Equal(t, tenant.Overrides{"a": []byte("1"), "b": []byte("null")}, changes, file)
+	}
+	for _, file := range []string{"max_series: .inf", "external_labels: {1: a}", "max_series: 1\n---\nmax_series: 2"} {
+		name, _, _ := strings.Cut(file, ":")
+		_, err := parseSettingsFile([]byte(file))
+		require.ErrorContains(t, err, name)
+	}
+}

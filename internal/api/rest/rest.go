@@ -6,6 +6,7 @@
 package rest
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -50,7 +51,12 @@ type Route struct {
 // ReadJSON decodes a small body into v. It refuses a field that v does not have.
 func ReadJSON(w http.ResponseWriter, r *http.Request, v any) error {
 	const maxBytes = 64 << 10
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+	text := bufio.NewReader(http.MaxBytesReader(w, r.Body, maxBytes))
+	// Some editors begin a file with a byte order mark.
+	if first, _, err := text.ReadRune(); err == nil && first != '\ufeff' {
+		_ = text.UnreadRune() // One has just been read.
+	}
+	body := json.NewDecoder(text)
 	body.DisallowUnknownFields()
 	return body.Decode(v)
 }
