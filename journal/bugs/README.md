@@ -498,6 +498,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
 - [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
+- [F1120: a team could get past the administrator's limits](f1120-a-team-passed-its-ceilings.md)
+- [F1121: a replay missed an alert that keep_firing_for was holding](f1121-a-replay-missed-a-kept-alert.md)
+- [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
