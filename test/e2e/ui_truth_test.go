@@ -177,6 +177,20 @@ func TestTheClusterPageTellsOneLostNodeFromTwo(t *testing.T) {
 	b.sees(".notice.bad", "takes no writes")
 }
 
+func TestTheAlertsPageDoesNotSendItsReaderToItself(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 8})
+	putRules(t, c.Nodes[0].URL, "{name: g, rules: [{alert: Down, expr: up == 0}]}")
+	b := startBrowser(t, c.Nodes[0].URL)
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	b.open("/", "query", "up")
+	b.sees(".incomplete a", "See why")
+	b.open("/alerts")
+	b.sees(".incomplete", "Incomplete answer")
+	require.Empty(t, b.texts(".incomplete a"))
+}
+
 func TestAnImportKeepsOrListsWhatChangesAReading(t *testing.T) {
 	t.Parallel()
 	b := twoRegions().browse(t)

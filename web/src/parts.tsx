@@ -75,7 +75,7 @@ export function Incomplete({ answer }: { answer: Answer<unknown> }) {
     <div class="incomplete" role="alert">
       <strong>Incomplete answer</strong>
       <span>{sentence(why ?? "some data is missing")}.</span>
-      <Link to={page("/alerts")}>See why</Link>
+      {location.pathname !== "/alerts" && <Link to={page("/alerts")}>See why</Link>}
     </div>
   );
 }
