@@ -57,8 +57,8 @@ func TestPrometheusCorpus(t *testing.T) {
 		for name, needed := range c.exceptions {
 			require.True(t, needed, "this is listed as an exception, and is none: %s", name)
 		}
-		for path, least := range map[query.Path]int{query.Fused: 100, query.Mixed: 25, query.Raw: 100} {
-			require.Greater(t, c.paths[path], least, path)
+		for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
+			require.Greater(t, c.paths[path], 100, path)
 		}
 	})
 	promqltest.RunBuiltinTestsWithStorage(sideBySide{t}, c, c.newStorage)

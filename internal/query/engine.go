@@ -78,6 +78,7 @@ type Config struct {
 	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
 	Ago func(time.Duration) int64
 	// Selected, if set, is told of each selector of a read that is no background work. It returns a Coverage.Notice.
+	// The matchers' regular expressions may not be compiled, so it must not call Matches.
 	Selected func(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string
 	// Exemplars is needed only by the method of that name.
 	Exemplars ExemplarStore

@@ -147,6 +147,7 @@ func TestQueriesThatMakeTheirOwnDataRunOutOfMemory(t *testing.T) {
 			"+sort(" + relabel + ")",
 			`count(` + strings.Repeat("label_join(", 8) + "up" + strings.Repeat(`, "host", "-"`+strings.Repeat(`, "host"`, 10)+")", 8) + ")",
 			strings.ReplaceAll(relabel, "(up,", "(vector(1) * on () group_right count_values(\"host\", up),"),
+			strings.ReplaceAll(relabel, "(up,", "(vector(1) * on () group_right count_values(\"host\", sort(up)),"),
 			"max_over_time(vector(1)[1y:1ms])",
 		} {
 			for _, o := range []query.Options{{}, asRule} {

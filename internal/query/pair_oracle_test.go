@@ -252,5 +252,6 @@ func TestAPairsDeltasAreAddedUpOnce(t *testing.T) {
 	}
 	for _, expr := range []string{"increase(n[5m])", "increase(n[5m] @ end())", "rate(n[5m] @ end()) * 300"} {
 		require.InDelta(t, 20, p.only(expr, 440), 1e-9, expr)
+		require.InDelta(t, 20, p.only("+sort("+expr+")", 440), 1e-9, "%s, by the engine", expr)
 	}
 }

@@ -60,7 +60,10 @@ func TestRetentionRulesSpareWhatARuleHasYetToRead(t *testing.T) {
 	m.must("PUT", "/api/v1/settings", `{"retention_rules": [{"match": "debug_idle", "hours": 2}]}`)
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, m.instant("count_over_time(debug_idle[1d])"), `"2"]`) })
 	require.Contains(t, m.instant("min_over_time(seen[1h])"), `"5"]`)
-	for expr, warns := range map[string]bool{"debug_idle[1d]": true, "debug_idle[1h]": false, "kept_value[1d]": false} {
+	for expr, warns := range map[string]bool{
+		"debug_idle[1d]": true, "debug_idle[1h]": false, "kept_value[1d]": false,
+		`last_over_time({__name__=~"debug.*"}[1d])`: true, `last_over_time({__name__=~"kept.*"}[1d])`: false,
+	} {
 		require.Equal(t, warns, strings.Contains(m.instant(expr), "expired: the tenant's retention_rules"), expr)
 	}
 	// Nothing is left to make the same deletion due again.

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -200,7 +201,9 @@ func NewWarner(c clock.Clock) *Warner {
 }
 
 // Warning returns the one for a read of some series from minT on, if it needs one. A read without a start wants what there is.
+// The matchers need not be compiled.
 func (w *Warner) Warning(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string {
+	var compiled []*labels.Matcher
 	for _, rule := range t.Settings.RetentionRules {
 		oldest := w.clock.Now().Add(-rule.Retention())
 		if minT == math.MinInt64 || minT >= oldest.UnixMilli() {
@@ -211,9 +214,30 @@ func (w *Warner) Warning(t *tenant.Tenant, matchers []*labels.Matcher, minT int6
 			selector, _ = rule.Selector() // It parsed when it was set. No selector overlaps with all.
 			w.selectors.Add(rule.Match, selector)
 		}
-		if mayOverlap(selector, matchers) {
+		if compiled == nil {
+			compiled = compileSmall(matchers)
+		}
+		if mayOverlap(selector, compiled) {
 			return fmt.Sprintf("expired: the tenant's retention_rules may have deleted points before %s", oldest.UTC().Format(time.RFC3339))
 		}
 	}
 	return ""
+}
+
+// compileSmall compiles a selector. It leaves out the regular expressions that would be costly, and so may select more.
+func compileSmall(matchers []*labels.Matcher) []*labels.Matcher {
+	compiled, size := make([]*labels.Matcher, 0, len(matchers)), 0
+	for _, m := range matchers {
+		isRegex := m.Type >= labels.MatchRegexp
+		if isRegex && size <= regex.Small {
+			size += regex.MatcherSize(m.Value, regex.Small)
+		}
+		if isRegex && size > regex.Small {
+			continue
+		}
+		if m, err := labels.NewMatcher(m.Type, m.Name, m.Value); err == nil {
+			compiled = append(compiled, m)
+		}
+	}
+	return compiled
 }
