@@ -124,4 +124,7 @@ This is one round of c5cd159c, with the faster scans of the same day, on fresh f
 
 Nineteen queries took over twice its time. The worst were the listing `handlers` (106 times), a native histogram's sum (11) and the list of metrics (6). One pod joined to `kube_pod_info` took 0.85 ms against 0.34.
 
+The guess for `handlers` was that the budget of kept selections was full. It was wrong: at half scale the listing took 34 ms with 25 of 128 MiB in use. Asked alone, its first call took 10 ms, the second, which builds the kept selection, 34 ms, and the later ones 0.4 ms.
+The benchmark does not time the first call, and ends a round after 30 ms, so a single round times only the building. With two rounds that is still half of the median of processor time. Three rounds leave it out. A user does pay it, once.
+
 Some rules of the small set take 3 ms on one core. A scan chooses its number of workers by the points in the window, not by how long they took. Going by the time is the next thing to try.
