@@ -25,6 +25,7 @@
 - [Cheaper rounds of the log](cheap-rounds.md)
 - [Cheaper decoding](cheaper-decoding.md)
 - [Cheaper ingest](cheaper-ingest.md)
+- [Checking the faster write path against a model](checking-the-faster-writes.md)
 - [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
@@ -109,6 +110,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [The promise check with real senders](promise-check-with-real-senders.md)
+- [The promise check with sweeps](promise-check-with-sweeps.md)
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
 - [How does a team find what costs it?](query-insight-and-cost.md)
