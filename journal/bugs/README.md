@@ -545,6 +545,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Queries, the UI and the commands
 
+- [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
