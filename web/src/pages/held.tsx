@@ -2,7 +2,6 @@ import { Link, here, numberParam, page } from "../address";
 import { request, type Watermark } from "../api";
 import { count, plural, sentence, span } from "../format";
 import { useAction, useGet } from "../live";
-import { Refused } from "../forms";
 import { Await, Panel } from "../parts";
 
 type Held = Watermark & { id: string };
@@ -13,48 +12,55 @@ const pageSize = 20;
 export function HeldTenants() {
   const offset = Math.floor(numberParam("held"));
   const live = useGet<{ total: number; tenants: Held[] }>(`/admin/held?limit=${pageSize}&offset=${offset}`, 5);
-  const { run, failure } = useAction();
-  const release = (id: string) =>
-    confirm(`Release ${id}? Its rules will stop waiting for the missing data, and may page for it.`) &&
-    run(() => request(`/admin/tenants/${encodeURIComponent(id)}/release`, { method: "POST" }));
   return (
     <Await live={live}>
       {({ total, tenants }) => (
-        <>
-          <Refused failure={failure} />
-          <Panel
-            title={total === 0 ? "No tenant is held" : `${plural(total, "tenant")} held`}
-            note={
-              (total > pageSize || offset > 0) && (
-                <span class="links">
-                  {offset > 0 && <Link to={here({ held: Math.max(0, offset - pageSize) || "" })}>Previous</Link>}
-                  {tenants.length > 0 && `${count(offset + 1)} to ${count(offset + tenants.length)}`}
-                  {offset + pageSize < total && <Link to={here({ held: offset + pageSize })}>Next</Link>}
-                </span>
-              )
-            }
-          >
-            {tenants.map(({ id, watermark, held_by: [cause, ...others] }) => (
-              <div class="held" key={id}>
-                <Link to={page("/alerts", { tenant: id })}>{id}</Link>
-                <span class="warn toned">{watermark ? `${span(live.at - watermark)} behind` : "unknown"}</span>
-                <span>
-                  {cause && (
-                    <>
-                      <Link to={here({ partition: cause.partition })} title={`See partition ${cause.partition}`}>
-                        <code>{cause.reason}</code>
-                      </Link>{" "}
-                      {sentence(cause.detail)}.
-                    </>
-                  )}
-                  {others.length > 0 && <span class="muted"> And {plural(others.length, "more cause")}.</span>}
-                </span>
-                <button onClick={() => release(id)}>Release</button>
-              </div>
-            ))}
-          </Panel>
-        </>
+        <Panel
+          title={total === 0 ? "No tenant is held" : `${plural(total, "tenant")} held`}
+          note={
+            (total > pageSize || offset > 0) && (
+              <span class="links">
+                {offset > 0 && <Link to={here({ held: Math.max(0, offset - pageSize) || "" })}>Previous</Link>}
+                {tenants.length > 0 && `${count(offset + 1)} to ${count(offset + tenants.length)}`}
+                {offset + pageSize < total && <Link to={here({ held: offset + pageSize })}>Next</Link>}
+              </span>
+            )
+          }
+        >
+          {tenants.map(({ id, watermark, held_by: [cause, ...others] }) => (
+            <div class="held" key={id}>
+              <Link to={page("/alerts", { tenant: id })}>{id}</Link>
+              <span class="warn toned">{watermark ? `${span(live.at - watermark)} behind` : "unknown"}</span>
+              <span>
+                {cause && (
+                  <>
+                    <Link to={here({ partition: cause.partition })} title={`See partition ${cause.partition}`}>
+                      <code>{cause.reason}</code>
+                    </Link>{" "}
+                    {sentence(cause.detail)}.
+                  </>
+                )}
+                {others.length > 0 && <span class="muted"> And {plural(others.length, "more cause")}.</span>}
+              </span>
+              {cause?.reason !== "partition_unavailable" && <Release id={id} />}
+            </div>
+          ))}
+        </Panel>
       )}
     </Await>
+  );
+}
+
+/** The button that ends a tenant's waits. Its error goes with the tenant's row. */
+function Release({ id }: { id: string }) {
+  const { run, failure } = useAction();
+  const release = () =>
+    confirm(`Release ${id}? Its rules will stop waiting for the missing data, and may page for it.`) &&
+    run(() => request(`/admin/tenants/${encodeURIComponent(id)}/release`, { method: "POST" }));
+  return (
+    <span>
+      <button onClick={release}>Release</button>
+      {failure && <span class="bad toned"> {sentence(failure.message)}</span>}
+    </span>
   );
 }
