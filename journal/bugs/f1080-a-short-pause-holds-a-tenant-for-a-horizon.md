@@ -32,3 +32,5 @@ A source that is heard at another node before the paused one wakes is still awai
 ## The test
 
 `TestASourceThatAPausedNodeSilencedIsAwaitedOnlyIfRequestsMayHaveFailed`, which fails without either change.
+
+A second reader went through the fix without running it. Taking a pause back twice in one tick does nothing the second time, and hanging probes that then fail still hold by their own span.

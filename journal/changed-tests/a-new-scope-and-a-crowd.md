@@ -10,4 +10,4 @@ Three runs of [the promise check](../promise-check-with-sweeps.md) failed by mis
 
 The last run also had late pages. Those were [Tidemark's fault](../bugs/f1080-a-short-pause-holds-a-tenant-for-a-horizon.md), and their limit stays. No assertion was removed or loosened.
 
-Second reading: none yet.
+Second reading, of the changes alone: `guards` is stricter, and `team` judges more writes. The larger HAProxy applies only to the new `--crowd`, so no earlier story is lighter.
