@@ -114,3 +114,29 @@ func TestAnOverloadedNodeAsksAboutManyHeldTenantsThriceInARetryHorizon(t *testin
 		assert.Equal(t, crowdSize, pass(7))
 	})
 }
+
+func TestAJobThatIsDroppedWhileCatchingUpPutsNoTenantToRest(t *testing.T) {
+	for name, otherJobs := range map[string]int{"it was the last": 0, "another partition has one": 1} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := &crowd{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, heldAt: never, clock: crowdsFirstWindow}
+				l := &tenantQueue{tenant: "a", jobs: 1 + otherJobs}
+				s := &Scheduler{cfg: Config{Catalog: c, Marks: c, Processors: c, Clock: clock.System()}, tenants: map[string]*tenantQueue{"a": l}}
+				for range otherJobs {
+					l.enqueue(&job{owner: &ownerPartition{Replica: c}, queue: l}, crowdsFirstWindow)
+				}
+				// Its replica leaves the node during a step, and that clock never moves again.
+				l.catchingUp = &job{owner: &ownerPartition{Replica: new(*c)}, queue: l, due: crowdsFirstWindow}
+				l.running[old]++
+				l.catchingUp.owner.ctx, l.catchingUp.owner.cancel = context.WithCancel(t.Context())
+				l.catchingUp.owner.cancel()
+				s.dropJob(l.catchingUp)
+				s.followWatermarks(t.Context())
+				c.clock += time.Minute.Milliseconds()
+				l.asking = false
+				s.followWatermarks(t.Context())
+				assert.Equal(t, otherJobs > 0, l.asking)
+			})
+		})
+	}
+}

@@ -263,6 +263,9 @@ func (s *Scheduler) dropJob(j *job) {
 	j.dropped = true
 	s.withholdNothing(j)
 	j.queue.remove(j)
+	if j.queue.catchingUp == j {
+		j.queue.catchingUp = nil
+	}
 	j.queue.jobs--
 	s.groups--
 	delete(j.owner.jobs, j.lane)
