@@ -80,6 +80,7 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 	r := &replay.Replay{Cluster: c.cluster, From: from.UnixMilli(), To: to.UnixMilli(), External: rules.External{
 		Site: link.Site{URL: c.cluster.URL, Tenant: t.ID}, Labels: map[string]string{},
 	}}
+	r.Watermark, r.Lateness = unixTime(status.Watermark).UnixMilli(), t.Lateness()
 	maps.Copy(r.External.Labels, t.ExternalLabels)
 	r.External.Labels["tenant"] = t.ID
 	if record {

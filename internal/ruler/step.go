@@ -237,12 +237,7 @@ func (s *step) due(state *rulestate.Group) int64 {
 	return max(s.work.group.Pinned, state.Next+s.wait())
 }
 
-// wait is how far beyond a window the watermark must be. It is zero unless the rules read ahead of
-// the window, or the group's query_offset asks for more time than the tenant's lateness gives anyway.
-func (s *step) wait() int64 {
-	g := s.work.group
-	return max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds()
-}
+func (s *step) wait() int64 { return s.work.group.Wait(s.tenant.Settings.Lateness()) }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
 	if err := s.owner.Commit(ctx, ops...); err != nil {

@@ -125,6 +125,26 @@ groups:
 	require.NotContains(t, m.instant("count_over_time(ALERTS[2h])"), "Burning")
 }
 
+func TestAReplayRecordsNoWindowThatTheRulerWouldStillWaitWith(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	m, sh := team{t, c.Nodes[0].URL, "a"}, shell{node: c.Nodes[0], dir: t.TempDir(), env: []string{"TIDEMARK_TENANT=a"}}
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
+	require.NoError(t, os.WriteFile(filepath.Join(sh.dir, "r.yml"), []byte(`
+groups:
+- {name: a, interval: 1m, query_offset: 1h, rules: [{record: "bills:late", expr: "count(bill) or vector(0)"}]}
+- {name: b, interval: 1m, rules: [{record: "bills:next", expr: "count(bill offset -1h) or vector(0)"}]}
+`), 0o600))
+	eventually(t, func(t *assert.CollectT) {
+		require.Positive(t, decode[struct{ Watermark float64 }](t, m.call("GET", "/api/v1/watermark", "")).Watermark)
+	})
+	sh.run(t, "rules replay r.yml --from 2h --record", 0)
+	for _, metric := range []string{"bills:late", "bills:next"} {
+		require.Contains(t, m.instant("count_over_time("+metric+"[2h])"), `"value"`)
+		require.NotContains(t, m.instant("count_over_time("+metric+"[59m])"), `"value"`)
+	}
+}
+
 func TestTheHistorySaysWhyAnAlertDidOrDidNotPage(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)

@@ -34,8 +34,11 @@ type Group struct {
 type Replay struct {
 	Cluster  client.Cluster
 	External rules.External
-	// From and To are both included. To must not be after the tenant's watermark.
+	// From and To are both included.
 	From, To int64
+	// Watermark and Lateness are the tenant's. No window is replayed that the ruler would still wait with.
+	Watermark int64
+	Lateness  time.Duration
 	// Warnings has the first of each kind that answers came with.
 	Warnings []string
 }
@@ -45,7 +48,7 @@ type grid struct{ first, last, step int64 }
 
 func (r *Replay) grid(g Group, from int64) grid {
 	step := g.Interval.Milliseconds()
-	return grid{first: from + ((g.Live-from)%step+step)%step, last: r.To, step: step}
+	return grid{first: from + ((g.Live-from)%step+step)%step, last: min(r.To, r.Watermark-g.Wait(r.Lateness)-1), step: step}
 }
 
 // inParts calls do for one part of a grid after another. A part that was too large is tried again as a smaller one.

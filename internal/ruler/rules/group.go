@@ -306,3 +306,9 @@ func (g *Group) Keys() []rulestate.RuleKey {
 	}
 	return keys
 }
+
+// Wait is how far beyond a window the watermark must be. It is zero unless the rules read ahead of
+// the window, or the group's query_offset asks for more time than the tenant's lateness gives anyway.
+func (g *Group) Wait(lateness time.Duration) int64 {
+	return max(g.Ahead, g.QueryOffset-lateness).Milliseconds()
+}
