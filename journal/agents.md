@@ -55,7 +55,7 @@ Longer terms for just these senders would spare the tenant's other alerts 30 s. 
 
 **The wrong guess was that longer terms would do.** With one Agent over the series limit, the watermark passed its points in 8 of 20 seeds, and in 3 of 20 when its uploads broke off. A failure holds at the failed request's own points, and other senders renew that hold by repeating the request.
 Here each failure was of a newer request, so the first hold ran out. Now each failure is also reported as a try of one unread request that stands for the sender's whole queue, which the partitions already knew how to prolong. Both stories pass those 20 seeds.
-The price: Agents that share an address share that hold, and it lasts until none of them has failed for a horizon.
+At first Agents that shared an address shared that hold, which [paged falsely](bugs/f1110-two-failing-agents-at-one-address.md).
 
 A sketch's bins are 1.56% wide. Schema 6, of 1.09%, is the coarsest that keeps them apart, so a value is off by 0.78% and 1.09% at most.
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -26,8 +27,19 @@ func (r Request) NewestFirst() {
 func (f *activeRequest) queue() *activeRequest {
 	return &activeRequest{
 		terms: f.terms, partitions: f.partitions, sender: f.sender, identity: f.identity, arrived: f.arrived,
-		upload: watermark.Upload{Key: hostKey(f.sender), Length: 1, Prefix: 1},
+		upload: watermark.QueueOf(hostKey(f.sender), f.host),
 	}
+}
+
+// firstHost tells apart the senders that share an address. It is zero if the request names no host.
+func firstHost(batch []model.Series) uint64 {
+	if len(batch) == 0 {
+		return 0
+	}
+	if host := batch[0].Labels.Get("host"); len(host) > 0 {
+		return xxh3.Hash(host)
+	}
+	return 0
 }
 
 // hostKey leaves out the port, since a retry comes from another.

@@ -156,10 +156,10 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 		}
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
-	identity := withTargets(f.identity, batch, hasher)
+	identity, host := withTargets(f.identity, batch, hasher), firstHost(batch)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.identity = identity
+	f.identity, f.host = identity, host
 	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.

@@ -60,6 +60,8 @@ type activeRequest struct {
 	undated bool
 	// newestFirst says that its sender may keep older points back until this request is stored.
 	newestFirst bool
+	// host is as firstHost gives it.
+	host uint64
 
 	covered        bool // its timestamps are known
 	coveredAt      int64
@@ -79,6 +81,8 @@ type pendingHold struct {
 	// first is the time of the first heartbeat to carry it, or zero. A partition has it
 	// once it has committed a heartbeat at least as late.
 	first int64
+	// place is how many were in its spans before it.
+	place int
 }
 
 type refusal struct {
@@ -116,7 +120,7 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 		h.Sender = clip(f.sender)
 		h.Identity = f.identity
 		h.Streams = slices.Clip(h.Streams)
-		s[key] = &pendingHold{Hold: h, partitions: f.partitions}
+		s[key] = &pendingHold{Hold: h, partitions: f.partitions, place: len(s)}
 		return
 	}
 	if p.Streams == nil || h.Streams == nil || len(p.Streams) >= maxStreams {
@@ -134,6 +138,15 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 	p.Seen = max(p.Seen, h.Seen)
 	p.Until = max(p.Until, h.Until)
 	p.NewSeries = p.NewSeries.With(h.NewSeries...)
+}
+
+// inOrder returns the holds as they came. Their order decides which troubles a partition merges, once it has too many.
+func (s spans) inOrder() []*pendingHold {
+	all := make([]*pendingHold, len(s))
+	for _, p := range s {
+		all[p.place] = p
+	}
+	return all
 }
 
 // A tracker turns what happens to an intake's requests into holds, and keeps each
@@ -336,7 +349,7 @@ func (tr *tracker) holds(now int64) []pendingHold {
 			r.delivered, r.Detail = true, ""
 		}
 	}
-	for _, p := range tr.late {
+	for _, p := range tr.late.inOrder() {
 		if !tr.coveredByRefusal(p) {
 			tr.backlog = append(tr.backlog, p)
 		}

@@ -52,7 +52,9 @@ func (s *State) Needs(h Hold) bool {
 	defer s.mu.RUnlock()
 	if t, ok := s.troubleFor(h); ok {
 		known := s.troubles[h.Tenant]
-		prolongs := func(old *trouble) bool { return old.request.isRetriedBy(&h) && old.until < h.Until }
+		prolongs := func(old *trouble) bool {
+			return (old.request.isRetriedBy(&h) || s.mayShareQueue(old, &h)) && old.until < h.Until
+		}
 		if !slices.ContainsFunc(known, t.isCoveredBy) || slices.ContainsFunc(known, prolongs) {
 			return true
 		}
@@ -169,6 +171,9 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
 		t.noteEarlierTry(old, &h)
+		if s.mayShareQueue(old, &h) {
+			old.prolongQueue(&h)
+		}
 		if old.kind == t.kind {
 			t.origin.continueFrom(&old.origin)
 		}
@@ -232,7 +237,12 @@ func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 			nearest, least = i, distance
 		}
 	}
-	troubles[nearest].absorb(troubles[nearest+1])
+	merged, other := troubles[nearest], troubles[nearest+1]
+	queue, hasQueue := commonQueue(merged.request.Upload, other.request.Upload)
+	merged.absorb(other)
+	if hasQueue && s.version >= versionSources {
+		merged.request = request{Upload: queue, unread: true}
+	}
 	return slices.Delete(troubles, nearest+1, nearest+2)
 }
 

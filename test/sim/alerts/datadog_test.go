@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +74,29 @@ func TestDatadogsAgentPagesNobodyThoughItSendsItsNewestPointsFirst(t *testing.T)
 		},
 		"one is over the series limit": func(w *world) { w.teams[0].agents[1].refused, w.teams[0].fullUntil = true, w.Now+w.UpTo(outage) },
 		"one's uploads break off":      func(w *world) { w.teams[0].agents[1].abandonsUntil = w.Now + w.UpTo(outage) },
+		"two at one address are over the series limit": func(w *world) {
+			team := w.teams[0]
+			team.agents[1].refused, team.fullUntil = true, w.Now+outage+w.UpTo(time.Minute)
+			w.After(w.UpTo(time.Minute), func() { team.agents[2].refused = true })
+		},
+		"the uploads of two at one address break off": func(w *world) {
+			agents, until := w.teams[0].agents, w.Now+outage+w.UpTo(time.Minute)
+			agents[1].abandonsUntil = until
+			w.After(w.UpTo(time.Minute), func() { agents[2].abandonsUntil = until })
+		},
+		"many are over the series limit": func(w *world) {
+			team := w.teams[0]
+			team.fullUntil = w.Now + outage + w.UpTo(time.Minute)
+			for _, a := range team.agents[1:] {
+				w.After(w.UpTo(time.Minute), func() { a.refused = true })
+			}
+		},
+		"many have their uploads break off": func(w *world) {
+			until := w.Now + outage + w.UpTo(time.Minute)
+			for _, a := range w.teams[0].agents[1:] {
+				w.After(w.UpTo(time.Minute), func() { a.abandonsUntil = until })
+			}
+		},
 		"all nodes are down": func(w *world) {
 			for _, n := range w.nodes {
 				n.kill(false)
@@ -91,7 +115,11 @@ func TestDatadogsAgentPagesNobodyThoughItSendsItsNewestPointsFirst(t *testing.T)
 				defaults.Settings.Partitions = 1
 				settings, err := defaults.Settings.With(defaults.Needs(tenant.DatadogPace()))
 				w.Require(err == nil, "%v", err)
-				fleet := w.newFleet("a", settings, 1)
+				services := 1
+				if strings.HasPrefix(name, "many") { // Their troubles are too many to be kept apart.
+					services = 4
+				}
+				fleet := w.newFleet("a", settings, services)
 				for _, a := range fleet.agents {
 					a.style, a.every, a.jitter, a.breaker = style{batchSize: 1, parallel: 1000}, scrapeEvery, 0, &breaker{w: w}
 					w.After(w.UpTo(5*sec), a.breaker.retry)
