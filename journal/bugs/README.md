@@ -199,6 +199,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F921: a zone that came within reach without its node got less than a retry horizon](f921-a-zone-reached-again-without-its-node.md)
 - [F1080: a node's pause of five seconds held some tenants for a whole retry horizon](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
 - [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
+- [F1110: of several failing Datadog Agents at one address, only the first was awaited](f1110-two-failing-agents-at-one-address.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -238,6 +239,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Rules and the pager
 
+- [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
+- [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
 - [N5: alerts that shared a group paged as firing after they had resolved](n5-alerts-that-shared-a-group-page-again.md)
 - [N6: after a change of `external_labels`, firing alerts stayed firing for a week](n6-external-labels-keep-alerts-firing.md)
