@@ -39,6 +39,7 @@ func clusterWith(t *testing.T, isPresent func(minute int) bool) client.Cluster {
 
 // firing says for each minute of a replay whether its alert fires.
 func firing(t *testing.T, r *Replay, waits string) []bool {
+	r.Watermark = r.To + minute
 	g, err := rules.Parse(fmt.Appendf(nil, "{name: g, interval: 1m, rules: [{alert: A, expr: up, %s}]}", waits))
 	require.NoError(t, err)
 	spells, err := r.Alerts(t.Context(), Group{Group: g}, g.Rules[0])
