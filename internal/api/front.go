@@ -80,11 +80,7 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if !f.hasStarted() && r.Header.Get(ProbeHeader) != "" {
 			awaitStart(f.hasStarted)
 		}
-		b := f.backend.Load()
-		if b == nil || !f.isReady(b) {
-			conntrack.CloseAfterAnswer(w, r) // A probe must fare as a sender does.
-		}
-		serveReady(w, r, b)
+		f.serveReady(w, r)
 	default:
 		h := f.handlerFor(r)
 		if h == nil {
@@ -128,13 +124,19 @@ func (f *FrontHandler) isReady(b *Backend) bool {
 	return known.ready
 }
 
-func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {
+// serveReady closes the connection unless the node is ready, since a probe must fare as a sender does.
+func (f *FrontHandler) serveReady(w http.ResponseWriter, r *http.Request) {
+	b := f.backend.Load()
 	if b == nil {
+		conntrack.CloseAfterAnswer(w, r)
 		http.Error(w, "looking for the cluster", http.StatusServiceUnavailable)
 		return
 	}
 	w.Header().Set("X-Tidemark-Node", b.Node)
-	if err := b.Ready(); err != nil {
+	err := b.Ready()
+	f.readiness.Store(&readiness{at: time.Now(), ready: err == nil})
+	if err != nil {
+		conntrack.CloseAfterAnswer(w, r)
 		if b.admits() {
 			w.Header().Set(AdmitsHeader, "true")
 		}

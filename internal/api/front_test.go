@@ -51,6 +51,13 @@ func TestOnlyANodeThatIsNotReadyClosesEachConnectionAfterItsAnswer(t *testing.T)
 			require.Equal(t, cutOff, answer.Close, path)
 		}
 	}
+	for _, cutOff := range []bool{true, false, true, false} {
+		unready.Store(cutOff)
+		answer, err := http.Head("http://" + listener.Addr().String() + "/-/ready")
+		require.NoError(t, err)
+		require.Equal(t, cutOff, answer.StatusCode != http.StatusOK)
+		require.Equal(t, cutOff, answer.Close, "a check's connection goes by its answer, however new that is")
+	}
 }
 
 // A load balancer that has not dropped a node yet sends it writes as it starts again. Those wait, and then succeed.
