@@ -613,6 +613,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C34: on very slow disks, a rolling restart refuses writes **(open)**](c34-a-stop-on-slow-disks.md)
 - [C47: a test took a ready node for one that is already listed as up](c47-ready-a-round-trip-before-up.md)
 - [C48: the fault runs were starved on a busy host](c48-fault-runs-starved-on-a-busy-host.md)
+- [C1130: a node that had just said that it was ready still closed connections](c1130-a-ready-node-closes-connections.md)
 - [D57: a delta in a deleted one's place still got 400 if a snapshot had brought the deletion](d57-a-snapshot-hid-a-deletion-from-origins.md)
 - [P16: the senders of a lone tenant page if they reach no node](p16-a-lone-tenant-that-reaches-nothing.md)
 - [P22: an election in the catalog refused writes for longer than it lasted](p22-an-election-refused-writes.md)
