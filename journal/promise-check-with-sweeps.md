@@ -120,3 +120,35 @@ Of 71 runs, 8 failed. Five more runs traced F1080: four are on its page, and one
 | `verify --scenario zone-down` | 1101003 cebd2269, 1102012 6da66af1 |  |
 | `wipe-two` | 1100031 1601b677 |  |
 | `zone-wiped` | 1100030 1601b677 |  |
+
+## After the last fix
+
+These stories were replayed on f26a11f4 with fresh seeds. The one failure is [F1081](bugs/f1081-a-returning-site-delays-a-healthy-zones-sum.md): a true page after 186 s.
+
+| Story | Seed | |
+|---|---|---|
+| `real-uplink --seconds 120` | 1110000 | failed |
+| `real-zone-dark` | 1110001 | held |
+| `real-rolling --crowd` | 1110002 | held |
+| `real-node-killed --crowd` | 1110003 | held |
+| `real-zone-killed` | 1110004 | held |
+| `real-deploy` | 1110005 | held |
+| `team --seconds 120 --crowd` | 1110006 | held |
+| `real-surge` | 1110007 | held |
+| `verify --scale 0.15 --series 27000 --duration 2m --faults kill,pause,restart,isolate,wipe,kill-all,failover,stutter` | 1110008 | held |
+| `verify --duration 2m --pairs --varied --items --delete --panels --block-duration 5s` | 1110009 | held |
+| `verify --scenario upgrade --bucket --block-duration 2s --delete --old-binary tidemark-8159ec6b` | 1110010 | held |
+| `verify --scenario three-failures` | 1110011 | held |
+| `verify --scenario zone-down` | 1110012 | held |
+
+## False pages that were not traced
+
+One benchmark of a sixth of Harborlight, on ad301aeb, had 205 false pages. Its machine's host withheld 11 cores on average from the nodes and the senders, write p99 was 31 s, and it was stopped after 420 s. Only its last lines were kept, and not the trace that says whose fault each page was.
+Senders that are starved for longer than the lateness can page, and [have before](backlogs-and-overload.md#false-pages). That is a guess here.
+
+We tried twice to bring it back, on 2c278c6a with `--probes --scale 0.35 --tenants 1000 --rules 6000 --qps 20` and a killed node. Both runs got more cores back during their last checks.
+
+| On one core | Write p99 | Pages | The slowest |
+|---|---|---|---|
+| Six nodes | 3 s | 74 of 74, none false | 261 s |
+| Six nodes and the senders | 39 s | 74 of 74, none false | 339 s |
