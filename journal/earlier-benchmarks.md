@@ -325,3 +325,251 @@ Alerts and size:
 - The baseline under faults other than one kill and one freeze, or under more load.
 - The rivals under floods, higher ingest or 400,000 rules.
 - Servers on more than 16 machines.
+
+## The benchmarks before 0.3
+
+"Now" and "the present code" here mean the commits that each part names.
+
+On one 32-core machine, Tidemark takes 300,000 points a second for 5 million series, and keeps three copies of them, on about 4 cores and 7 GiB. Meanwhile 99 dashboard queries in 100 are answered within about 30 ms.
+This page says how that was measured, what happens on larger and harder loads, and where Tidemark loses.
+
+These figures are older than [the latest bug fixes](README.md#bugs). "Now" and "the present code" mean the code from before them. Each bug's page says what its fix cost.
+
+### The load and the method
+
+`tidemark-lab bench` starts six nodes, fills them with an hour of history, and then runs a load that we call *the stand-in*:
+
+- 1,000 tenants of very different sizes, with 5 million series in all;
+- 300,000 points a second, in about 4,800 requests;
+- 15,000 alert rules, and hosts that die or cross a threshold, for which pages must come;
+- 50 dashboard queries a second, over the last hour. Nine in ten read one host or one service, one in ten reads 1,000 to 10,000 series, and one in 200 reads 100,000.
+
+Every answer is checked. A query is timed from when it was due, and counts as a timeout if it fails or is marked incomplete. A wrong answer, a false page or a missed page fails the run.
+Cores and memory are those of all six nodes together. *p99* is the time that 99 in 100 stay within. [The journal](benchmarking.md) says how the checks work.
+
+    make build
+    bin/tidemark-lab bench --no-cache --warmup 35s --duration 60s --scenario kill --scenario-duration 20s --recovery 6s
+
+That takes four minutes. On a laptop, add `--scale 0.05 --nodes 3`.
+
+`--irregular` makes the fleet [untidy](irregular-fleet.md), with long labels, churn, uneven timestamps, failed scrapes, and senders that split or shuffle a scrape. `--format` has the agents send another protocol than remote write 1.
+
+### Results
+
+*Now* is `6cfb43b`. [Later work](benchmarking.md#cheaper-writes-and-queries-on-the-stand-in) took the cores from 5.1 to 4.1, p99 from 36 ms to 29 and memory from 6.7 GiB to 7.1, in shorter runs on another machine. *Before* is `b60e70b`, the code as it was before the work that led to release 0.1.0. They ran in turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+**The results cache was off,** since the older code has none. Each figure is the median of the three runs, with the worst run in brackets.
+
+| While all is well | Now | Before |
+|---|---|---|
+| All queries, median | 3.7 ms (4.7) | 4.6 ms (6.0) |
+| All queries, p99 | 28 ms (39) | 45 ms (49) |
+| One host, p99 | 7 ms (12) | 14 ms (20) |
+| 1,000 to 10,000 series, p99 | 85 ms (85) | 89 ms (92) |
+| 100,000 series, the slowest of 16 | 103 ms (162) | 118 ms (123) |
+| A write is acknowledged, median | 44 ms (46) | 87 ms (94) |
+| A write is acknowledged, p99 | 76 ms (79) | 154 ms (163) |
+| A rule's window is evaluated after its end, p99 | 16.6 s (16.6) | 16.5 s (16.5) |
+| Cores | 4.8 (5.5) | 5.7 (6.3) |
+| Peak memory | 6.8 GiB (6.8) | 6.8 GiB (6.9) |
+| Disk for each point and copy, logs included | 5.8 bytes (5.8) | 5.5 bytes (5.5) |
+
+| With one node of six killed for 20 s | Now | Before |
+|---|---|---|
+| All queries to the other nodes, p99 | 32 ms (42) | 54 ms (150) |
+| Writes to the other nodes, p99 | 604 ms (701) | 1,219 ms (1,357) |
+| The slowest of the run's 87 pages, from its incident | 98 s (102) | 155 s (157) |
+
+In the six runs, none of 39,000 answers was wrong, and no page was false or missed.
+
+The machine's host was busier during two of the older code's runs, so the table flatters the change in queries and cores. In the one pair that it treated alike, the query p99 fell from 34 ms to 28, and the cores from 5.3 to 4.8.
+With a node dead, that pair's p99 rose from 27 ms to 31. The gains in writes and pages showed in every pair. [The journal has every run](benchmarking.md#against-b60e70b).
+
+One more run, on another such machine, had the later bug fixes up to `a616a2a`, and the cache on, as it is by default. It gave a query p99 of 32 ms and a write p99 of 75, on 4.9 cores and 6.7 GiB. The slowest panel of 100,000 series took 69 ms.
+
+### Against VictoriaMetrics cluster
+
+**This comparison was made with the code called *Before* above, and has not been repeated.** It had the same load on another machine of the same size, so don't set its figures against those above.
+Both kept three copies, and ran in turns, three times each. Again the worst run is in brackets.
+
+![Dashboard p99, cores, memory and write p99 of both systems](../docs/images/against-victoriametrics.svg)
+
+| | Tidemark, before | VictoriaMetrics cluster 1.150 |
+|---|---|---|
+| All queries, median | **3.8 ms (3.9)** | 7.7 ms (8.1) |
+| All queries, p99 | **29 ms (30)** | 255 ms (259) |
+| One host, p99 | **10 ms (12)** | 39 ms (51) |
+| 1,000 to 10,000 series, p99 | **65 ms (69)** | 343 ms (432) |
+| 100,000 series, the slowest of 16 | **96 ms (143)** | 1,700 ms (1,797) |
+| A write is acknowledged, median | 84 ms (85) | **0.5 ms (0.5)** |
+| A write is acknowledged, p99 | 148 ms (150) | **6.0 ms (6.1)** |
+| An acknowledged point is visible, median | **2.2 ms (2.2)** | 30.6 s (30.6) |
+| A rule's window is evaluated after its end, p99 | **16.4 s (16.4)** | 60 s (81) |
+| Cores | **6.6 (6.7)** | 15.4 (16.0) |
+| Peak memory | **6.8 GiB (6.8)** | 34.5 GiB (35.2) |
+| Disk for each point and copy, logs included | 5.2 bytes (5.4) | **3.6 bytes (3.9)** |
+
+VictoriaMetrics does not sync a write before it acknowledges it, and hides the newest 30 s by default. Its dashboard values were not checked, since its query language differs.
+Both may still have been merging the history, and another load generator once had it at 10.6 cores and 28.6 GiB. The journal has [its flags](benchmarking.md#the-rivals), and [a comparison with a stock Prometheus](earlier-benchmarks.md#against-the-baseline), also of older code.
+
+### Every kind of query
+
+`tidemark-lab reads` loads a made-up Kubernetes cluster into one node, and asks it [about 300 queries](../lab/reads/catalogue.yaml) one at a time, without the results cache: every PromQL function, aggregation and kind of join, as panels and as rules, and the listings.
+It checks each answer against Prometheus's engine, times a peer in turns, and prints the worst gaps first.
+
+    bin/tidemark-lab reads --victoria-metrics PROGRAM --keep /tmp/reads --save before.json
+    bin/tidemark-lab reads --keep /tmp/reads --match 'large/native-.*/panel' --earlier before.json --profile .
+
+The first takes about 12 minutes on 16 cores. The second reuses its data, compares processor times with it, and writes `large.pprof`. `--seed` gives other data and selections, and `--sets million` a panel of a million series.
+
+| Data, on 16 cores of an idle AMD EPYC machine | Single-node VictoriaMetrics 1.151's time over ours, geometric mean | Our worst query, over its time there | Refused for memory |
+|---|---|---|---|
+| 15,000 series | 1.13 | 48 | 0 |
+| 525,000 series | 1.28 | 45 | 2 |
+| A tenth of that, written by a pair of Prometheus servers | 0.48 | 210 | 0 |
+
+These are from one run of `db6d4450`. [The journal](read-benchmark.md) has the method and the ranked gaps.
+
+### Larger and harder loads
+
+These were measured on various commits around release 0.1.0, mostly once, and on busy machines. Each link leads to the commits and the runs.
+
+- **[Five times the series](waiting-for-cores.md#a-sixth-of-harborlight).** On 16 cores of one machine, 25 million series and 1.5 million points a second took 9.5 cores and 21 GiB. With panels of up to 100,000 series, p99 was 48 ms, 65 with a node dead, and 143 while it returned.
+- **[Twenty times the series](harborlight.md).** Twelve machines of 8 cores carried 100 million series, 5.4 million points a second, 267,000 rules and 1,000 queries a second for 30 minutes, and used 41 cores.
+  Dashboard p99 was 134 to 213 ms, depending on the tenant, and 217 to 399 with one machine dead. With half as much again they took the writes, but not the rules and dashboards as well. [Capacity](../docs/capacity.md) turns this into sizes.
+- **[Large panels](waiting-for-cores.md#where-it-ended).** With cores to spare, a panel of a million series takes 0.8 s, or half of that when it is refreshed. With three quarters of the cores busy it takes 1.6 s, or 0.7.
+- **[Pages during faults](measuring-page-delay.md#the-last-measurements).** On a small cluster, an alert whose own series had arrived paged within 17 to 21 s at p99 while a node restarted, froze or was lost. One whose data was in doubt took up to 113 s.
+  In a storm of faults those figures were 56 s and five minutes. Two runs whose senders were starved of processor time had three false pages between them.
+- **[Overload](long-overloads.md).** Offered over three times what it could take for ten minutes, a small cluster stored 24 to 47% as much in its worst half-minute as in its best, in four runs. Four writes of the other tenants failed, as one of them ended. One tenant's flood of points slowed the others' writes by 6% at most in one run on five cores, and doubled their p99 on two.
+- **[Months of history](history.md#targets-and-measurements).** On a fast clock, a query of 10,000 series over 30 days took 0.3 s, or 0.8 s with a cold cache. One of 1,000 series over 13 months took 0.2 s, or 0.7 s.
+
+### Where Tidemark loses
+
+- **Writes wait.** A fleet's write takes about 45 ms, where VictoriaMetrics and Prometheus take about one. It waits for the next flush, and for two disks. When a node dies, some writes take 1.5 s.
+- **It uses more disk** than VictoriaMetrics in its first hours, because of its log.
+- **Pages about missing data come late after a fault,** by up to two minutes, since Tidemark waits for the agents that it may have turned away. With a node killed, [the slowest such page](earlier-benchmarks.md#how-late-pages-come) took 94 s, against 71 from VictoriaMetrics. With over a hundred senders stuck at once, it took 13 minutes.
+- **Dashboards need free cores.** We aimed at a p99 of 20 ms on the stand-in, and at 200 ms on twelve machines while one is dead, and missed both.
+- **In a long overload its throughput swings** by a factor of two to four, and does worse when very many agents keep retrying.
+- **Listing a month's metric names** takes 4 ms, where VictoriaMetrics takes 1.
+- **It does not grow in proportion.** In earlier runs, a node of 48 took [63 to 77%](scale.md#figures-for-6-to-48-nodes) of the points that a node of six did.
+
+[Known limits](../docs/known-limits.md) has the whole list.
+
+### Not measured
+
+- The present code against VictoriaMetrics, Prometheus or Tidemark's first version, on the stand-in.
+- The present code on the stand-in with a frozen or slow node, floods, 400,000 rules or 1,000 queries a second. [Earlier commits were](earlier-benchmarks.md).
+- Long queries on a large node, and Amazon's S3.
+- More than 100 million series with dashboards that keep up, and servers on more than 16 machines.
+
+## Capacity before 0.3
+
+"Now" and "the present code" here mean the commits that each part names.
+
+How large a cluster to run. **Two thirds of Harborlight has been measured on twelve machines of 8 cores, and all of it did not fit on them.** The figures for all of it are [worked out from that](#all-of-harborlight).
+
+### Sizing a cluster
+
+With three replicas, for the whole cluster:
+
+| | Allow | Because |
+|---|---|---|
+| Cores | 1.3 for each million active series | They use 0.41, with a point every 17 s, and 2,700 rules and 10 dashboard queries a second to each million. |
+| | 3 more for each further 100,000 rules at 30 s | That is twice what they use. |
+| Memory, for `--memory` | 1.5 GB for each million active series, and 2 GiB for each node | Three copies of [230 to 370 bytes](../docs/storage.md#what-a-node-needs), and a node refuses new series from 75% on. |
+| | 1 GiB more on each node if there are 400,000 rules | Every node has the whole catalog. |
+| Memory, for the kernel's cache | 1.5 GB for each million active series | The last hour is read from it. |
+| Disk, without a bucket | 5.2 bytes for each point kept, and on each node 5 GiB for its log, or 320 bytes for each of its series if that is more | Three copies of 1.7 bytes. Keep it under two thirds full, for rebuilds. |
+| Disk, with one | The same for two days of points, and the cache | Five hours are in use. The rest lets the bucket be down for a day. |
+| The bucket | 1.7 bytes for each point kept | |
+| Network between nodes | 90 bytes a point | About 25 to the leader, and a quarter of that to each follower; then blocks and queries. |
+
+The spare cores are for failures, for peaks, and for the nodes that hold more than their share. With fewer of them no answer is wrong, but dashboards get slower, and far slower after a failure.
+
+- **Prefer a few large nodes to many small ones,** one to a machine, with a disk of its own. A round of replication costs much the same whatever it carries, and
+  the partitions of one node share theirs. The same load takes [four times the cores](scale.md#figures-for-a-thousand-nodes) on 1,000 nodes as on six. Six is a good least: a lost node's work is then shared by five.
+- **Writes wait longer in a larger cluster,** since the leaders take turns: about an eighth of a second from 16 nodes, a quarter from 24 to 32 and a half from 256. A sender with one request at a time may need more shards.
+- **Beyond about 50 nodes, give only a few the intake role,** on machines that have processor time to spare, and send dashboards to a few as well. Each intake talks to every leader, and a node that is
+  asked about a wide tenant talks to most that hold it. `--roles storage` for the rest does both.
+- **Run Linux 6.15 or later on a network that drops packets.** A lost one then costs a query 25 ms, not 200.
+- **Partitions are fixed when the cluster is founded.** The default of 512 gives each node ten replicas or more, enough to even out their load, up to 150 nodes.
+- **Keep tenants narrow.** A query asks a majority of each of its tenant's partitions how far it has got, even a query for one host. But give a large tenant
+  [its `max_series`](../docs/operating.md#resharding-a-tenant) before its first write, so that it gets partitions to match. Resharding it later delays its writes and alerts for minutes.
+- **Rebuilding takes time in proportion to the disk,** so with a bucket it does not depend on the retention. A node takes in 128 MiB a second at most. A lost node's replicas go to all the others at once; a new node gets its share alone.
+
+### Harborlight
+
+Harborlight has 30,000 tenants, 150 million series, 8 million points a second, 400,000 rules and, we assume, 1,500 dashboard queries a second. Its largest tenant has a fifth of the series.
+
+#### Two thirds of it, measured
+
+That is 20,000 tenants, 100 million series, 5.4 million points a second in 85,000 requests, 267,000 rules and 1,000 queries a second. Nothing was set for any tenant but its limits.
+One query in 200 read 50,000 to 100,000 series, and none read more. The panels showed an hour, of which the cluster held 35 minutes at the start and all at the end.
+
+Twelve virtual machines of 8 cores each ran one node of 0cbe6aa, with `--memory 21GiB`. Their network is a tunnel, which took 7 of the 96 cores and adds milliseconds to every round trip. Some of their processors are half as fast as others.
+`tidemark-lab bench` ran in thirteen parts. The two largest tenants had one each, and a range is over ten of the others. **This is one run,** of 30 minutes. [The journal](harborlight.md) has the command and the other runs.
+
+| | 20 minutes, all is well | 3 minutes with a machine dead | 7 minutes from its start |
+|---|---|---|---|
+| Cores used by Tidemark | 41 | 39 | 43 |
+| Memory, GiB, with each node at its peak | 90 | 84 | 92 |
+| Queries over 200 ms | 0.4% | **2.2%** | 0.5% |
+| Dashboard p99, ms | 134 to 149 | **217 to 271** | 134 to 154 |
+| The same, for the second largest tenant and the largest | 166, **213** | **335, 399** | 196, **268** |
+| The heaviest panel's median, ms; for the largest tenant | 72 to 117; 182 | 91 to 158; 276 | 72 to 179; 290 |
+| Queries marked incomplete; timed out | 0; 0 | 0; 0 | 0; 0 |
+| Write p99, ms; for the largest tenant | 270 to 283; 305 | 309 to 351; 340 | 273 to 294; 300 |
+| Windows evaluated after, p99, s | 18 | **114** | 18 |
+
+None of 1.8 million answers was wrong. All 1,164 pages came, the latest after 92 s, and none was false. The fullest node had 1.05 times the mean of series. The machine was ready 32 s after its node was started.
+
+**The aim of 200 ms at p99 was missed while the machine was dead, and narrowly by the largest tenant throughout.** The machine that died was the slowest, so the loss of another might cost more.
+
+#### Other shares, on the same machines
+
+| Share | |
+|---|---|
+| Half | One run of 7e6bb64, of ten minutes with a full hour of history, on 34 cores and 64 GiB. Dashboard p99 was 88 to 107 ms, and 139 for the largest tenant. For three minutes with a machine dead it was 159 to 185, and **204 and 226 for the two largest tenants**; 0.7% of all queries took over 200 ms. No answer was wrong or marked, and all 596 pages came, the latest after 136 s. |
+| All | The writes alone held: 150 million series and 8 million points a second took 43 cores and 110 GiB. With the rules and dashboards it [did not hold](harborlight.md#what-stops-all-of-it). At about 62 cores the slower machines were full, dashboard p99 was over a second, and the agents fell behind. |
+
+#### All of Harborlight
+
+This table is one and a half times the two thirds. It has not been run.
+
+| | Used | To allow |
+|---|---|---|
+| Cores | 62 | 192 |
+| Memory | 135 GiB | 225 GB, and 3 GiB a node |
+| The kernel's cache | 225 GB | 225 GB |
+| Disk, for 15 days | 50 TB | 75 TB |
+| Network between nodes | 6 Gbit/s | |
+
+**That comes to 24 machines of 8 cores, 32 GiB and 4 TB,** in three zones, each with `--memory 16GiB` and all roles. To keep dashboards fast while a zone is lost, give each 12 cores.
+A lost machine's 2 TB would be rebuilt in a quarter of an hour at best, and a new one would be filled in four and a half hours.
+
+For 13 months, use a [bucket](../docs/storage.md#the-bucket). These figures multiply [what small shards took](history.md#living-through-the-days) on a fast clock: 1.9 bytes a point, downsampled ones included, with 512 partitions and one retention.
+
+| | |
+|---|---|
+| The bucket | 1.3 TB a day, and 520 TB in all, in 210,000 objects |
+| Disks, for the whole cluster | 1 TB in use besides the logs, and 6 TB more for each day that the bucket may be down; then the caches |
+| Written to the bucket each day | 2.8 TB: 13,000 blocks in about 170,000 parts, and 13,000 small heads |
+| Read from it each day, to check uploads and to merge | 4 TB in 2 million requests |
+| Read from it each day, to verify every block once in 30 days | 17 TB in 4 million requests, so keep it where reading is not charged by the byte |
+| Other requests each day | 26,000 listings with a small read each, about six small reads for each head, 26,000 deletions, and 17,000 small reads for each node |
+| A query with a cold cache | One request for each MiB, and at least one for each block |
+| A lost machine, of 24 | About 40 GB to rebuild, which the other 23 can take in within a minute |
+
+Without a bucket the same history is 1.6 PB of disks.
+
+What could make this wrong:
+
+- The two thirds were measured without TLS or a bucket, and with little over an hour of data, so no day's blocks were merged.
+- On 24 nodes the leaders take turns, and a write waits longer. A node of 24 [took a sixth fewer points](scale.md#figures-for-6-to-48-nodes) at its limit than one of twelve.
+- The largest tenant would have 30 million series, and its panels would cost half as much again to find. A query over a tenth of it would take seconds.
+- 2.5 million agents can't each keep a connection to 24 nodes. They need a load balancer that shares connections, which is not counted here.
+- In the other direction, a real network would give back a fourteenth of each machine.
+
+### Other shapes
+
+These were measured on earlier commits, and [the journal has their tables](scale.md#the-tables): from 6 to 48 nodes, a thousand nodes, 30,000 tenants that are all over their limits, a node lost or added, and a backup and its restore.
+[Benchmarks](../docs/benchmarks.md) has the figures for one machine.

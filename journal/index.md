@@ -54,6 +54,7 @@
 - [A crash in the race detector that was not bad luck](fake-time-and-races.md)
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
+- [The figures of 0.3](figures-of-0.3.md)
 - [Finishing the wait by sources](finishing-the-wait-by-sources.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Who founds a cluster?](founding.md)
