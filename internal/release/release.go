@@ -45,13 +45,19 @@ type Version int
 const (
 	// V8 is the version of the last release, from which an upgrade rolls.
 	V8 Version = 8
-	// V9 has every format that is new in this release.
+	// V9 is the version of 0.3.0.
 	V9 Version = 9
+	// V10 has every format that is new in this release.
+	V10 Version = 10
 )
 
 // WritesV8 reports whether a node must still write the last release's formats, and behave as that release does
 // wherever replicas must agree. It is the one switch in front of the code in the files named v8_*.go.
 func (v Version) WritesV8() bool { return v < V9 }
+
+// WritesV9 reports whether a node must still write the last release's formats, and behave as that release does
+// wherever replicas must agree. It is the one switch in front of the code in the files named v9_*.go.
+func (v Version) WritesV9() bool { return v < V10 }
 
 // A Range is the cluster versions at which a build can run, both ends included.
 type Range struct {
@@ -60,4 +66,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range. It begins at the first version, since all that was ever stored stays readable.
-func Supported() Range { return Range{Oldest: 1, Newest: V9} }
+func Supported() Range { return Range{Oldest: 1, Newest: V10} }
