@@ -241,6 +241,7 @@ func (c counterSubquery) applyTo(selector *parser.VectorSelector) parser.Expr {
 	deltas := withTemporality(selector, labels.MatchEqual)
 	deltas.Timestamp, deltas.StartOrEnd = c.subquery.Timestamp, 0
 	deltas.OriginalOffset, deltas.OriginalOffsetExpr = selector.OriginalOffset+c.subquery.OriginalOffset, nil
+	deltas.Anchored, deltas.Smoothed = false, false
 	totals := *c.subquery
 	totals.Expr = withTemporality(selector, labels.MatchNotEqual)
 	of := func(arg parser.Expr) parser.Expr {

@@ -31,7 +31,7 @@ type Cost struct {
 
 // Cost bounds the work of evaluating the query on the given data.
 func (q *Query) Cost(data []Data) Cost {
-	e := estimate{selectors: q.selectors, sizes: make([]raw.Size, len(data))}
+	e := estimate{selectors: q.selectors, sizes: make([]raw.Size, len(data)), lookback: q.request.Lookback}
 	steps := q.request.Grid().Count
 	guess := 0
 	for i, d := range data {
@@ -65,6 +65,7 @@ type shape struct{ series, labelBytes float64 }
 type estimate struct {
 	selectors    map[*parser.VectorSelector]int
 	sizes        []raw.Size
+	lookback     time.Duration
 	work, memory float64
 }
 
@@ -124,6 +125,9 @@ func (e *estimate) selector(n *parser.VectorSelector, window time.Duration, t ti
 	if size.Histograms {
 		return e.unbounded() // A sum of histograms can be as large as all of them together.
 	}
+	// A plain instant selector takes one point of its lookback, and so counts as an empty range.
+	before, after := plan.Margins(n, true, e.lookback)
+	window += before + after
 	e.windows(float64(size.Points), window, n.Timestamp != nil, t)
 	s := shape{series: float64(size.Series), labelBytes: float64(size.LongestLabels)}
 	for _, m := range n.LabelMatchers { // absent makes labels of these.

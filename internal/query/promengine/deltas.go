@@ -1,6 +1,7 @@
 package promengine
 
 import (
+	"sort"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -25,11 +26,28 @@ var sumOverTime = promql.FunctionCalls["sum_over_time"]
 
 func orForDeltas(usual, forDeltas promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		if len(in) > 0 && isDelta(in[0]) && readsStoredPoints(args[0]) {
-			return forDeltas(vectors, in, args, helper)
+		if len(in) == 0 || !isDelta(in[0]) || !readsStoredPoints(args[0]) {
+			return usual(vectors, in, args, helper)
 		}
-		return usual(vectors, in, args, helper)
+		// The engine adds the points of the selector's plan.Margins, which are changes of other windows.
+		minT, maxT := rangeOf(args[0].(*parser.MatrixSelector), helper)
+		own := between(in[0], minT, maxT)
+		if len(own.Floats)+len(own.Histograms) == 0 {
+			return helper.Out, nil
+		}
+		return forDeltas(vectors, promql.Matrix{own}, args, helper)
 	}
+}
+
+// between cuts a series to the points between two times, both included.
+func between(s promql.Series, minT, maxT int64) promql.Series {
+	floatsBefore := func(t int64) int { return sort.Search(len(s.Floats), func(i int) bool { return s.Floats[i].T >= t }) }
+	histogramsBefore := func(t int64) int {
+		return sort.Search(len(s.Histograms), func(i int) bool { return s.Histograms[i].T >= t })
+	}
+	s.Floats = s.Floats[floatsBefore(minT):floatsBefore(maxT+1)]
+	s.Histograms = s.Histograms[histogramsBefore(minT):histogramsBefore(maxT+1)]
+	return s
 }
 
 // readsStoredPoints is false for a subquery, which the engine has by now turned into a selector without matchers.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
@@ -34,16 +35,11 @@ func choosingHalves(usual promql.FunctionCall, arg int, named pair.Function) pro
 		if !isStored || !set.hasPairs || set.windowsOf(in[0].Metric) == nil {
 			return usual(vectors, in, args, helper)
 		}
-		end := helper.Ts - selector.Offset.Milliseconds()
-		if selector.Timestamp != nil {
-			end = *selector.Timestamp - selector.OriginalOffset.Milliseconds()
-		}
-		start := end - matrix.Range.Milliseconds() + 1
 		function := named
 		if isDelta(in[0]) {
 			function = pair.Function{} // The points are added up.
 		}
-		chosen, err := set.windows.Between(set.source.ctx, start, end, function)
+		chosen, err := set.choose(matrix, helper, function)
 		if err != nil {
 			panic(err) // This is how a function fails the engine's query.
 		}
@@ -53,6 +49,26 @@ func choosingHalves(usual promql.FunctionCall, arg int, named pair.Function) pro
 		chosen.Metric = in[0].Metric
 		return usual(vectors, promql.Matrix{chosen}, args, helper)
 	}
+}
+
+// rangeOf returns the first and the last millisecond of a selector's range, at the step that is being evaluated.
+func rangeOf(matrix *parser.MatrixSelector, helper *promql.EvalNodeHelper) (minT, maxT int64) {
+	selector := matrix.VectorSelector.(*parser.VectorSelector)
+	maxT = helper.Ts - selector.Offset.Milliseconds()
+	if selector.Timestamp != nil {
+		maxT = *selector.Timestamp - selector.OriginalOffset.Milliseconds()
+	}
+	return maxT - matrix.Range.Milliseconds() + 1, maxT
+}
+
+// choose returns the points of the current pair that a selector reads at one step.
+func (set *seriesSet) choose(matrix *parser.MatrixSelector, helper *promql.EvalNodeHelper, f pair.Function) (promql.Series, error) {
+	minT, maxT := rangeOf(matrix, helper)
+	before, after := plan.Margins(matrix.VectorSelector.(*parser.VectorSelector), true, helper.LookbackDelta)
+	if before == 0 {
+		return set.windows.Between(set.source.ctx, minT, maxT, f)
+	}
+	return set.windows.Anchored(set.source.ctx, minT, maxT, pair.Margins{Before: before.Milliseconds(), After: after.Milliseconds()}, f)
 }
 
 // windowsOf returns nil unless the series with some labels is a pair.

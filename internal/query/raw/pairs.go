@@ -87,6 +87,19 @@ func (w *Windows) Between(ctx context.Context, minT, maxT int64, f pair.Function
 	if err != nil {
 		return promql.Series{}, err
 	}
+	return w.join(stretches)
+}
+
+// Anchored is Between for pair.Pair.AnchoredWindow.
+func (w *Windows) Anchored(ctx context.Context, minT, maxT int64, m pair.Margins, f pair.Function) (promql.Series, error) {
+	stretches, err := w.pair.AnchoredWindow(ctx, minT, maxT, m, f)
+	if err != nil {
+		return promql.Series{}, err
+	}
+	return w.join(stretches)
+}
+
+func (w *Windows) join(stretches []pair.Stretch) (promql.Series, error) {
 	w.joined.Floats, w.joined.Histograms = w.joined.Floats[:0], w.joined.Histograms[:0]
 	for _, s := range stretches {
 		points, err := w.decode(s)

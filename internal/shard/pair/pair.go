@@ -13,6 +13,7 @@
 //     no interval passes without a scrape, its window begins no later than that of a range less an interval before has
 //     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
 //     That holds too if the earlier window lacked some points, as long as [Pair.SetLate] has told of them.
+//   - The window of an anchored or smoothed range includes its anchors. See anchors.go.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph, and in a rule unless it begins at a late point.
