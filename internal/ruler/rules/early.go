@@ -5,9 +5,6 @@ import (
 	"context"
 	"slices"
 
-	prommodel "github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -275,11 +272,10 @@ func (g *Graph) seesRecorded(s selector) bool {
 	return len(g.records[s.name]) > 0 || (s.name == "" && len(g.records) > 0)
 }
 
-// mayOverwriteRecorded reports whether a rule sets a label that a recorded series which it reads by name may have.
+// mayOverwriteRecorded reports whether a rule sets or drops a label that a recorded series which it reads by name may have.
 // Two such series would give the same output if they differed only in that.
 func (g *Graph) mayOverwriteRecorded(r *Rule) bool {
-	overwritten := []string{anyLabel, prommodel.AlertNameLabel}
-	r.Labels.Range(func(l labels.Label) { overwritten = append(overwritten, l.Name) })
+	overwritten := append(r.replacedLabels(), anyLabel)
 	return slices.ContainsFunc(r.reads, func(s selector) bool {
 		return slices.ContainsFunc(overwritten, func(label string) bool { return g.recordedLabels[metricLabel{s.name, label}] })
 	})

@@ -153,9 +153,10 @@ func (a *analysis) keepsSeriesApart() bool {
 	return a.keepsLabels && !a.opaque && !a.isExposed()
 }
 
-// replacedLabels are those that a rule's outputs do not take from its result.
+// replacedLabels are the labels on which a rule's output may differ from the series that it was made from, whatever the
+// expression. The rule sets its own labels and name, and most of PromQL drops a metric's type and unit along with its name.
 func (r *Rule) replacedLabels() []string {
-	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
+	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
 	return replaced
 }
