@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -29,10 +27,10 @@ type sender struct {
 	// oldest leaves out points that would expire on their way, and be refused.
 	oldest int64
 	// expired is the time before which the source no longer served points, so that nobody will miss them.
-	expired      int64
-	sent, tooOld int64
-	// refusal is the first reason for which points were left out, other than their age.
-	refusal error
+	expired int64
+	tooOld  int64
+	// receipt counts the points that were not too old.
+	receipt client.Receipt
 
 	request timeseries.List
 }
@@ -43,10 +41,11 @@ func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant,
 	s.moveOldest()
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	if !isOutage(err) {
-		err = errors.Join(err, s.flush(ctx), s.refusal)
+		err = errors.Join(err, s.flush(ctx))
+		err = errors.Join(err, s.receipt.Shortfall())
 	}
 	r.note(func() {
-		r.done.Points += s.sent
+		r.done.Points += s.receipt.Stored
 		if s.tooOld > 0 {
 			r.tooOld[t.ID] += s.tooOld
 		}
@@ -61,7 +60,7 @@ func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples
 			continue
 		}
 		s.request.AddFloat(t, samples.V[i])
-		if err := s.countPoint(ctx); err != nil {
+		if err := s.flushIfFull(ctx); err != nil {
 			return err
 		}
 	}
@@ -75,10 +74,10 @@ func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples
 		} else if err := model.DecodeHistogram(stored.Data, &h); err == nil {
 			s.request.AddHistogram(stored.T, &h)
 		} else {
-			s.refusal = cmp.Or(s.refusal, err)
+			s.receipt.Add(client.Receipt{LeftOut: 1, Reason: err})
 			continue
 		}
-		if err := s.countPoint(ctx); err != nil {
+		if err := s.flushIfFull(ctx); err != nil {
 			return err
 		}
 	}
@@ -93,9 +92,7 @@ func (s *sender) retains(t int64) bool {
 	return t >= s.oldest
 }
 
-// countPoint follows the adding of a point, and sends the request if that has filled it.
-func (s *sender) countPoint(ctx context.Context) error {
-	s.sent++
+func (s *sender) flushIfFull(ctx context.Context) error {
 	if s.request.Size() < requestBytes {
 		return nil
 	}
@@ -105,16 +102,22 @@ func (s *sender) countPoint(ctx context.Context) error {
 // flush fails only for an outage. A cluster that refuses some of a request's points stores the others.
 func (s *sender) flush(ctx context.Context) error {
 	defer s.moveOldest()
-	request := s.request.Take()
-	if len(request) == 0 {
+	points := s.request.Points()
+	if points == 0 {
 		return nil
 	}
-	err := sendVerbatim(ctx, s.to, http.MethodPost, "/api/v1/write", snappy.Encode(nil, request),
-		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
-	if isOutage(err) {
+	request := snappy.Encode(nil, s.request.Take())
+	err := persist(ctx, "writing points", func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		receipt, err := s.to.Backfill(ctx, request, points, verbatimHeader, "true")
+		s.receipt.Add(receipt)
+		return err
+	})
+	if err == nil || isOutage(err) {
 		return err
 	}
-	s.refusal = cmp.Or(s.refusal, err)
+	s.receipt.Add(client.Receipt{LeftOut: points, Reason: err})
 	return nil
 }
 

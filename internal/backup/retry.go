@@ -18,6 +18,8 @@ const (
 	retryTimeout = 5 * time.Minute
 	// patience is how long a node or a store may send nothing, before that request is given up.
 	patience = time.Minute
+
+	verbatimHeader = "X-Tidemark-Verbatim"
 )
 
 // An outage is an error that says nothing of the data: the cluster or the store is not answering as it should.
@@ -33,21 +35,27 @@ func outageIf(err error) error {
 	return outage{err}
 }
 
-// call makes a request that is safe to repeat, until the cluster answers it. Its error is an outage,
+// persist makes a request that is safe to repeat, until the cluster answers it. Its error is an outage,
 // unless the cluster has refused this request in particular.
+func persist(ctx context.Context, what string, request func() error) error {
+	err := retry(ctx, request)
+	switch client.StatusOf(err) {
+	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return err
+	}
+	if err != nil {
+		return outage{fmt.Errorf("%s: %w", what, err)}
+	}
+	return nil
+}
+
+// call is persist for a request whose answer is read whole.
 func call(ctx context.Context, c client.Cluster, method, path string, body []byte, headers ...string) (answer []byte, _ error) {
-	err := retry(ctx, func() (err error) {
+	err := persist(ctx, method+" "+path, func() (err error) {
 		answer, err = callOnce(ctx, c, method, path, body, headers...)
 		return err
 	})
-	switch client.StatusOf(err) {
-	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-		return nil, err
-	}
-	if err != nil {
-		return nil, outage{fmt.Errorf("%s %s: %w", method, path, err)}
-	}
-	return answer, nil
+	return answer, err
 }
 
 func callOnce(ctx context.Context, c client.Cluster, method, path string, body []byte, headers ...string) ([]byte, error) {
@@ -69,7 +77,7 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 
 // sendVerbatim is send for what a cluster has once stored, which no limit of its tenant may then keep out.
 func sendVerbatim(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
-	return send(ctx, to, method, path, body, append(headers, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")...)
+	return send(ctx, to, method, path, body, append(headers, "X-Tidemark-Backfill", "true", verbatimHeader, "true")...)
 }
 
 // get is call for a question whose answer is JSON.

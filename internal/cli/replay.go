@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 	"github.com/harborlight/tidemark/internal/ruler/replay"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -125,21 +127,29 @@ func (c *invocation) replayRecordings(r *replay.Replay, groups []replay.Group) e
 	if err != nil {
 		return err
 	}
-	added := map[string]int{}
-	for i, recording := range ordered {
-		fmt.Fprintf(c.log, "Rule %d of %d: %q\n", i+1, len(ordered), recording.Rule.Name)
-		n, err := r.Record(c.ctx, recording)
-		if err != nil {
-			return fmt.Errorf("%w; what is recorded stays, and the replay can be run again", err)
-		}
-		added[recording.Rule.Name] += n
+	receipts, err := r.Record(c.ctx, ordered, func(i int) {
+		fmt.Fprintf(c.log, "Rule %d of %d: %q\n", i+1, len(ordered), ordered[i].Rule.Name)
+	})
+	if err != nil {
+		return fmt.Errorf("%w; what is recorded stays, and the replay can be run again", err)
 	}
-	return c.show(added, func(t table) {
+	added := map[string]int64{}
+	var leftOut []string
+	for _, metric := range slices.Sorted(maps.Keys(receipts)) {
+		added[metric] = receipts[metric].Stored
+		if short := receipts[metric].Shortfall(); errors.Is(short, client.ErrDropped) {
+			leftOut = append(leftOut, fmt.Sprintf("%s: %v; replay with a token that also has the rules scope", metric, short))
+		} else if short != nil {
+			leftOut = append(leftOut, fmt.Sprintf("%s: %v", metric, short))
+		}
+	}
+	err = c.show(added, func(t table) {
 		t.row("METRIC", "POINTS ADDED")
 		for _, metric := range slices.Sorted(maps.Keys(added)) {
 			t.row(metric, added[metric])
 		}
 	})
+	return cmp.Or(err, c.reportLeftOut(leftOut))
 }
 
 func (c *invocation) replayAlerts(r *replay.Replay, groups []replay.Group) error {

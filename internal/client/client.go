@@ -33,6 +33,7 @@ func (c Cluster) As(tenant string) Cluster {
 type Refusal struct {
 	Status  int
 	Message string
+	Header  http.Header
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s (HTTP %d)", r.Message, r.Status) }
@@ -110,7 +111,7 @@ func RefusalOf(resp *http.Response) *Refusal {
 	var envelope struct{ Error string }
 	_ = json.Unmarshal(text, &envelope)       // A proxy may answer in plain text.
 	_ = json.Unmarshal(text, &envelope.Error) // Alertmanager's API answers with a bare string.
-	return &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text)))}
+	return &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text))), resp.Header}
 }
 
 // Send is Open for an answer that is read whole.
@@ -165,11 +166,4 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 		path, _, _ = strings.Cut(strings.TrimPrefix(resp.Header.Get("Link"), "<"), ">")
 	}
 	return all, nil
-}
-
-// Backfill sends a remote write request, compressed with Snappy, whose points hold no watermark and yield to live ones.
-func (c Cluster) Backfill(ctx context.Context, request []byte) error {
-	_, err := c.Send(ctx, http.MethodPost, "/api/v1/write", request,
-		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
-	return err
 }

@@ -42,6 +42,8 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 func (r *request) exempt() {
 	if r.Verbatim {
 		r.tenant = r.tenant.WithoutWriteLimits()
+	} else if r.RuleOutput {
+		r.tenant = r.tenant.ForRuleOutput()
 	}
 }
 

@@ -107,9 +107,13 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	wall := in.clock.Now().UnixMilli()
 	oldest := min(in.ago(s.Retention()), wall-s.Retention().Milliseconds())
 	oldest = max(oldest, now-tenant.MaxRetentionDays*24*time.Hour.Milliseconds()) // A new node has no cutoff yet.
+	replicaLabel := s.HAReplicaLabel
+	if r.RuleOutput {
+		replicaLabel = "" // A rule is no half of a pair.
+	}
 	return decode.Rules{
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
-		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
+		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),

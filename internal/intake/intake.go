@@ -55,6 +55,8 @@ type Request struct {
 	Backfill bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
 	Verbatim bool
+	// RuleOutput says that the points are a replayed rule's. Their series are taken as Writer.Write would take them.
+	RuleOutput bool
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
 	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
 	Seen func(context.Context)

@@ -48,7 +48,15 @@ func (t *Tenant) IsFull() bool {
 func (t Tenant) WithoutWriteLimits() *Tenant {
 	s := &t.Settings
 	s.MaxSeries, s.MaxNewSeriesPerSecond, s.MaxPointsPerSecond = 0, 0, 0
-	s.MaxLabelsPerSeries, s.MaxLabelBytes, s.MaxStoredBytes, s.MaxDashboardBytes = 0, 0, 0, 0
+	s.MaxStoredBytes, s.MaxDashboardBytes = 0, 0
+	return t.ForRuleOutput()
+}
+
+// ForRuleOutput returns a copy of the tenant without the settings that pick among its senders' series, which do not
+// apply to what its rules record.
+func (t Tenant) ForRuleOutput() *Tenant {
+	s := &t.Settings
+	s.MaxLabelsPerSeries, s.MaxLabelBytes = 0, 0
 	s.RejectedMetrics, s.MaxSeriesPerMetric, s.MetricRelabelConfigs = nil, 0, ""
 	return &t
 }

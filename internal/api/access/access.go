@@ -27,6 +27,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -136,7 +137,11 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		}
 		return Caller{}, denial
 	}
-	switch admin := slices.Contains(token.Scopes, string(rest.Admin)); {
+	admin := slices.Contains(token.Scopes, string(rest.Admin))
+	if rest.IsRuleOutput(r) && !admin && !slices.Contains(token.Scopes, string(rest.Rules)) {
+		r.Header.Del(client.RuleOutputHeader) // Its points are then a sender's, and the answer says which were dropped.
+	}
+	switch {
 	case !admin && !slices.Contains(token.Scopes, string(need)):
 		return Caller{}, deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
 			need, strings.Join(token.Scopes, ", "))

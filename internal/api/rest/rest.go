@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -121,6 +122,12 @@ func IsBackfill(r *http.Request) bool {
 // once stored them, whatever the tenant's limits. Only an administrator may send one.
 func IsVerbatim(r *http.Request) bool {
 	return IsBackfill(r) && strings.EqualFold(r.Header.Get("X-Tidemark-Verbatim"), "true")
+}
+
+// IsRuleOutput reports whether a backfill is a replayed rule's, and is to be taken as the live rule's output would be.
+// Package access lets only a caller who may write rules say so.
+func IsRuleOutput(r *http.Request) bool {
+	return IsBackfill(r) && strings.EqualFold(r.Header.Get(client.RuleOutputHeader), "true")
 }
 
 // MayChange reports whether a request that needs a scope may change rules, settings, tokens or anything else but by adding points.

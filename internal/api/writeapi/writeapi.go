@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/writeloop"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
@@ -89,6 +90,10 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 		decoder = decode.RemoteWrite2
 	}
 	written, err := h.accept(r, tenant, decoder, decode.Snappy)
+	if rest.IsBackfill(r) {
+		w.Header().Set(client.StoredHeader, strconv.Itoa(written.Points+written.Histograms))
+		w.Header().Set(client.DroppedHeader, strconv.Itoa(written.Dropped.Points+written.Dropped.Histograms))
+	}
 	if second {
 		// Prometheus takes a count that falls short for a failure, so what the tenant has chosen to drop is included.
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points+written.Dropped.Points))
@@ -129,6 +134,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
+		RuleOutput: rest.IsRuleOutput(r),
 		ReadPrefix: readPrefix, Pace: paceOf(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,

@@ -27,6 +27,7 @@ type List struct {
 	// labels and points are those of the current series.
 	labels, points []byte
 	message        []byte
+	count          int64
 }
 
 // Begin starts another series. One that gets no point is left out.
@@ -41,6 +42,7 @@ func (l *List) Begin(labels model.Labels) {
 
 // AddFloat adds a point to the current series.
 func (l *List) AddFloat(t int64, v float64) {
+	l.count++
 	l.message = protowire.AppendFixed64(protowire.AppendTag(l.message[:0], sampleValue, protowire.Fixed64Type), math.Float64bits(v))
 	l.message = protowire.AppendVarint(protowire.AppendTag(l.message, sampleTime, protowire.VarintType), uint64(t))
 	l.points = appendField(l.points, seriesSamples, l.message)
@@ -49,6 +51,7 @@ func (l *List) AddFloat(t int64, v float64) {
 // AddTally adds a tally of deltas, for a restore. It is a sample whose value is bytes, so that a reader which knows no
 // tallies fails, where it would pass over a field of another number.
 func (l *List) AddTally(t int64, tally []byte) {
+	l.count++
 	l.message = appendField(l.message[:0], sampleValue, tally)
 	l.message = protowire.AppendVarint(protowire.AppendTag(l.message, sampleTime, protowire.VarintType), uint64(t))
 	l.points = appendField(l.points, seriesSamples, l.message)
@@ -56,10 +59,14 @@ func (l *List) AddTally(t int64, tally []byte) {
 
 // AddHistogram adds a native histogram to the current series.
 func (l *List) AddHistogram(t int64, h *histogram.FloatHistogram) {
+	l.count++
 	message := prompb.FromFloatHistogram(t, h)
 	encoded, _ := message.Marshal() // Numbers always can be.
 	l.points = appendField(l.points, seriesHistograms, encoded)
 }
+
+// Points counts those that Take would return.
+func (l *List) Points() int64 { return l.count }
 
 // Size is about the length of what Take would return.
 func (l *List) Size() int { return len(l.encoded) + len(l.points) }
@@ -69,7 +76,7 @@ func (l *List) Size() int { return len(l.encoded) + len(l.points) }
 func (l *List) Take() []byte {
 	l.endSeries()
 	encoded := l.encoded
-	l.encoded = l.encoded[:0]
+	l.encoded, l.count = l.encoded[:0], 0
 	return encoded
 }
 

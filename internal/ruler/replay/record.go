@@ -22,6 +22,8 @@ import (
 
 const requestBytes = 1 << 20
 
+var errEnded = errors.New("a rule has ended their series in those very windows; delete the series for that time, and replay again")
+
 // A Recording is a recording rule and its group.
 type Recording struct {
 	Group Group
@@ -68,19 +70,56 @@ func mayRead(selectors [][]*labels.Matcher, writer *rules.Rule) bool {
 	})
 }
 
-// Record fills in a rule's series, and returns how many points it has added.
-func (r *Replay) Record(ctx context.Context, rec Recording) (added int, _ error) {
-	return r.fill(ctx, rec, r.write)
+// Record fills in the series of some rules, which must be InOrder, and tells begin of each. It returns what has become of
+// each metric's points.
+//
+// A series may pass from one rule to another of its name, and a value cannot take the place of a stored stale marker.
+// So the markers wait until all values are written, or until a rule reads them.
+func (r *Replay) Record(ctx context.Context, ordered []Recording, begin func(i int)) (map[string]client.Receipt, error) {
+	receipts := map[string]client.Receipt{}
+	markers := map[*rules.Rule][]model.Series{}
+	writeMarkers := func(isDue func(*rules.Rule) bool) error {
+		for rule, waiting := range markers {
+			if !isDue(rule) {
+				continue
+			}
+			// Whatever keeps a marker out has kept out the values of its series, and those are counted.
+			if _, err := r.write(ctx, waiting); err != nil {
+				return fmt.Errorf("rule %s: %w", rule.Name, err)
+			}
+			delete(markers, rule)
+		}
+		return nil
+	}
+	for i, rec := range ordered {
+		begin(i)
+		read := selectorsOf(rec.Rule)
+		if err := writeMarkers(func(writer *rules.Rule) bool { return mayRead(read, writer) }); err != nil {
+			return nil, err
+		}
+		total := receipts[rec.Rule.Name]
+		err := r.findMissing(ctx, rec, func(values, ends []model.Series) error {
+			markers[rec.Rule] = append(markers[rec.Rule], ends...)
+			receipt, err := r.write(ctx, values)
+			total.Add(receipt)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		receipts[rec.Rule.Name] = total
+	}
+	return receipts, writeMarkers(func(*rules.Rule) bool { return true })
 }
 
-// fill hands the points that a rule's series lack to write, a part at a time, and counts those that are no stale markers.
-func (r *Replay) fill(ctx context.Context, rec Recording, write func(context.Context, []model.Series) error) (added int, _ error) {
+// findMissing yields the values and the stale markers that a rule's series lack, a part at a time.
+func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(values, markers []model.Series) error) error {
 	trial := rec.Group.NewTrial(rec.Rule)
 	whole := r.grid(rec.Group, r.From)
 	if rec.Group.Live != 0 {
 		whole.last = min(whole.last, rec.Group.Live) // The live rule will write the later windows itself.
 	}
-	err := inParts(whole, rec.Rule, func(part grid) error {
+	return inParts(whole, rec.Rule, func(part grid) error {
 		results, err := r.evaluate(ctx, rec.Rule.Expr.String(), part)
 		if err != nil {
 			return err
@@ -89,25 +128,24 @@ func (r *Replay) fill(ctx context.Context, rec Recording, write func(context.Con
 		if err != nil {
 			return err
 		}
-		var missing []model.Series
+		var values, markers []model.Series
 		for at := part.first; at <= part.last; at += part.step {
 			batch, err := trial.Record(at, results[at])
 			if err != nil {
 				return err
 			}
 			for _, s := range batch {
-				if present[place{string(s.Labels), at}] {
-					continue
-				}
-				missing = append(missing, s)
-				if len(s.Points) == 0 || !value.IsStaleNaN(s.Points[0].V) {
-					added++
+				switch {
+				case present[place{string(s.Labels), at}]:
+				case len(s.Points) > 0 && value.IsStaleNaN(s.Points[0].V):
+					markers = append(markers, s)
+				default:
+					values = append(values, s)
 				}
 			}
 		}
-		return write(ctx, missing)
+		return yield(values, markers)
 	})
-	return added, err
 }
 
 // A place is one window of one series.
@@ -132,13 +170,13 @@ func (r *Replay) present(ctx context.Context, rule *rules.Rule, part grid) (map[
 }
 
 // write sends series of one point each as backfill.
-func (r *Replay) write(ctx context.Context, all []model.Series) error {
+func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Receipt, _ error) {
 	slices.SortStableFunc(all, func(a, b model.Series) int { return slices.Compare(a.Labels, b.Labels) })
 	var list timeseries.List
 	begins := func(i int) bool { return i == 0 || !slices.Equal(all[i-1].Labels, all[i].Labels) }
 	for i, s := range all {
 		if len(s.Histograms) > 0 {
-			return errors.New("it records native histograms, which a replay cannot write; leave it out of the file")
+			return total, errors.New("it records native histograms, which a replay cannot write; leave it out of the file")
 		}
 		if begins(i) {
 			list.Begin(s.Labels)
@@ -147,14 +185,22 @@ func (r *Replay) write(ctx context.Context, all []model.Series) error {
 		if i+1 < len(all) && (!begins(i+1) || list.Size() < requestBytes) {
 			continue
 		}
+		points := list.Points()
 		request := snappy.Encode(nil, list.Take())
-		err := client.Retry(ctx, patience, nil, func() error { return r.Cluster.Backfill(ctx, request) })
-		// A stale marker is the one stored point that present cannot see. It stays, and the rest of the request is stored.
-		if err != nil && !strings.HasPrefix(err.Error(), limits.ConflictingValues) {
+		err := client.Retry(ctx, patience, nil, func() error {
+			receipt, err := r.Cluster.Backfill(ctx, request, points, client.RuleOutputHeader, "true")
+			total.Add(receipt)
 			return err
+		})
+		if err != nil {
+			return total, err
 		}
 	}
-	return nil
+	// A stale marker is the one stored point that present cannot see.
+	if total.Reason != nil && strings.HasPrefix(total.Reason.Error(), limits.ConflictingValues) {
+		total.Reason = errEnded
+	}
+	return total, nil
 }
 
 // Unrecorded returns a metric that the groups' alerts read, and that their recording rules would have had in some window
@@ -177,7 +223,11 @@ func (r *Replay) Unrecorded(ctx context.Context, groups []Group) (metric string,
 			return "", nil
 		}
 		rec := recordings[i]
-		missing, err := r.fill(ctx, rec, func(context.Context, []model.Series) error { return nil })
+		missing := 0
+		err := r.findMissing(ctx, rec, func(values, _ []model.Series) error {
+			missing += len(values)
+			return nil
+		})
 		if missing > 0 || err != nil {
 			return rec.Rule.Name, err
 		}
