@@ -65,6 +65,8 @@ type Manifest struct {
 	Tenant   string           `json:"tenant,omitempty"`
 	Catalog  catalog.Snapshot `json:"catalog"`
 	Archives []Archive        `json:"archives"`
+	// RetainedFrom has, by tenant, the time before which its points had expired as the backup began.
+	RetainedFrom map[string]int64 `json:"retained_from,omitempty"`
 	// Silences has those of each tenant's pager that had not expired.
 	Silences map[string][]Silence `json:"silences,omitempty"`
 	// LaterTenants took the name of a deleted tenant while the backup ran. What the archives have under that name may be the deleted one's.
@@ -159,7 +161,7 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, s
 	if err != nil {
 		return err
 	}
-	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
+	if err := m.takeCatalog(ctx, from); err != nil {
 		return err
 	}
 	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {
@@ -182,6 +184,13 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, s
 	return nil
 }
 
+func (m *Manifest) takeCatalog(ctx context.Context, from client.Cluster) error {
+	var d Description
+	err := get(ctx, from, catalogPath, &d)
+	m.Catalog, m.RetainedFrom = d.Snapshot, d.RetainedFrom
+	return err
+}
+
 // catalogNow reads the catalog again, once the partitions have been copied.
 func (m *Manifest) catalogNow(ctx context.Context, from client.Cluster) (now catalog.Snapshot, err error) {
 	err = get(ctx, from, catalogPath, &now)
@@ -193,7 +202,7 @@ func (m *Manifest) catalogNow(ctx context.Context, from client.Cluster) (now cat
 
 func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
 	// The catalog comes first, since it says which partitions to read.
-	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
+	if err := m.takeCatalog(ctx, from); err != nil {
 		return err
 	}
 	t, err := m.keepOnlyTenant()

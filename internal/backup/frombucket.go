@@ -41,8 +41,8 @@ const (
 	saveTimeout  = 5 * time.Minute
 )
 
-// WithoutSecrets returns the catalog as it goes into backups and buckets.
-func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
+// withoutSecrets returns the catalog as it goes into backups and buckets.
+func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot := c.Snapshot()
 	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
 	snapshot.SaveMarks, snapshot.Bucket = nil, ""
@@ -57,6 +57,8 @@ type CatalogSaver struct {
 	Bucket  bucket.Bucket
 	// Status reports on this node's replica of the catalog's group. Only the leader saves the catalog.
 	Status func() multiraft.Status
+	// Ago is heartbeat.NodeTime.Ago.
+	Ago    func(time.Duration) int64
 	Logger *slog.Logger
 }
 
@@ -109,7 +111,8 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 	if err != nil {
 		return saved, err
 	}
-	snapshot := WithoutSecrets(s.Catalog)
+	began, described := time.Now(), Describe(s.Catalog, s.Ago)
+	snapshot := described.Snapshot
 	mark := catalog.MarkSave{Mark: rand.Uint64(), Replaces: last.marks}
 	if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &mark}); err != nil {
 		return saved, err
@@ -117,7 +120,7 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 	// The mark is a change too, but no reason for another save.
 	saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
 	snapshot.SaveMarks = saved.marks
-	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: snapshot})
+	data, err := json.Marshal(Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom})
 	if err != nil {
 		return saved, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -43,6 +44,8 @@ type tempReplica struct {
 	close func()
 	// recoveredAt is the time of the partition's latest recovery, or 0.
 	recoveredAt int64
+	// timeline is empty unless the replica is from an archive.
+	timeline timeline.Timeline
 }
 
 // newTempReplica has fill put a replica's files into a temporary folder, and open it.
@@ -81,6 +84,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 		}
 		r.dashboards = machine.(*partition.Replica).Dashboards()
 		r.recoveredAt = machine.(*partition.Replica).RecoveredAt()
+		r.timeline = machine.(*partition.Replica).Shard().Timeline()
 		r.lost = machine.(*partition.Replica).Shard().SkipRemoteBlocks()
 		return machine.Close, nil
 	})

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -21,10 +20,9 @@ const requestBytes = 2 << 20
 
 // A sender builds remote write requests.
 type sender struct {
-	to client.Cluster
-	// retention is the tenant's in that cluster.
-	retention time.Duration
-	// oldest leaves out points that would expire on their way, and be refused.
+	to    client.Cluster
+	reach reach
+	// oldest is the time of the oldest point that the next request may have.
 	oldest int64
 	// expired is the time before which the source no longer served points, so that nobody will miss them.
 	expired int64
@@ -35,9 +33,9 @@ type sender struct {
 	request timeseries.List
 }
 
-// resend sends a tenant's points, as of some time, as backfill. Unless there is an outage, it sends all that it can before it fails.
-func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, asOf time.Time) error {
-	s := sender{to: r.to.As(t.ID), retention: r.retentions[t.ID], expired: asOf.Add(-t.Settings.Retention()).UnixMilli()}
+// resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
+func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
+	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], expired: expired}
 	s.moveOldest()
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	if !isOutage(err) {
@@ -121,6 +119,4 @@ func (s *sender) flush(ctx context.Context) error {
 	return nil
 }
 
-func (s *sender) moveOldest() {
-	s.oldest = time.Now().Add(min(retryTimeout, s.retention/10) - s.retention).UnixMilli()
-}
+func (s *sender) moveOldest() { s.oldest = s.reach.oldestNow() }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -42,9 +43,9 @@ type restore struct {
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
 	configured map[string]bool
-	// retentions are those in the cluster, of the tenants that it has taken.
-	retentions map[string]time.Duration
-	// tooOld counts each tenant's points that are beyond that retention.
+	// reaches are those of the tenants that the cluster has taken.
+	reaches map[string]reach
+	// tooOld counts each tenant's points that are beyond that.
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
 	recoveredAt map[string]int64
@@ -116,7 +117,7 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 func (r *restore) plan(only []string) (err error) {
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
-	r.retentions = map[string]time.Duration{}
+	r.reaches = map[string]reach{}
 	r.tooOld = map[string]int64{}
 	r.recoveredAt = map[string]int64{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
@@ -173,7 +174,11 @@ func (r *restore) goOn(err error, format string, args ...any) error {
 
 func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 	retention, err := r.restoreSettings(ctx, t)
-	r.note(func() { r.retentions[t.ID] = retention })
+	if err == nil {
+		var kept reach
+		kept, err = r.askReach(ctx, t.ID, retention)
+		r.note(func() { r.reaches[t.ID] = kept })
+	}
 	return r.goOn(err, "all of tenant %s", t.ID)
 }
 
@@ -214,7 +219,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	defer body.Close()
 	if r.Tenant != "" {
-		return r.resend(ctx, readExtract(body, a.SHA256), users[0], r.Began)
+		return r.resend(ctx, readExtract(body, a.SHA256), users[0], r.expiredBefore(users[0], r.Began, timeline.Timeline{}))
 	}
 	replica, err := unpackReplica(p, body, &a.SHA256, func(dir vfs.FS) error { return unpackEarlier(ctx, from, p, a.Earlier, dir) })
 	if err != nil {
@@ -239,7 +244,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
 			return err
 		}
-		err = r.resend(ctx, replica.seriesOf(ctx, t), t, asOf)
+		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err
 		}

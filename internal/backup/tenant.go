@@ -35,6 +35,7 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 	m.Catalog.Tenants = map[string]catalog.TenantRecord{m.Tenant: record}
 	m.Catalog.RuleGroups = map[string][]*catalog.RuleGroup{m.Tenant: m.Catalog.RuleGroups[m.Tenant]}
 	maps.DeleteFunc(m.Catalog.Pagers, func(id string, _ *catalog.Pager) bool { return id != m.Tenant })
+	maps.DeleteFunc(m.RetainedFrom, func(id string, _ int64) bool { return id != m.Tenant })
 	// These addresses are the operator's, and may hold passwords.
 	delete(m.Catalog.Template, "alertmanager_urls")
 	narrowed, err := catalog.New(catalog.Config{}, m.Catalog)

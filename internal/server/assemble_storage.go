@@ -94,7 +94,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 	if n.bucket != nil {
 		n.tasks = append(n.tasks,
 			func(ctx context.Context) error { return leader.recordBucket(ctx, blocks) },
-			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Logger: n.cfg.Logger}.Run,
+			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Logger: n.cfg.Logger}.Run,
 			backup.DocumentSaver{Catalog: n.catalog, Replicas: n.replicas, Host: n.host, Bucket: n.bucket, Logger: n.cfg.Logger}.Run,
 		)
 	}
@@ -103,7 +103,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
-	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas)...)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time.Ago)...)
 }
 
 // place is where the node runs, as far as that tells it from a copy of itself. The machine's name

@@ -17,6 +17,7 @@ func TestOnlyKnownPlacesTakeADateFromTheMachine(t *testing.T) {
 	allowed := map[string]string{
 		"internal/backup/":                    "runs in a client",
 		"internal/cli/":                       "runs in a client",
+		"internal/client/":                    "runs in a client",
 		"internal/transfer/":                  "runs in a client",
 		"internal/cluster/bootstrap/":         "dates a member before the node has a cluster to ask",
 		"internal/server/displaced.go":        "is compared with those dates",

@@ -33,9 +33,9 @@ const (
 	sendWithin = 6 * time.Hour
 )
 
-// Routes returns the endpoints.
-func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set) []rest.Route {
-	s := server{c, host, blocks, replicas, new(sync.Map)}
+// Routes returns the endpoints. ago is heartbeat.NodeTime.Ago.
+func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, ago func(time.Duration) int64) []rest.Route {
+	s := server{c, host, blocks, replicas, ago, new(sync.Map)}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
@@ -51,6 +51,7 @@ type server struct {
 	host     *multiraft.Host
 	blocks   *blockstore.Store
 	replicas *partition.Set
+	ago      func(time.Duration) int64
 	// damaged has the names of the blocks whose last copying failed its checksum.
 	damaged *sync.Map
 }
@@ -60,7 +61,7 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	rest.JSON(w, http.StatusOK, backup.WithoutSecrets(s.catalog))
+	rest.JSON(w, http.StatusOK, backup.Describe(s.catalog, s.ago))
 }
 
 // partition leaves out the blocks that the request's body names.
