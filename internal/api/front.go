@@ -26,8 +26,6 @@ type Backend struct {
 	Ready func() error
 	// Admits, unless nil, reports whether the node would admit a write all the same, as it does while it stops.
 	Admits func() bool
-	// Checked, unless nil, is given the address and the User-Agent of each check that found the node ready.
-	Checked func(address, userAgent string)
 }
 
 const (
@@ -142,9 +140,6 @@ func (f *FrontHandler) serveReady(w http.ResponseWriter, r *http.Request) {
 		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
-	}
-	if b.Checked != nil {
-		b.Checked(conntrack.Address(r.Context()), r.UserAgent())
 	}
 	fmt.Fprintln(w, "ready")
 }

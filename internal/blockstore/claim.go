@@ -69,8 +69,10 @@ func (s *Store) NewClaim(node rpc.NodeID, place string) *Claim {
 	}
 }
 
-func (s *Store) claimObject(node rpc.NodeID) string {
-	return path.Join(ClusterFolder(s.cfg.Cluster), "nodes", node.String())
+func (s *Store) claimObject(node rpc.NodeID) string { return claimObjectIn(s.cfg.Cluster, node) }
+
+func claimObjectIn(cluster uint64, node rpc.NodeID) string {
+	return path.Join(ClusterFolder(cluster), "nodes", node.String())
 }
 
 // ConfirmShared returns nil if the bucket has another replica's claim, or if the partition has no other

@@ -28,12 +28,14 @@ const (
 	ProbeName = "probe"
 )
 
+const fitTimeout = 3 * requestTimeout
+
 // CheckFit returns nil once the bucket has shown this process that it can keep a head.
 func (s *Store) CheckFit(ctx context.Context) error {
 	if !s.HasBucket() {
 		return errNoBucket
 	}
-	ctx, cancel := context.WithTimeout(ctx, 3*requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fitTimeout)
 	defer cancel()
 	if err := s.checkingFit.Acquire(ctx, 1); err != nil {
 		return err
@@ -46,9 +48,16 @@ func (s *Store) CheckFit(ctx context.Context) error {
 	if s.cfg.Network != nil {
 		self = s.cfg.Network.Self()
 	}
-	err := s.metrics.request(ctx, "put", bucket.CheckFit(ctx, s.cfg.Bucket, s.claimObject(self)+".check"))
+	err := s.metrics.request(ctx, "put", CheckFit(ctx, s.cfg.Bucket, s.cfg.Cluster, self))
 	s.isFit = err == nil
 	return err
+}
+
+// CheckFit is Store.CheckFit for a node that has opened no store.
+func CheckFit(ctx context.Context, b bucket.Bucket, cluster uint64, node rpc.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, fitTimeout)
+	defer cancel()
+	return bucket.CheckFit(ctx, b, claimObjectIn(cluster, node)+".check")
 }
 
 // LoadHead is bucket.LoadRecord for the partition's head.

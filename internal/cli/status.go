@@ -79,9 +79,8 @@ func (c *invocation) status([]string) (err error) {
 			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))
 		}
 	}
-	// An upgrade that rolls needs the flag only in order to finalize, and its script may wait for a good status first.
 	lacking := slices.IndexFunc(s.Nodes, func(n adminapi.Node) bool { return n.LacksExternalURL })
-	if lacking >= 0 && !s.Upgrade.ClusterVersion.WritesV8() {
+	if lacking >= 0 {
 		s.Problems = append(s.Problems, s.Nodes[lacking].URL+" "+bootstrap.NoExternalURL)
 	}
 	lagging := laggards(s.Partitions)

@@ -34,7 +34,6 @@ const (
 // and a network that can be cut. It lives in a synctest bubble, and the test's
 // goroutine holds its lock except in yield.
 type cluster struct {
-	writesV8   bool
 	began      time.Time
 	nodes      []*node
 	partitions []*partition
@@ -222,7 +221,7 @@ func (n *node) start() {
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
-		CatchUp: n.catchUp, WritesV8: func() bool { return n.writesV8 },
+		CatchUp: n.catchUp,
 	}
 	if n.intake {
 		cfg.Time = n.time

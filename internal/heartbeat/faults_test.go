@@ -157,30 +157,6 @@ func (w *trial) watch(i int) {
 	}
 }
 
-// allowOnlyBacklogs requires every watermark to be as in good health, but for ten seconds after a heartbeat whose
-// points were not all too late. Then it may be just short of the oldest, or stay where it was if that is further on.
-func (w *trial) allowOnlyBacklogs() {
-	type arrival struct {
-		second, floor int64
-		inTime        bool
-	}
-	arrivals := map[*tenant.Tenant][]arrival{}
-	w.onAccepted = func(t *tenant.Tenant, point int64) {
-		mark := rollCall.mark(w.cluster, t)
-		arrivals[t] = append(arrivals[t], arrival{time.Now().Unix() + 1, max(point-1, mark), point > mark})
-	}
-	w.floor = func(t *tenant.Tenant) int64 {
-		arrivals[t] = slices.DeleteFunc(arrivals[t], func(a arrival) bool { return a.second+10 <= time.Now().Unix() })
-		floor := time.Now().Add(-healthy).UnixMilli()
-		for _, a := range arrivals[t] {
-			if slices.ContainsFunc(arrivals[t], func(b arrival) bool { return b.inTime && b.second == a.second }) {
-				floor = min(floor, a.floor)
-			}
-		}
-		return floor
-	}
-}
-
 func (w *trial) explains(t *tenant.Tenant, mark int64) func(p model.Partition) bool {
 	return func(p model.Partition) bool {
 		state := w.partitions[p].state
@@ -246,9 +222,6 @@ type fault struct {
 	beyond bool
 	// within bounds the delay of every tenant, if set.
 	within time.Duration
-	// repeated says that failures come less than a retry horizon apart. Then within is for version 8, which awaited
-	// one horizon and not three.
-	repeated bool
 	// firstWithin does so for the first fleet alone, where the script judges all fleets by the delay's causes.
 	firstWithin time.Duration
 	// settle is how long backlogs and roll calls may take, on top of the usual.
@@ -308,16 +281,12 @@ func partitionFaults() []fault {
 			w.pass(120 * sec)
 			w.offline = false
 		}},
-		{name: "the same at version 8", prepare: atV8, beyond: true, firstWithin: 26 * sec, script: func(w *trial) {
-			w.allowOnlyBacklogs()
-			w.offline = true
-			w.pass(120 * sec)
-			w.offline = false
-		}},
 	}
 }
 
 func intakeFaults() []fault {
+	// Failures that come less than a retry horizon apart are awaited for three horizons.
+	twoMoreHorizons := 2 * tenant.Defaults().RetryHorizon()
 	pauseOne := func(w *trial) {
 		w.nodes[0].pause()
 		w.pass(120 * sec)
@@ -339,7 +308,7 @@ func intakeFaults() []fault {
 		}},
 		{name: "intake paused 120 s", script: pauseOne},
 		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},
-		{name: "a 5 s pause every 80 s", repeated: true, within: 125 * sec, script: func(w *trial) {
+		{name: "a 5 s pause every 80 s", within: twoMoreHorizons + 125*sec, script: func(w *trial) {
 			for i := range 6 {
 				w.pass(75 * sec)
 				w.nodes[i%4].pause()
@@ -347,7 +316,7 @@ func intakeFaults() []fault {
 				w.nodes[i%4].resume()
 			}
 		}},
-		{name: "a 40 s pause every 80 s", repeated: true, within: 240 * sec, script: func(w *trial) {
+		{name: "a 40 s pause every 80 s", within: twoMoreHorizons + 240*sec, script: func(w *trial) {
 			for i := range 8 {
 				n := w.nodes[i%4]
 				n.pause()
@@ -359,7 +328,7 @@ func intakeFaults() []fault {
 				w.pass(40*sec - step)
 			}
 		}},
-		{name: "rolling restart", repeated: true, within: oneLoss, script: func(w *trial) {
+		{name: "rolling restart", within: twoMoreHorizons + oneLoss, script: func(w *trial) {
 			w.each(func(n *node) {
 				w.stop(n, 4*sec)
 				w.pass(10 * sec)
@@ -534,7 +503,7 @@ func (f fault) try(t *testing.T, seed uint64) verdict {
 // policies are its controls: they show that the fault would have paged.
 // With -v it prints false pages (and windows with points missing) for each policy.
 func TestFaults(t *testing.T) {
-	for _, f := range atBothVersions(slices.Concat(partitionFaults(), intakeFaults(), pinnedFaults(), clockFaults())) {
+	for _, f := range slices.Concat(partitionFaults(), intakeFaults(), pinnedFaults(), clockFaults()) {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			var sum verdict
@@ -573,19 +542,3 @@ func TestFaults(t *testing.T) {
 		})
 	}
 }
-
-// atBothVersions plays the repeated faults by the rules of version 8 too.
-func atBothVersions(faults []fault) (all []fault) {
-	for _, f := range faults {
-		if f.repeated {
-			old := f
-			old.name, old.prepare = f.name+" at version 8", atV8
-			all = append(all, old)
-			f.within += 2 * tenant.Defaults().RetryHorizon()
-		}
-		all = append(all, f)
-	}
-	return all
-}
-
-func atV8(c *cluster) { c.writesV8 = true }

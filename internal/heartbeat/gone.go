@@ -42,7 +42,7 @@ type inquiry struct {
 	undisputed bool
 }
 
-// findGone sets the round's gone, refusing and running intakes, and calls the other absent ones for the sake of later rounds.
+// findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
 func (p *Proposer) findGone(ctx context.Context, r *round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -55,9 +55,6 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 			p.fates[id] = &inquiry{}
 		}
 		in := p.fates[id]
-		if in.vouched || in.hasLifeline {
-			r.running = append(r.running, id)
-		}
 		switch {
 		case id == p.cfg.Network.Self():
 		case in.fate == unknown:

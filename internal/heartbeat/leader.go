@@ -78,10 +78,8 @@ type round struct {
 	refusing       []rpc.NodeID // those of absent that refuse connections, and were never seen to run
 	undisputed     []rpc.NodeID // those of refusing about which no witness is still to answer
 
-	// The rest is for the rules of version 8.
-	running []rpc.NodeID // those of absent that refuse connections, though some node's lifeline has not seen them end
-	// horizons and longHorizons, if they are set, return those of each partition's tenants. They read all tenants, so they are called only for losses.
-	horizons, longHorizons func() map[model.Partition]map[string]int64
+	// horizons, if set, returns those of each partition's tenants. It reads all tenants, so it is called only for losses.
+	horizons func() map[model.Partition]map[string]int64
 }
 
 // A leaderState is a leader's memory, for one term of one partition. It is pure.
@@ -147,22 +145,17 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			hb.Name = ""
 		}
 		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone
-		hb.Unvisited = hb.Unvisited && (hb.Unreachable || state.Unreachable())
 		if tick.All == 0 || changed || hb.HasNews() {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}
-	if r.way == watermark.WayUnknown && state.Version().WritesV8() {
-		l.completeV8(r, state, tick)
-	} else {
-		l.complete(r, state, tick)
-	}
+	l.complete(r, state, tick)
 	return tick, live
 }
 
 // complete adds what is known of the sources and their way.
 func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark.Tick) {
-	if state.Version().WritesV8() {
+	if state.Version() < release.V9 {
 		tick.Version = release.V9
 	}
 	if r.horizons != nil && state.NeedsHorizons(tick) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -39,9 +40,6 @@ func (l *loneLeader) tick() *watermark.Tick {
 		horizons: func() map[model.Partition]map[string]int64 {
 			return map[model.Partition]map[string]int64{0: {"usual": 90 * second, "patient": 4000 * second}}
 		},
-		longHorizons: func() map[model.Partition]map[string]int64 {
-			return map[model.Partition]map[string]int64{0: {"patient": 4000 * second}}
-		},
 	}
 	tick, live := l.leader.plan(r, l.state)
 	l.leader.liveness = live
@@ -52,14 +50,17 @@ func (l *loneLeader) tick() *watermark.Tick {
 func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 	l := newLoneLeader(t)
 	assert.Empty(t, l.tick().LongHorizons, "in good health")
-	l.heartbeat.Unreachable = true
-	assert.Len(t, l.tick().LongHorizons, 2, "as an outage begins")
-	l.heartbeat.SignAge = 10 * second
-	assert.Empty(t, l.tick().LongHorizons, "while it lasts")
-	assert.EqualValues(t, 4000*second, l.state.LongestHorizon())
-	assert.Zero(t, l.tick().LongestHorizon, "it has not changed")
-	l.heartbeat.Epoch++
-	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
+
+	// A log of cluster version 8 ends with the loss of an intake.
+	l.state = watermark.New()
+	for range 2 {
+		l.heartbeat.At += second
+		l.heartbeat.Epoch++
+		old := watermark.Tick{Version: release.V8, Now: l.heartbeat.At, Heartbeats: []watermark.Heartbeat{l.heartbeat}}
+		require.Nil(t, l.state.Apply(old.Encode(), l))
+	}
+	assert.Len(t, l.tick().LongHorizons, 2, "after a full stop")
+	assert.Empty(t, l.tick().LongHorizons, "once the losses are taken over")
 }
 
 func (*loneLeader) CountRunning(all []watermark.Selection) []int { return make([]int, len(all)) }

@@ -68,9 +68,6 @@ func (s *Sender) RunProbes(ctx context.Context) error {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for round := 0; s.cfg.Probe != nil && clock.Sleep(ctx, probeEvery); round++ {
-		if s.cfg.WritesV8() {
-			continue
-		}
 		probes.Go(func() { s.probe(ctx, false) })
 		if round%2 == 0 {
 			probes.Go(func() { s.probe(ctx, true) })
@@ -139,9 +136,6 @@ func (s *Sender) countProbes() probeCount {
 func (s *Sender) balancerDown() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cfg.WritesV8() {
-		return s.ingress().Unreachable
-	}
 	count := s.countProbes()
 	return count.failed >= leastFailures && !count.bypassed
 }

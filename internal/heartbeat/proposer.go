@@ -189,8 +189,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	result.began = p.mono()
 	round := p.beginRound(members, result.began, recorded)
 	if p.cfg.Tenants != nil {
-		round.horizons = horizonsOf(p.cfg.Tenants, func(watermark.Terms) bool { return true })
-		round.longHorizons = horizonsOf(p.cfg.Tenants, watermark.Terms.HasLongHorizon)
+		round.horizons = horizonsOf(p.cfg.Tenants)
 	}
 	p.next = &roundResult{done: make(chan struct{})}
 	p.mu.Unlock()
@@ -252,14 +251,11 @@ func (p *Proposer) patienceOf(id string) int64 {
 }
 
 // horizonsOf puts off reading the tenants until their horizons are needed.
-func horizonsOf(tenants func() []*tenant.Tenant, wanted func(watermark.Terms) bool) func() map[model.Partition]map[string]int64 {
+func horizonsOf(tenants func() []*tenant.Tenant) func() map[model.Partition]map[string]int64 {
 	return sync.OnceValue(func() map[model.Partition]map[string]int64 {
 		horizons := map[model.Partition]map[string]int64{}
 		for _, t := range tenants() {
 			terms := watermark.TermsOf(t)
-			if !wanted(terms) {
-				continue
-			}
 			for _, p := range t.Layout.Partitions() {
 				if horizons[p] == nil {
 					horizons[p] = map[string]int64{}

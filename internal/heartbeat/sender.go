@@ -56,9 +56,7 @@ type SenderConfig struct {
 	// ExternalURL is the load balancer's, and Probe calls it. Both are unset if it is not known.
 	ExternalURL string
 	Probe       Probe
-	// WritesV8 is the cluster version's. Nil means false.
-	WritesV8   func() bool
-	Partitions int
+	Partitions  int
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
 	Placement Placement
@@ -67,8 +65,6 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	// Ingress reports, while HeedsIngress, whether senders seem able to reach the cluster. Nil means that they always can.
-	Ingress func() watermark.Ingress
 	Network rpc.Caller
 	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
 	NotBefore time.Time
@@ -98,7 +94,6 @@ type Sender struct {
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
 	resumes            int64 // the epoch before, if only a short pause has ended it
 	probes             probeLog
-	handover           handover
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
 	repeated           int64 // when the intake last repeated a heartbeat
 	goodbye            int64 // the time from which heartbeats say so, or zero
@@ -134,9 +129,6 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
-	}
-	if cfg.WritesV8 == nil {
-		cfg.WritesV8 = func() bool { return false }
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock)
@@ -338,11 +330,9 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	s.unanswered++
 	hb := watermark.Heartbeat{
 		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
-		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0, Ingress: s.nextIngress(),
+		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
 	}
-	if !s.cfg.WritesV8() {
-		hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
-	}
+	hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
 	return hb, true
 }
 
@@ -382,11 +372,9 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	}
 	s.testify(messages, senders)
-	if !s.cfg.WritesV8() {
-		addReports(messages, reports, s.cfg.Placement)
-		for _, m := range messages {
-			m.probes = &probes
-		}
+	addReports(messages, reports, s.cfg.Placement)
+	for _, m := range messages {
+		m.probes = &probes
 	}
 	return messages
 }
@@ -401,7 +389,7 @@ func (s *Sender) checkContinuity() {
 	mono := s.mono()
 	oldStep := s.time.step
 	gap := mono - s.time.followed
-	if stoodStill := s.stoodStill.Swap(0); s.awake.Load() != 0 && !s.cfg.WritesV8() {
+	if stoodStill := s.stoodStill.Swap(0); s.awake.Load() != 0 {
 		gap = min(gap, max(stoodStill, mono-s.awake.Load()))
 	}
 	if longPause < gap && gap <= shortPause {

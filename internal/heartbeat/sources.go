@@ -69,7 +69,7 @@ func isLoopback(host string) bool {
 
 // From gives the request's source. It must come before the request's end.
 func (r Request) From(a Addressing) {
-	if r.sender == nil || r.sender.cfg.WritesV8() {
+	if r.sender == nil {
 		return
 	}
 	route := r.sender.routeOf(a)
@@ -81,7 +81,7 @@ func (r Request) From(a Addressing) {
 	}
 }
 
-// Source returns what the request's series are to remember of its source, or zero while the cluster writes version 8.
+// Source returns what the request's series are to remember of its source, or zero if it has none.
 func (r Request) Source() uint32 {
 	if r.sender == nil || r.active.source == "" {
 		return 0
@@ -92,9 +92,6 @@ func (r Request) Source() uint32 {
 // Expired reports that a write was turned away because its token has expired. Some senders keep such points, and try
 // again.
 func (s *Sender) Expired(t *tenant.Tenant, a Addressing, token string) {
-	if s.cfg.WritesV8() {
-		return
-	}
 	source := watermark.Source{Terms: watermark.TermsOf(t), Name: s.routeOf(a).source, Token: clip(token)}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -64,11 +64,7 @@ func (s *Sender) noteAwake() time.Duration {
 
 // catchUp comes between a heartbeat's time and its holds, and reports whether the heartbeat may be sent.
 func (s *Sender) catchUp(ctx context.Context) bool {
-	patience := unreadPatience
-	if s.cfg.WritesV8() {
-		patience = longestAge // Its nodes know nothing of ages.
-	}
-	within, cancel := context.WithTimeout(ctx, patience+time.Millisecond) // It does not race with a tick.
+	within, cancel := context.WithTimeout(ctx, unreadPatience+time.Millisecond) // It does not race with a tick.
 	defer cancel()
 	began := s.mono()
 	done := s.cfg.CatchUp(within)
@@ -90,9 +86,6 @@ func (s *Sender) noteOverdue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unanswered++
-	if s.cfg.WritesV8() {
-		return false
-	}
 	s.repeated = s.now()
 	if s.checkTouch(s.mono()) {
 		s.missed = unheard
@@ -109,7 +102,7 @@ func (s *Sender) withAge(m *message) *message {
 	switch {
 	case m.Epoch != s.epoch:
 		return nil
-	case age < second || s.cfg.WritesV8():
+	case age < second:
 		return m
 	}
 	aged := *m

@@ -31,8 +31,6 @@ type WatermarksConfig struct {
 	Placement Placement
 	Network   rpc.Caller
 	Clock     clock.Clock
-	// WritesV8, if set, is release.Version.WritesV8 of the cluster.
-	WritesV8 func() bool
 }
 
 // Watermarks reads tenants' watermarks from anywhere in the cluster. Any replica's
@@ -87,11 +85,6 @@ func (w *Watermarks) serveMarks(ctx context.Context, _ rpc.NodeID, body []byte) 
 		}
 		for _, p := range q.Partitions {
 			readings = append(readings, w.read(p, q.Terms))
-		}
-	}
-	if w.cfg.WritesV8 != nil && w.cfg.WritesV8() {
-		for i := range readings {
-			readings[i].Written = 0
 		}
 	}
 	return encodeReadings(readings), nil

@@ -80,7 +80,7 @@ type cluster struct {
 
 func (c *cluster) clusterVersion() release.Version {
 	if c.unfinalized.Load() {
-		return release.V8
+		return release.V9
 	}
 	return release.Supported().Newest
 }

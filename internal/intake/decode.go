@@ -115,7 +115,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
-		Reserve: reserve, Verbatim: r.Verbatim, SumsDeltas: in.version().WritesV8(),
+		Reserve: reserve, Verbatim: r.Verbatim,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}

@@ -101,15 +101,15 @@ func TestDeltasOfOtherStreamsAddUpAndARetryCountsOnce(t *testing.T) {
 	})
 }
 
-func TestARetryAcrossTheFinalizationCountsOnce(t *testing.T) {
+// Cluster version 8 stored a delta as a plain point.
+func TestARetryAcrossAFullStopCountsOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		at := time.Now().UnixNano()
-		c.unfinalized.Store(true)
-		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
-		c.unfinalized.Store(false)
+		plain := deltas(0, 1, time.Now(), 1)
+		plain[0].Labels[2].Value = "a"
+		c.post("team", plain).is(t, 204, "")
 		c.export("team", otlpDelta{"a", 1, at, 1}, otlpDelta{"b", 1, at, 1}).is(t, 200, "")
 		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 400, "conflicting_deltas")
-		c.unfinalized.Store(true) // Another intake has yet to hear of it.
 		c.export("team", otlpDelta{"b", 1, at, 1}).is(t, 200, "")
 		c.expect("team", 2, 1)
 	})

@@ -126,9 +126,9 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		return ctx.Err() != nil
 	}
 	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp, j.request.Reached, j.origins, j.shedder = nil, nil, nil, shedder{} }()
+	defer func() { j.request.GivenUp, j.request.Reached, j.shedder = nil, nil, shedder{} }()
 	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
-	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
+	j.request.Reached = new(r.reached)
 	j.request.Task = r.Task
 	if !j.covered {
 		// A retry is known by its first series.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -131,8 +130,6 @@ type write struct {
 	source uint32
 	// stamp is encoded, and goes before each batch.
 	stamp []byte
-	// origins is set while a request with deltas is being delivered.
-	origins decode.Origins
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
 	stillInUse bool
@@ -319,9 +316,6 @@ func (job *write) send(item *forward.Item, series []model.Series, labelled bool)
 	}
 	job.encoded = codec.Chunk(job.encoded, size)
 	start := len(job.encoded)
-	if len(job.origins) > 0 {
-		job.encoded = forward.AppendOrigins(job.encoded, job.originsOf(item))
-	}
 	job.encoded = append(job.encoded, job.stamp...)
 	job.encoded = encode(job.encoded, job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]

@@ -95,21 +95,11 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 		r.shard.Delete(d)
 		if len(d.Selectors) > 0 {
 			r.recentDeletions.add(d.ID)
-			r.lastDeletions.Store(d.Tenant, d.ID)
 			r.datedDeletions.note(*d, deletionGrace)
 			r.deleters[d.Tenant] = true
 		}
 	}
 	return err
-}
-
-// LastDeletion returns the ID of the last deletion of a tenant's series that this replica has applied from the log since
-// it was opened. If there is none it returns a number that differs at each opening, since a snapshot may have brought any.
-func (r *Replica) LastDeletion(tenant string) uint64 {
-	if id, ok := r.lastDeletions.Load(tenant); ok {
-		return id.(uint64)
-	}
-	return r.opening
 }
 
 // recentDeletions lets a leader know a repeated deletion by its ID, also where that has left no tombstone. Copies come
@@ -160,7 +150,6 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.deletedTenants[e.Tenant] = e.CatalogVersion
 		r.fencedAtDeletion[e.Tenant] = r.FencedShardSize(e.Tenant)
 		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
-		r.lastDeletions.Delete(e.Tenant)
 		r.datedDeletions.forget(e.Tenant)
 		delete(r.deleters, e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)

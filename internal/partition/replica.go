@@ -78,8 +78,7 @@ type Replica struct {
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
 	recentDeletions recentDeletions
-	lastDeletions   sync.Map // has a uint64 for each tenant; see LastDeletion
-	opening         uint64   // is random; see LastDeletion
+	opening         uint64 // is random, and stands for the deletions that a snapshot has brought
 	datedDeletions  datedDeletions
 	// deleters has the tenants that have deleted series. Only Apply and Capture use it.
 	deleters map[string]bool

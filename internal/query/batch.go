@@ -36,7 +36,7 @@ type batched struct {
 // by itself will find out whether it is to blame.
 func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Request, o Options) []*Answer {
 	none := make([]*Answer, len(requests))
-	queries, tasks := chooseBatch(requests, e.cfg.ClusterVersion().WritesV8())
+	queries, tasks := chooseBatch(requests)
 	if len(queries) == 0 {
 		return none
 	}
@@ -64,15 +64,12 @@ func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Re
 }
 
 // chooseBatch returns the requests that are expected to fit in a batch, and all their scans in order.
-func chooseBatch(requests []Request, writesV8 bool) (queries []batched, tasks []scan.Task) {
+func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
 	room := int64(maxBatchPoints / 2)
 	for i, q := range requests {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()
 		steps := int64(grid.Count)
-		if writesV8 && q.Expr.plan != nil && !q.Expr.plan.RunsOnV8() {
-			continue
-		}
 		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.hasCounterSubquery && points < room/steps {
 			room -= points * steps
 			queries = append(queries, batched{expr: q.Expr, span: s, place: i})

@@ -2,15 +2,11 @@ package query_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func (d dice) aboutHistograms() question {
@@ -38,13 +34,6 @@ func TestTheNodesMakeFloatsOfNativeHistograms(t *testing.T) {
 		require.Zero(t, answered[query.Raw])
 		require.Positive(t, answered[query.Fused])
 	}
-}
-
-func TestNodesOfTheLastReleaseAreAskedNothingNewAboutHistograms(t *testing.T) {
-	t.Parallel()
-	cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 4, Version: release.V8})
-	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
-	compareOn(t, cluster, dice{rand.New(rand.NewPCG(1, 0))}, 80, dice.aboutHistograms)
 }
 
 func TestTheRarerWindowsMatchPrometheus(t *testing.T) {

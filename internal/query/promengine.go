@@ -131,9 +131,6 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 	}
 	var tasks []scan.Task
 	for _, s := range selections {
-		if s.Plan != nil && r.writesV8 && !s.Plan.RunsOnV8() {
-			return nil, nil, kernel.ErrNeedsEngine
-		}
 		if s.Plan != nil {
 			r.stats.Path = Mixed
 			tasks = append(tasks, tasksOf(s.Plan, s.Grid, lookback)...)

@@ -114,12 +114,9 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 				return err
 			}
 		}
-		switch {
-		case p.plan != nil && p.plan.Fits(s.grid()) && (!r.writesV8 || p.plan.RunsOnV8()):
+		if p.plan != nil && p.plan.Fits(s.grid()) {
 			err = r.evaluatePlan(ctx, p, s, a)
-		case r.writesV8:
-			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.V8Plans)
-		default:
+		} else {
 			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
 		}
 		if errors.Is(err, kernel.ErrNeedsEngine) {

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -89,20 +88,6 @@ func TestScalarsAndRarerFunctionsMatchPrometheus(t *testing.T) {
 		})
 		require.Greater(t, answered[query.Fused]+answered[query.Gathered], 2*(answered[query.Mixed]+answered[query.Raw]))
 	}
-}
-
-func TestNoNewPlanReachesTheNodesDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 4, DeferAbove: 2, Version: release.V8})
-	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
-	compareOn(t, cluster, dice{rand.New(rand.NewPCG(1, 0))}, 150, func(d dice) question {
-		q := d.question()
-		q.expr = d.of(d.rarer(), d.rarer(), d.rarer(), `odd{host="h1"} * on (host) cpu.load`)
-		rule, err := query.Prepare(q.expr)
-		require.NoError(t, err)
-		cluster.Nodes[0].EvaluateBatch(t.Context(), "t", []query.Request{{Expr: rule, Start: q.start, End: q.start}}, asRule)
-		return q
-	})
 }
 
 func FuzzQueriesMatchPrometheus(f *testing.F) {

@@ -75,8 +75,6 @@ type read struct {
 	slice *scan.Slice
 	// hasPairs says that the nodes have met pairs.
 	hasPairs bool
-	// writesV8 says that some nodes may be of the last release. It stays the same for all of a read.
-	writesV8 bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// recoveries are those that the nodes have reported, and that of a restored loss.
@@ -125,7 +123,6 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	if err := tenant.CheckCaller(ctx); err != nil {
 		return failure{ErrUnavailable, err}
 	}
-	r.writesV8 = r.cfg.ClusterVersion().WritesV8()
 	settings := tenant.Defaults()
 	if r.tenant != nil {
 		settings = r.tenant.Settings
@@ -438,9 +435,6 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		LaggingByTask: r.laggingByTask,
 		ReplicaLabel:  r.replicaLabel(),
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
-	}
-	if r.writesV8 {
-		q.Tasks = v8Tasks(tasks)
 	}
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)

@@ -20,7 +20,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.3.0-dev"
+const number = "0.4.0-dev"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
@@ -41,19 +41,16 @@ func NotBefore() time.Time { return time.Date(2026, time.January, 1, 0, 0, 0, 0,
 // A Version is a cluster version: a set of formats that all nodes of a cluster can read.
 type Version int
 
+// V8 is no longer written. The files named v8_*.go read and apply what it has stored.
+const V8 Version = 8
+
 // The cluster versions whose formats this build writes.
 const (
-	// V8 is the version of the last release, from which an upgrade rolls.
-	V8 Version = 8
-	// V9 is the version of 0.3.0.
+	// V9 is the version of the last release, from which an upgrade rolls.
 	V9 Version = 9
 	// V10 has every format that is new in this release.
 	V10 Version = 10
 )
-
-// WritesV8 reports whether a node must still write the last release's formats, and behave as that release does
-// wherever replicas must agree. It is the one switch in front of the code in the files named v8_*.go.
-func (v Version) WritesV8() bool { return v < V9 }
 
 // WritesV9 reports whether a node must still write the last release's formats, and behave as that release does
 // wherever replicas must agree. It is the one switch in front of the code in the files named v9_*.go.

@@ -70,7 +70,7 @@ func (l *tenantQueue) wakeToLogOutages(now time.Duration) {
 // holes returns what the lane's rules need to know of its tenant's holes.
 func (s *step) holes() rules.Holes {
 	state := s.state()
-	if state == nil || s.cfg.writesV8() {
+	if state == nil {
 		return rules.Holes{}
 	}
 	if groups, d := s.tenantGroups, s.work.dependences; d == nil || d.Graph != groups.graph() {

@@ -67,10 +67,8 @@ func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant s
 
 // repeatNamesakes implements notify.DispatcherConfig.RepeatNamesakes.
 func (s *Scheduler) repeatNamesakes(ctx context.Context, r Replica, tenant string, to uint64, pages []*rulestate.Page) {
-	if !s.cfg.writesV8() {
-		request := namesakesRequest{Tenant: tenant, To: to, Repeat: true}
-		s.askForNamesakes(ctx, request, s.placesOfNamesakes(r.Rules(), tenant, pages))
-	}
+	request := namesakesRequest{Tenant: tenant, To: to, Repeat: true}
+	s.askForNamesakes(ctx, request, s.placesOfNamesakes(r.Rules(), tenant, pages))
 }
 
 // addPlaces has each of some partitions asked about some pages too.

@@ -33,7 +33,7 @@ func (s *step) noteRecovery(answer *query.Answer) {
 // doubtedUntil returns the last window in which the latest recovery may make any spell begin, or 0.
 func (s *step) doubtedUntil() int64 {
 	at := max(s.work.recoveredAt, s.owner.RecoveredAt())
-	if at == 0 || s.cfg.writesV8() || s.hasWrongDate(at) {
+	if at == 0 || s.hasWrongDate(at) {
 		return 0
 	}
 	return at + min(doubtedWindows*s.work.group.Interval, longestDoubt).Milliseconds()

@@ -92,19 +92,14 @@ func TestALongRangeOverLostPointsDoesNotPage(t *testing.T) {
 	})
 }
 
-func TestARecoveryHoldsNoPageUnderAWrongDateOrDuringAnUpgrade(t *testing.T) {
-	for name, spoil := range map[string]func(*world){
-		"a wrong date": func(w *world) { w.recovered[1].Add(365 * 24 * 3_600_000) },
-		"an upgrade":   func(w *world) { w.unfinalized.Store(true) },
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			w := worldAfterALoss(newWorld(t, "http://a"))
-			spoil(w)
-			pages := w.runTo(650)
-			assert.Regexp(t, `(?s)Dead{host="b"} fires.*Dead{host="c"} fires`, pages, name)
-			assert.NotContains(t, pages+w.runTo(1000), recoveredAlert, name)
-		})
-	}
+func TestARecoveryHoldsNoPageUnderAWrongDate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := worldAfterALoss(newWorld(t, "http://a"))
+		w.recovered[1].Add(365 * 24 * 3_600_000)
+		pages := w.runTo(650)
+		assert.Regexp(t, `(?s)Dead{host="b"} fires.*Dead{host="c"} fires`, pages)
+		assert.NotContains(t, pages+w.runTo(1000), recoveredAlert)
+	})
 }
 
 // A sender is awaited from 300 s on, for good. Only the rule High can be evaluated early.

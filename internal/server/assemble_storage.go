@@ -131,9 +131,6 @@ func (n *node) assembleBlocks() (*blockstore.Store, error) {
 		Network: n.network, Metrics: n.metrics,
 		Replicas: n.presentHolders,
 	}
-	if n.clusterVersion().WritesV8() {
-		cfg.BucketChange = n.bucketChange()
-	}
 	blocks, err := blockstore.New(cfg)
 	if err != nil {
 		return nil, err

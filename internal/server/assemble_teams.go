@@ -56,7 +56,7 @@ func (n *node) assembleHistory(watermarks *heartbeat.Watermarks, engine *query.E
 	get := func(p model.Partition) (history.Replica, bool) { return n.replicas.Get(p) }
 	n.history = history.NewRecorder(history.Config{
 		Client: n.remoteClient(), Local: remote.Local[history.Replica]{CatchUp: n.catchUpWith, Get: get},
-		Clock: n.time, WritesV8: n.writesV8,
+		Clock: n.time,
 	})
 	// A wait matters only to a tenant that has rules. While its first partition has no leader, all the replicas watch it.
 	isMine := func(t *tenant.Tenant) bool {

@@ -17,7 +17,6 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 		Members: n.memberIDs, Tenants: n.catalog.Tenants, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
-		WritesV8: n.writesV8,
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.time,
 	})
 	n.tasks = append(n.tasks, n.proposer.Run)

@@ -26,17 +26,16 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake
 	if n.self.Has(catalog.Intake) {
-		monitor := n.assembleIngress()
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
-			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL), WritesV8: n.writesV8,
-			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
+			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL),
+			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
 		n.tasks = append(n.tasks, func(ctx context.Context) error { return n.server.Sweep(ctx, service.Pace, n.listener.Hurry()) })
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor, n.heedsIngress}, n.meter, n.writesV8}
+		accept = meteredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), n.meter}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

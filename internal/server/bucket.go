@@ -72,7 +72,7 @@ func (l leadership) MayWriteHead(_ context.Context, write blockstore.HeadWrite) 
 // take such a head for its own, whatever retention or date the copy had.
 func (l leadership) unlessCopy(confirmRetention func(context.Context) bool) func(context.Context) bool {
 	return func(ctx context.Context) bool {
-		mayBeCopy := l.claim != nil && !l.clusterVersion().WritesV8() && !l.claim.IsOriginal()
+		mayBeCopy := l.claim != nil && !l.claim.IsOriginal()
 		return !mayBeCopy && confirmRetention(ctx)
 	}
 }
@@ -80,7 +80,7 @@ func (l leadership) unlessCopy(confirmRetention func(context.Context) bool) func
 // recordBucket gives the catalog its first address of a bucket, once this node's works and another node uses it too.
 func (l leadership) recordBucket(ctx context.Context, blocks *blockstore.Store) error {
 	for l.catalog.Bucket() == "" && clock.Sleep(ctx, time.Second) {
-		writesHeads := !l.clusterVersion().WritesV8() && l.claim.MayWriteHead(blockstore.Continuing) == nil
+		writesHeads := l.claim.MayWriteHead(blockstore.Continuing) == nil
 		if writesHeads && blocks.ConfirmShared(ctx, 0) == nil {
 			// The next turn tries again.
 			_ = l.catalog.Apply(ctx, catalog.Change{SetBucket: &catalog.SetBucket{URL: l.cfg.Bucket, IfUnset: true}})

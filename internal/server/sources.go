@@ -19,8 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-func (n *node) writesV8() bool { return n.catalog.Versions().Current.WritesV8() }
-
 func (n *node) admitsWrites() bool { return n.sender != nil && n.sender.Ready() }
 
 // newProbe returns the probe of an external URL, or nil if that is empty.

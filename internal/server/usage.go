@@ -35,8 +35,7 @@ func (n *node) assembleUsage() {
 // A meteredIntake counts each write towards its tenant's usage.
 type meteredIntake struct {
 	writeapi.Intake
-	meter    *usage.Meter
-	writesV8 func() bool
+	meter *usage.Meter
 }
 
 func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Written, error) {
@@ -45,10 +44,8 @@ func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Wr
 	if err != nil {
 		counts.RefusedWrites = 1
 	}
-	if written.SkippedStrings > 0 && !in.writesV8() {
-		counts.SkippedStrings = uint64(written.SkippedStrings)
-	}
-	if dropped := written.Dropped.Points + written.Dropped.Histograms; dropped+written.Rejected > 0 && !in.writesV8() {
+	counts.SkippedStrings = uint64(written.SkippedStrings)
+	if dropped := written.Dropped.Points + written.Dropped.Histograms; dropped+written.Rejected > 0 {
 		counts.DroppedPoints, counts.RejectedPoints = uint64(dropped), uint64(written.Rejected)
 	}
 	in.meter.Add(r.Tenant, counts)

@@ -89,7 +89,7 @@ func (n *sagaNode) step() {
 		n.capture()
 	case k < 48:
 		n.restart()
-	case k < 52 && !n.version.WritesV8() && (n.shard.HasHead() || n.shard.logged.Version == 0):
+	case k < 52 && n.version >= release.V9 && (n.shard.HasHead() || n.shard.logged.Version == 0):
 		n.disks = append(n.disks, sagaDisk{
 			n.log, n.shard.life, n.shard.logged.Line.Seed, n.log.entries[:n.applied], n.disk.Crash(nil), n.snapshot,
 		})

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -92,7 +93,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 
 // prepareCompaction returns a compaction that drops no expired point if dropsNothing says so.
 func (sh *Shard) prepareCompaction(ctx context.Context, now int64, propose Proposer, dropsNothing func(*compaction) bool) (*compaction, *block.List) {
-	writesV8 := sh.store.cfg.ClusterVersion().WritesV8()
+	writesV8 := sh.store.cfg.ClusterVersion() < release.V9
 	sh.mu.RLock()
 	logged := sh.logged
 	c := &compaction{

@@ -12,7 +12,6 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 - One of Tidemark's own alerts that is raised while no log works is only in memory. It resolves if no node can repeat it for an hour, and then pages again. It also fires for that hour if it ends while all its partition's replicas restart. For `TidemarkAlertsDelayed` from a node that reaches no majority, the hour is 10 minutes. That alert [can page twice](../../docs/pager.md#when-a-node-fails) while the pager's partition has no majority. While one of a tenant's Alertmanagers is down, a former leader that is cut off can resolve one of these alerts early there.
 - A window that a recording rule [owes](../../docs/rules.md#owed-windows) and can never finish holds its readers until someone corrects its expression or skips it. A rule that catches up can see newer values than it would have on time, if groups read each other or it reads its own group with a negative `offset`. Holes that were left at cluster version 8 can still page falsely or lose a page, until their readers' ranges have passed them.
 - Points that `recover` has lost can end an alert, which then pages again, or restart its `for`. An alert that fired at a `--reset` gets no resolution if its points are all lost, or its replay ends over a day before the recovery. It fires until it lapses.
-- Until an upgrade is finalized, a resolution that has timed out can end the page of a rule that has moved to another partition for up to 80 s.
 - After a long stop, expired silences are kept for up to five more days, and can leave a pager no room for new ones.
 
 ## Size and load

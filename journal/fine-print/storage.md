@@ -15,7 +15,7 @@ A point that comes after its hour has been sealed goes into a later block for th
 
 ## The bucket
 
-The store must honour `If-Match` and `If-None-Match` on a write, and answer 404 for a missing object. A node tries that before it first seals, and logs what fails. A new cluster then seals nothing. An upgrade cannot be finalized, and the cluster goes on sealing at version 8. Move to another store or a folder, as below: the release after this one will need version 9.
+The store must honour `If-Match` and `If-None-Match` on a write, and answer 404 for a missing object. A node tries that before it first seals, and logs what fails. A new cluster then seals nothing. An upgrade from version 8 or before is refused.
 
 A block is uploaded, read back and checked. The leader then names it in the partition's *head*, one object that holds the list of blocks, and logs that list once most replicas have read it. Each replica keeps a copy of the last three hours. Older blocks are read in pieces of 1 MiB, through a cache on disk whose size is `--cache-size`.
 A query gives up its core while it waits for the bucket. A block that has been replaced or has expired is deleted from the bucket a minute or two later.

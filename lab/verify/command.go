@@ -87,7 +87,7 @@ func Command() *cobra.Command {
 	f.StringVar(&cfg.Prometheus, "prometheus", "", "the path of a Prometheus, which then sends one tenant's points")
 	f.StringVar(&cfg.VMAgent, "vmagent", "", "the path of a vmagent, which then sends one tenant's points")
 	f.StringVar(&cfg.Binary, "binary", "", "the tidemark program to test, if it is not the one built with this")
-	f.StringVar(&cfg.OldBinary, "old-binary", "", "the tidemark program of the release before, for the scenario upgrade")
+	f.StringVar(&cfg.OldBinary, "old-binary", "", "the tidemark program of an earlier release, for the scenarios upgrade and full-stop")
 	f.Float64Var(&scale, "scale", 0, "load as a fraction of 5 million series and 15,000 rules (default: 2,000 series)")
 	f.IntVar(&series, "series", 0, "send about so many series instead, with the tenants and rules of --scale")
 	f.IntVar(&cfg.Nodes, "nodes", 0, "nodes to start (default: 3, or the scenario's)")
@@ -153,7 +153,7 @@ func listCommand() *cobra.Command {
 		Use: "list", Short: "List the scenarios and the kinds of fault", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			for _, s := range append(Scenarios(), upgradeScenario()) {
+			for _, s := range append(Scenarios(), upgradeScenarios()...) {
 				fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Story)
 			}
 			fmt.Fprintln(w, "\nScenarios of page delay, which need HAProxy:")

@@ -39,7 +39,7 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	spec := r.spec()
-	spec.Upgrade = r.OldBinary != ""
+	spec.FromVersion8 = r.Scenario == "full-stop"
 	if err := r.createTenants(ctx, world.New(spec)); err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (r *run) drawPlan(ctx context.Context) error {
 	usual := fault.Kinds(r.machines != nil, fault.HasEndpoint(ctx, r.nodes))
 	possible := slices.Concat(usual, fault.OnRequest(r.machines != nil))
 	if r.OldBinary != "" {
-		possible = append(possible, fault.OfUpgrade()...)
+		possible = slices.Concat(possible, fault.OfUpgrade(), []fault.Kind{fault.FullStop})
 	}
 	wanted := r.Faults
 	switch {

@@ -58,7 +58,7 @@ type Config struct {
 	// These describe a cluster to start on this machine.
 	Binary                             string
 	Nodes, Partitions, Replicas, Zones int
-	// OldBinary is the release before Binary, with which the scenario "upgrade" begins.
+	// OldBinary is the earlier release with which a scenario of an upgrade begins.
 	OldBinary string
 	// BlockDuration, unless 0, has points sealed so often. Bucket gives the cluster a folder for its blocks.
 	BlockDuration time.Duration
@@ -207,8 +207,8 @@ func (c Config) validate() error {
 		return errors.New("the speed must be from 1 to 10")
 	case c.Replicas > c.Nodes || (c.Replicas < 3 && c.Scenario != "single-node"):
 		return errors.New("a fault test needs at least 3 replicas, and as many nodes, unless it is the scenario single-node")
-	case (c.OldBinary != "") != (c.Scenario == "upgrade"), c.OldBinary != "" && len(c.URLs) > 0:
-		return errors.New("--scenario upgrade and --old-binary go together, and start their own cluster")
+	case (c.OldBinary != "") != isUpgrade(c.Scenario), c.OldBinary != "" && len(c.URLs) > 0:
+		return errors.New("--scenario upgrade or full-stop and --old-binary go together, and start their own cluster")
 	case c.Zones != 0 && c.Zones < c.Replicas:
 		return errors.New("there must be as many zones as replicas")
 	case c.Load.Tenants < 2 || c.Load.SeriesPerHost < 2 || c.Load.QueriesPerSecond < 1:

@@ -96,9 +96,9 @@ func Scenarios() []Scenario {
 	}
 }
 
-// upgradeScenario stands apart from the others, because it needs a second program.
-func upgradeScenario() Scenario {
-	return Scenario{
+// upgradeScenarios stand apart from the others, because they need a second program.
+func upgradeScenarios() []Scenario {
+	return []Scenario{{
 		Name: "upgrade", Story: "from --old-binary, the nodes are upgraded in turn, rolled back and upgraded again; once that is finalized, one is refused the way back",
 		tracks: [][]scenarioStep{{
 			{fault.Upgrade, 45, 45, 0},
@@ -108,7 +108,14 @@ func upgradeScenario() Scenario {
 			{fault.LateRollBack, 45, 0, 2},
 			{fault.RollingRestart, 0, 0, 0},
 		}},
-	}
+	}, {
+		Name: "full-stop", Story: "all nodes of --old-binary are stopped, and started with the new release; then they restart in turn",
+		tracks: [][]scenarioStep{{{fault.FullStop, 90, 60, 0}, {fault.RollingRestart, 120, 0, 0}}},
+	}}
+}
+
+func isUpgrade(scenario string) bool {
+	return slices.ContainsFunc(upgradeScenarios(), func(s Scenario) bool { return s.Name == scenario })
 }
 
 // findScenario takes no name to mean a mixed run, in which a quarter of the tenants have no load balancer.
@@ -116,7 +123,7 @@ func findScenario(name string) (Scenario, error) {
 	if name == "" {
 		return Scenario{world: world.Spec{PinnedEvery: 4}}, nil
 	}
-	all := slices.Concat(Scenarios(), PageScenarios(), []Scenario{upgradeScenario()})
+	all := slices.Concat(Scenarios(), PageScenarios(), upgradeScenarios())
 	i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
 	if i < 0 {
 		return Scenario{}, fmt.Errorf("there is no scenario called %q; `tidemark-lab verify list` shows them", name)

@@ -3,19 +3,15 @@
 package cluster
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
@@ -87,38 +83,6 @@ func TestACopyWithAShorterRetentionExpiresNothingInTheOriginalsBucket(t *testing
 	require.NoError(t, original.Restart(patiently(t)))
 	time.Sleep(5 * time.Second) // A new leader logs the head's list at once.
 	require.Equal(t, 10, countPoints(t, original, "a", "m"))
-}
-
-func TestAnUpgradeStaysAtVersion8WhileTheBucketIgnoresConditions(t *testing.T) {
-	t.Parallel()
-	for name, commit := range map[string]string{"rolling": clustertest.LastRelease, "full stop": version1Commit} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startProxiedS3(t, "")
-			var blockWrites atomic.Int64
-			s.set(func(_ http.ResponseWriter, r *http.Request, _ func() *httptest.ResponseRecorder) bool {
-				r.Header.Del("If-Match")
-				if r.Method == http.MethodPut && filepath.Ext(r.URL.Path) == ".block" {
-					blockWrites.Add(1)
-				}
-				return false
-			})
-			cfg := sealingInto("s3://metrics/history", 1)
-			cfg.Binary, cfg.Env = clustertest.BuildCommit(t, commit), s.env
-			c := clustertest.Start(t, cfg)
-			n := c.Nodes[0]
-			restartAllWith(t, c, clustertest.Binary(t))
-			eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
-			shell{node: n}.run(t, "upgrade finalize", 1, "conditional writes")
-			writeHosts(t, n, "a", "m", 10, time.Now())
-			awaitSealed(t, n)
-			require.Positive(t, blockWrites.Load())
-
-			s.set(nil)
-			shell{node: n}.run(t, "upgrade finalize", 0)
-			awaitFinalized(t, n)
-		})
-	}
 }
 
 func TestAnOldDiskBesideAHealthyMajorityOnlyCatchesUpWithTheBucket(t *testing.T) {

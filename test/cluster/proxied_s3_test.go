@@ -24,13 +24,16 @@ type s3Fault func(w http.ResponseWriter, r *http.Request, forward func() *httpte
 // A proxiedS3 is an S3 server with the bucket "metrics", behind a proxy. The server is the versitygw at a
 // given path, or else one in memory.
 type proxiedS3 struct {
-	env   []string
-	fault atomic.Pointer[s3Fault]
+	env []string
+	// memory is nil for a versitygw.
+	memory *s3mem.Backend
+	fault  atomic.Pointer[s3Fault]
 }
 
 func (s *proxiedS3) set(f s3Fault) { s.fault.Store(&f) }
 
 func startProxiedS3(t *testing.T, program string) *proxiedS3 {
+	s := new(proxiedS3)
 	var address string
 	if program != "" {
 		root := t.TempDir()
@@ -41,13 +44,12 @@ func startProxiedS3(t *testing.T, program string) *proxiedS3 {
 		require.NoError(t, err)
 		t.Cleanup(stop)
 	} else {
-		store := s3mem.New()
-		require.NoError(t, store.CreateBucket("metrics"))
-		server := httptest.NewServer(gofakes3.New(store).Server())
+		s.memory = s3mem.New()
+		require.NoError(t, s.memory.CreateBucket("metrics"))
+		server := httptest.NewServer(gofakes3.New(s.memory).Server())
 		t.Cleanup(server.Close)
 		address = server.Listener.Addr().String()
 	}
-	s := new(proxiedS3)
 	transport := &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 32}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)

@@ -57,6 +57,7 @@ func (r *recording) fill() {
 	t := r.t
 	r.configure()
 	r.makeGap()
+	r.configureTeam()
 	r.settled = time.Now().Add(time.Second).UnixMilli()
 	r.writeRound(sealedRound)
 	// The points' period must end and be sealed, and the bucket gets the catalog and the documents within 10 seconds.
@@ -73,7 +74,9 @@ func (r *recording) fill() {
 	r.writeRound(loggedRound)
 	r.team(fixtureTenant).must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
 
+	r.oweWindows()
 	r.openHold()
+	r.noteTeamsAnswers()
 	r.noteAnswers()
 }
 
@@ -125,7 +128,9 @@ rules:
 	r.await(m.id, "/alertmanager/api/v2/alerts", "Firing")
 }
 
-// makeGap has a recording rule set aside for a while, which leaves a gap in its series. Another group reads the gap.
+const tooCostly = "quantile_over_time(0.5, quantile_over_time(0.5, vector(time() % 997)[6h:1s])[6h:1s])"
+
+// makeGap has a recording rule set aside for a while, and skips those windows. Another group reads the gap.
 func (r *recording) makeGap() {
 	m := r.team(gapTenant)
 	record := func(expr string) {
@@ -137,10 +142,11 @@ func (r *recording) makeGap() {
 		"{name: reader, interval: 2s, rules: [{alert: Few, expr: 'avg_over_time(steps[1d]) < 1'}]}")
 	record("vector(5000)")
 	r.await(m.id, "/api/v1/query?query=steps", `"5000"`)
-	record("quantile_over_time(0.5, quantile_over_time(0.5, vector(time() % 997)[6h:1s])[6h:1s])")
+	record(tooCostly)
 	r.await(m.id, "/api/v1/rules", "set aside")
 	time.Sleep(5 * time.Second)
 	record("vector(5001)")
+	m.must("POST", "/api/v1/rules/skip?namespace=gap", "")
 	r.await(m.id, "/api/v1/query?query=steps", `"5001"`)
 	m.must("PUT", "/admin/tenants/"+m.id, `{"max_query_seconds": null}`)
 }
@@ -184,11 +190,17 @@ func (r *recording) writeRound(from int64) {
 		r.write(scraped(series("__name__", "paired", "__replica__", half), seconds...))
 	}
 
-	delta := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "requests", "sum": {
-		"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%d", "asInt": "3"}]}}]}]}]}`, from*1e6)
+	r.addDelta(fixtureTenant, "requests", 0, from)
+	r.writeTeamsRound(from)
+}
+
+// addDelta adds 3 to a sum by OTLP. Streams differ in their starts.
+func (r *recording) addDelta(tenant, name string, start, at int64) {
+	delta := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": %q, "sum": {"aggregationTemporality": 1,
+		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "3"}]}}]}]}]}`, name, start*1e6, at*1e6)
 	eventually(r.t, func(t *assert.CollectT) {
 		a := call("POST", r.cluster.Nodes[0].URL+"/v1/metrics", delta,
-			"X-Scope-OrgID", fixtureTenant, "Content-Type", "application/json")
+			"X-Scope-OrgID", tenant, "Content-Type", "application/json")
 		require.Equal(t, http.StatusOK, a.status, a.body)
 	})
 }
@@ -222,14 +234,16 @@ func (r *recording) openHold() {
 	require.NotContains(r.t, m.must("GET", "/api/v1/alerts", "").body, "Silent")
 }
 
+// note adds a question, once its answer shows some text.
+func (r *recording) note(in medium, tenant, path, shows string, fields ...string) {
+	r.await(tenant, path, shows)
+	body := r.team(tenant).must("GET", path, "").body
+	r.Questions = append(r.Questions, question{in, tenant, path, fields, json.RawMessage(body)})
+}
+
 func (r *recording) noteAnswers() {
-	note := func(in medium, tenant, path, shows string, fields ...string) {
-		r.await(tenant, path, shows)
-		body := r.team(tenant).must("GET", path, "").body
-		r.Questions = append(r.Questions, question{in, tenant, path, fields, json.RawMessage(body)})
-	}
 	query := func(in medium, tenant, expr string, at int64, shows string) {
-		note(in, tenant, strictQuery(expr, at), shows, "result")
+		r.note(in, tenant, strictQuery(expr, at), shows, "result")
 	}
 	for in, from := range []int64{inBucket: sealedRound, inBackup: savedRound, inFolders: loggedRound} {
 		for _, selector := range []string{`{"disk.used"}`, "latency", `{__temporality__="delta"}`} {
@@ -241,19 +255,19 @@ func (r *recording) noteAnswers() {
 	query(inBackup, gapTenant, "steps[1h]", r.settled, `"5001"`)
 	query(inFolders, fixtureTenant, "deleted[1h]", loggedRound+120_000, `"result":[]`)
 
-	note(inBucket, fixtureTenant, "/admin/tenants/"+fixtureTenant, "12345",
+	r.note(inBucket, fixtureTenant, "/admin/tenants/"+fixtureTenant, "12345",
 		"retention_days", "lateness_seconds", "max_series", "external_labels")
 	for _, tenant := range []string{fixtureTenant, gapTenant} {
-		note(inBucket, tenant, "/api/v1/rules?exclude_alerts=true", "query", "name", "query", "interval", "duration")
+		r.note(inBucket, tenant, "/api/v1/rules?exclude_alerts=true", "query", "name", "query", "interval", "duration")
 	}
-	note(inBucket, fixtureTenant, "/api/v1/dashboards/shop", "The shop", "title")
-	note(inBucket, fixtureTenant, "/alertmanager/api/v2/receivers", "nobody", "name")
-	note(inBucket, fixtureTenant, "/alertmanager/api/v2/silences", "century", "comment", "matchers", "endsAt")
-	note(inFolders, fixtureTenant, "/api/v1/alerts", "pending", "labels", "annotations", "state", "activeAt")
-	note(inFolders, fixtureTenant, "/alertmanager/api/v2/alerts?filter=severity=page", "Firing", "labels", "startsAt")
-	note(inFolders, fixtureTenant, "/api/v1/query_exemplars?query=latency&start=1700000000&end=1700002000", "trace_id", "data")
-	note(inFolders, fixtureTenant, "/api/v1/metadata?metric=latency", "Waits.", "data")
-	note(inFolders, fixtureTenant, "/admin/tokens", "reader", "id", "name", "tenant", "scopes")
+	r.note(inBucket, fixtureTenant, "/api/v1/dashboards/shop", "The shop", "title")
+	r.note(inBucket, fixtureTenant, "/alertmanager/api/v2/receivers", "nobody", "name")
+	r.note(inBucket, fixtureTenant, "/alertmanager/api/v2/silences", "century", "comment", "matchers", "endsAt")
+	r.note(inFolders, fixtureTenant, "/api/v1/alerts", "pending", "labels", "annotations", "state", "activeAt")
+	r.note(inFolders, fixtureTenant, "/alertmanager/api/v2/alerts?filter=severity=page", "Firing", "labels", "startsAt")
+	r.note(inFolders, fixtureTenant, "/api/v1/query_exemplars?query=latency&start=1700000000&end=1700002000", "trace_id", "data")
+	r.note(inFolders, fixtureTenant, "/api/v1/metadata?metric=latency", "Waits.", "data")
+	r.note(inFolders, fixtureTenant, "/admin/tokens", "reader", "id", "name", "tenant", "scopes")
 	r.Ended = time.Now()
 }
 

@@ -114,7 +114,7 @@ func (f fixture) testFolders(t *testing.T) {
 	f.check(t, inFolders, c.Nodes...)
 	f.checkHold(t, n)
 
-	if f.Version >= release.V8 {
+	if f.Version >= release.V9 {
 		eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
 		eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0) })
 	}
@@ -134,6 +134,9 @@ func (f fixture) testFolders(t *testing.T) {
 		held.call("POST", "/admin/tenants/"+held.id+"/release", "")
 		require.Contains(t, held.call("GET", "/api/v1/alerts", "").body, `"Silent"`, "the page never came")
 	})
+	if f.Version >= release.V9 {
+		checkTeam(t, n)
+	}
 	f.checkToken(t, n)
 }
 

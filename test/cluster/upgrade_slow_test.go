@@ -5,12 +5,17 @@ package cluster
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
+	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -72,10 +77,16 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 	}
 }
 
-// The operator tries to roll a cluster of version 1. Two of its nodes have gone on to the last release, unfinalized.
-func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
+// The operator tries to roll an old cluster. Two of its nodes have gone on to the release after it, unfinalized.
+func TestAnUpgradeFromBeforeVersion9KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
+	t.Run("version 1", func(t *testing.T) { tryToRoll(t, version1Commit, clustertest.Version8) })
+	t.Run("version 8", func(t *testing.T) { tryToRoll(t, clustertest.Version8, clustertest.LastRelease) })
+}
+
+func tryToRoll(t *testing.T, firstCommit, lastCommit string) {
+	t.Parallel()
+	first, last := clustertest.BuildCommit(t, firstCommit), clustertest.BuildCommit(t, lastCommit)
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	a, b, straggler := c.Nodes[0], c.Nodes[1], c.Nodes[2]
@@ -103,11 +114,14 @@ func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 
 	startWith(t, a, current)
 	startWith(t, b, current)
-	f.write(t, a.URL)
+	// At later versions the two wait for the straggler, which alone can confirm that the second disk is not an old one.
+	if firstCommit == version1Commit {
+		f.write(t, a.URL)
+		eventually(t, func(t *assert.CollectT) {
+			shell{node: a}.run(t, "upgrade", 0, "at version 1. It is being finalized, and waits for "+straggler.URL+".")
+		})
+	}
 	requireCutOff(straggler)
-	eventually(t, func(t *assert.CollectT) {
-		shell{node: a}.run(t, "upgrade", 0, "at version 1. It is being finalized, and waits for "+straggler.URL+".")
-	})
 
 	startWith(t, straggler, current)
 	require.NoError(t, c.WaitReady(patiently(t)))
@@ -117,15 +131,15 @@ func TestAnUpgradeFromBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
 }
 
 // The operator may still want to roll back.
-func TestAnOldDiskFromBeforeVersion8DoesNotFinalizeARollingUpgrade(t *testing.T) {
+func TestAnOldDiskFromBeforeVersion9DoesNotFinalizeARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, version1Commit), clustertest.BuildCommit(t, clustertest.LastRelease)
+	first, last := clustertest.BuildCommit(t, clustertest.Version8), clustertest.BuildCommit(t, clustertest.LastRelease)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	n, oldDisk := c.Nodes[0], filepath.Join(t.TempDir(), "disk")
 	n.Kill()
 	require.NoError(t, n.SaveDisk(oldDisk))
 	restartAllWith(t, c, last)
-	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 8.") })
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 9.") })
 	restartAllWith(t, c, clustertest.Binary(t))
 	f := &feed{tenant: "a"}
 	f.write(t, n.URL)
@@ -139,9 +153,9 @@ func TestAnOldDiskFromBeforeVersion8DoesNotFinalizeARollingUpgrade(t *testing.T)
 	require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage)
 }
 
-func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion8(t *testing.T) {
+func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion9(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, version1Commit)
+	old := clustertest.BuildCommit(t, clustertest.Version8)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[2]
 	n.Kill()
@@ -151,9 +165,9 @@ func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion8(t *testing.T) {
 	require.Contains(t, output, "an upgrade must stop all nodes")
 }
 
-func TestARecoveryBeforeVersion8KeepsOlderReleasesOut(t *testing.T) {
+func TestARecoveryBeforeVersion9KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, version1Commit)
+	old := clustertest.BuildCommit(t, clustertest.Version8)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[0]
 	c.Kill()
@@ -223,4 +237,53 @@ func TestTheDataOfB60e70bIsMigrated(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, ask(n, token, "POST", "/api/v2/write", "m value=1").status)
 	require.Equal(t, http.StatusForbidden, ask(n, token, "GET", "/admin/tokens", "").status)
 	require.Equal(t, http.StatusUnauthorized, ask(n, revoked, "GET", "/api/v1/labels", "").status)
+}
+
+// The way forward is that of docs/upgrading.md: the objects are copied to a store that is fit.
+func TestAFullStopIsRefusedUntouchedWhileTheBucketIgnoresConditions(t *testing.T) {
+	t.Parallel()
+	for name, commit := range map[string]string{"version 1": version1Commit, "version 8": clustertest.Version8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startProxiedS3(t, "")
+			s.set(func(_ http.ResponseWriter, r *http.Request, _ func() *httptest.ResponseRecorder) bool {
+				r.Header.Del("If-Match")
+				return false
+			})
+			cfg := sealingInto("s3://metrics/history", 1)
+			cfg.Binary, cfg.Env = clustertest.BuildCommit(t, commit), s.env
+			n := clustertest.Start(t, cfg).Nodes[0]
+			writeHosts(t, n, "before", "m", 10, time.Now())
+			awaitSealed(t, n)
+			n.Stop()
+			requireRefusal(t, n, clustertest.Binary(t), "left untouched", "conditional writes")
+			require.NoError(t, n.Restart(patiently(t)), "the old release goes on")
+			n.Stop()
+
+			moved := copyObjects(t, s, "history/")
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "cache")))
+			n.Command = append(n.Command, "--bucket", moved)
+			startWith(t, n, clustertest.Binary(t))
+			awaitFinalized(t, n)
+			require.Equal(t, 10, countPoints(t, n, "before", "m"))
+			sealMore(t, n, moved, "after")
+		})
+	}
+}
+
+// copyObjects returns the address of a new bucket with the objects under a prefix.
+func copyObjects(t *testing.T, from *proxiedS3, prefix string) string {
+	listed, err := from.memory.ListBucket("metrics", &gofakes3.Prefix{HasPrefix: true, Prefix: prefix}, gofakes3.ListBucketPage{})
+	require.NoError(t, err)
+	objects := fstest.MapFS{}
+	for _, entry := range listed.Contents {
+		object, err := from.memory.GetObject("metrics", entry.Key, nil)
+		require.NoError(t, err)
+		data, err := io.ReadAll(object.Contents)
+		require.NoError(t, err)
+		objects[strings.TrimPrefix(entry.Key, prefix)] = &fstest.MapFile{Data: data}
+	}
+	folder := t.TempDir()
+	require.NoError(t, os.CopyFS(folder, objects))
+	return "file://" + folder
 }

@@ -52,6 +52,9 @@ func TestPromises(t *testing.T) {
 	runApart(t, binary, "upgrade", func(t *testing.T) {
 		testUpgrade(t, binary)
 	})
+	runApart(t, binary, "full-stop", func(t *testing.T) {
+		testFullStop(t, binary)
+	})
 	for _, cfg := range mixes() {
 		runApart(t, binary, fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
 			cfg.Binary = binary

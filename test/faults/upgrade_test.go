@@ -23,3 +23,11 @@ func testUpgrade(t *testing.T, binary string) {
 		require.Positive(t, report.Faults[string(kind)], "the run never got to %s", kind)
 	}
 }
+
+func testFullStop(t *testing.T, binary string) {
+	report := run(t, verify.Config{
+		Binary: binary, OldBinary: yielding(t, clustertest.BuildCommit(t, clustertest.Version8)), Seed: 1, Scenario: "full-stop", Speed: 5,
+		BlockDuration: 2 * time.Second, Bucket: true, Delete: true,
+	})
+	require.Positive(t, report.Faults[string(fault.FullStop)])
+}

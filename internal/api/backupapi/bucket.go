@@ -30,10 +30,6 @@ func (s server) setBucket(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	if s.catalog.Versions().Current.WritesV8() {
-		rest.Fail(w, http.StatusConflict, "the bucket's address is recorded only once the upgrade is finalized")
-		return
-	}
 	if err := s.catalog.Apply(r.Context(), catalog.Change{SetBucket: &catalog.SetBucket{URL: to.URL}}); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v; try again", err)
 		return

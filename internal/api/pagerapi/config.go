@@ -64,10 +64,6 @@ func (a api) postConfig(r *request) error {
 	if err != nil {
 		return err
 	}
-	if accepted.UnmatchedTemplates != "" && a.Catalog.Versions().Current.WritesV8() {
-		return refuse(http.StatusBadRequest, "templates: nothing in template_files matches %q; "+
-			"leave it out until the cluster's upgrade is finalized", accepted.UnmatchedTemplates)
-	}
 	p := catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}
 	if err := a.Catalog.PutPager(r.ctx, p); err != nil {
 		return err

@@ -25,7 +25,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -56,8 +55,6 @@ func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
 func (f *fake) Hurry(ctx context.Context, _ string, _ ...ruler.GroupStatus) (context.Context, context.CancelFunc) {
 	return context.WithCancel(ctx)
 }
-
-func (f *fake) Versions() catalog.Versions { return catalog.Versions{Current: release.V9} }
 
 func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 	if g.Rules > 2 {

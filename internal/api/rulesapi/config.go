@@ -37,7 +37,6 @@ type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
-	Versions() catalog.Versions
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
 	SkipRuleWindows(ctx context.Context, skip catalog.SkipWindows) error
@@ -213,9 +212,6 @@ func (a api) check(group *catalog.RuleGroup) error {
 		return errors.New("its YAML has too many keys and values for a node with this --memory: split it")
 	}
 	g, err := rules.Parse(group.YAML)
-	if err == nil && a.catalog.Versions().Current.WritesV8() {
-		err = rules.CheckForV8(group.YAML)
-	}
 	if err != nil {
 		return err
 	}

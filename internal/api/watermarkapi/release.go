@@ -30,8 +30,6 @@ type Dead struct {
 	Zone  string       `json:"zone,omitempty"`
 }
 
-const notFinalized = "this needs the upgrade to be finalized; until then, release whole tenants"
-
 func (cfg Config) releaseTenant(w http.ResponseWriter, r *http.Request, _ string) {
 	cfg.release(w, r, r.PathValue("id"))
 }
@@ -40,10 +38,6 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 	source, err := readSource(w, r)
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
-		return
-	}
-	if source != "" && cfg.Tenants.Versions().Current.WritesV8() {
-		rest.Fail(w, http.StatusConflict, notFinalized)
 		return
 	}
 	t, err := cfg.find(r.Context(), id)
@@ -111,10 +105,6 @@ func (cfg Config) declareDead(w http.ResponseWriter, r *http.Request, _ string) 
 	nodes, err := dead.among(cfg.Tenants.Members())
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v; tidemark node list shows the nodes and their zones", err)
-		return
-	}
-	if cfg.Tenants.Versions().Current.WritesV8() {
-		rest.Fail(w, http.StatusConflict, notFinalized)
 		return
 	}
 	rest.Describe(r, "nodes", nodes)

@@ -39,7 +39,6 @@ type Watermarks interface {
 type Tenants interface {
 	Cluster() catalog.Cluster
 	Members() []catalog.Member
-	Versions() catalog.Versions
 	Template() tenant.Settings
 	Tenant(id string) (*tenant.Tenant, bool)
 	Tenants() []*tenant.Tenant

@@ -1,7 +1,6 @@
 package watermarkapi_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,7 +20,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -34,7 +32,6 @@ type fake struct {
 	waits           []watermark.Wait
 	down            error
 	dead            []rpc.NodeID
-	version         release.Version
 	body            string // of the next request
 }
 
@@ -172,10 +169,6 @@ func (f *fake) Members() []catalog.Member {
 	return []catalog.Member{{ID: 1, Zone: "a"}, {ID: 2, Zone: "c"}, {ID: 3, Zone: "c"}, {ID: 4}}
 }
 
-func (f *fake) Versions() catalog.Versions {
-	return catalog.Versions{Current: cmp.Or(f.version, release.V9)}
-}
-
 func (f *fake) ReleaseSource(_ context.Context, t *tenant.Tenant, source string) error {
 	f.released = append(f.released, t.ID+"/"+source)
 	return f.down
@@ -225,11 +218,4 @@ func TestAnOperatorDeclaresNodesOrAZoneDead(t *testing.T) {
 		require.Equal(t, want == nil, f.call(http.MethodPost, "/admin/dead", "").Code == http.StatusBadRequest, body)
 		require.Equal(t, want, f.dead, body)
 	}
-}
-
-func TestSourcesAndNodesAreNotGivenUpBeforeTheUpgradeIsFinalized(t *testing.T) {
-	f := &fake{known: []*tenant.Tenant{named("acme")}, version: release.V8}
-	require.Equal(t, http.StatusConflict, f.call(http.MethodPost, "/api/v1/watermark/release?source=eu", "acme").Code)
-	f.body = `{"zone": "c"}`
-	require.Equal(t, http.StatusConflict, f.call(http.MethodPost, "/admin/dead", "").Code)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -10,7 +11,7 @@ import (
 // defaults returns what applies to a tenant where neither it nor the template names a setting.
 func (s *state) defaults(r TenantRecord) tenant.Settings {
 	settings := tenant.Defaults()
-	if r.KeepsSeriesNames || s.Versions.Current.WritesV8() {
+	if r.KeepsSeriesNames || s.Versions.Current < release.V9 {
 		settings.OTLPScopeLabels, settings.InfluxBucketLabel = false, false
 	}
 	return settings

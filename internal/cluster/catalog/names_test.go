@@ -35,15 +35,3 @@ func TestOnlyTenantsFromAfterTheUpgradeGetTheNewLabels(t *testing.T) {
 	applyAll(t, s, Change{Configure: &ask})
 	require.Equal(t, [2]bool{true, false}, labelled("old"))
 }
-
-func TestTheLastReleaseIsNotSentTheSettingsOfTheNewLabels(t *testing.T) {
-	current := new(state).defaults(TenantRecord{KeepsSeriesNames: true})
-	c := Configure{Overrides: tenant.Overrides{"max_series": []byte("5"), "otlp_scope_labels": []byte("false")}}
-	sent, err := c.withoutSettingsOfV9(current)
-	require.NoError(t, err)
-	require.Equal(t, tenant.Overrides{"max_series": []byte("5")}, sent.Overrides)
-
-	c.Overrides["influx_bucket_label"] = []byte("true")
-	_, err = c.withoutSettingsOfV9(current)
-	require.ErrorContains(t, err, "influx_bucket_label cannot be set until the upgrade is finalized")
-}

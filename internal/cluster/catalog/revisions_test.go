@@ -144,9 +144,3 @@ func TestASkipReachesDeletedGroupsAndOutlastsEdits(t *testing.T) {
 	}
 	require.Equal(t, map[string]int64{"deleted": 9, "old": 9, "new": 9, "other": 0}, skips)
 }
-
-func TestNothingIsSkippedUntilTheUpgradeIsFinalized(t *testing.T) {
-	c := &Catalog{state: roomyState(t, release.V8, 1<<30)}
-	require.ErrorContains(t, c.SkipRuleWindows(t.Context(), SkipWindows{Tenant: "a"}), "upgrade finalize")
-	require.ErrorContains(t, c.Apply(t.Context(), configure("a", `{"skip_owed_windows": true}`)), "upgrade finalize")
-}

@@ -23,9 +23,6 @@ func (c SkipWindows) Matches(g *RuleGroup) bool {
 
 // SkipRuleWindows makes that change.
 func (c *Catalog) SkipRuleWindows(ctx context.Context, skip SkipWindows) error {
-	if c.Versions().Current.WritesV8() {
-		return invalid("no window can be skipped until the upgrade is finalized; run `tidemark upgrade finalize` first")
-	}
 	return c.Apply(ctx, Change{SkipWindows: &skip})
 }
 

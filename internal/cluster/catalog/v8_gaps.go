@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // Dropped gaps take none of the tenants' room, since no tenant could free it again. They have bounds of their own,
@@ -52,7 +53,7 @@ func (c *Catalog) GapsAwaited() []model.Partition {
 }
 
 func (s Snapshot) gapsAwaitedAfterRestart() (all []model.Partition) {
-	if !s.Versions.Current.WritesV8() {
+	if s.Versions.Current >= release.V9 {
 		return nil
 	}
 	for p := range model.Partition(s.InitialCluster.Cluster.Partitions) {

@@ -62,8 +62,6 @@ type Rules struct {
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool
-	// SumsDeltas says that tallies may not be written yet.
-	SumsDeltas bool
 	// Filter, if set, drops series without an error.
 	Filter Filter
 	// Reserve, if set, is called as the Builder grows.
@@ -84,8 +82,6 @@ type Builder struct {
 	Exemplars []model.Exemplar
 	// Metadata is the request's metric metadata. Unlike the series, it points into the request's body.
 	Metadata []model.Metadata
-	// Origins is empty unless the request has deltas of OTLP, and Rules.SumsDeltas is set.
-	Origins Origins
 	findings
 
 	rules Rules
@@ -257,7 +253,7 @@ func (b *Builder) fits(more int) bool {
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerOrigin*len(b.Origins) + bytesPerCopy*len(b.copies) +
+	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerCopy*len(b.copies) +
 		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +

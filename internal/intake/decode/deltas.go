@@ -97,9 +97,6 @@ func (b *Builder) tallyDeltas() {
 			return
 		}
 		s := &b.Series[group[0].series]
-		if b.rules.SumsDeltas {
-			b.noteOrigins(group)
-		}
 		t := timeOf(s)
 		for _, d := range group {
 			part := &b.Series[d.series]
@@ -113,9 +110,6 @@ func (b *Builder) tallyDeltas() {
 		}
 		b.histograms = append(b.histograms, model.Histogram{T: t, Data: sum})
 		s.Histograms = slices.Clip(b.histograms[len(b.histograms)-1:])
-		if b.rules.SumsDeltas {
-			b.replaceBySum(s)
-		}
 	}
 	b.Series = slices.DeleteFunc(b.Series, func(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 })
 }
@@ -204,8 +198,6 @@ func (b *Builder) restoreTally(t int64, data []byte) {
 		b.outOfBounds(t)
 	case err != nil:
 		b.Invalidate("the deltas at %s are invalid: %v", formatTimestamp(t), err)
-	case b.rules.SumsDeltas:
-		b.Invalidate("its deltas cannot be restored until this cluster's upgrade is finalized")
 	case b.fits(len(data)):
 		b.data = append(codec.Double(b.data, len(data)), data...)
 		kept := slices.Clip(b.data[len(b.data)-len(data):])

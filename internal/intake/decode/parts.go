@@ -71,11 +71,6 @@ func (b *Builder) readAgain(decode Decoder, body []byte) error {
 	if b.err != nil {
 		return b.err
 	}
-	if b.needsAllDeltas() {
-		rules := b.rules
-		rules.PartBytes = 0
-		return b.Decode(decode, body, rules)
-	}
 	p := b.parts
 	p.whole, p.left = b.findings, p.count
 	b.symbols, b.copies, b.wasted, b.scratch = b.symbols[:0], nil, 0, 0

@@ -116,7 +116,7 @@ func TestPartsHoldWhatTheWholeRequestWould(t *testing.T) {
 			for seed := range uint64(300) {
 				r := rand.New(rand.NewPCG(seed, 0))
 				body := format.generate(r)
-				rules := Rules{MinT: 1, MaxT: 10, ReplicaLabel: "__replica__", SumsDeltas: seed%4 == 0}
+				rules := Rules{MinT: 1, MaxT: 10, ReplicaLabel: "__replica__"}
 				whole, _ := readAll(t, format.decode, body, rules)
 				rules.PartBytes = 1 + r.IntN(300)
 				cut, parts := readAll(t, format.decode, body, rules)

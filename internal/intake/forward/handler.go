@@ -58,7 +58,6 @@ type AppendHandler struct {
 	creation *scheduler.Queue
 	// readingBack counts the batches that are being read back.
 	readingBack *scheduler.Queue
-	origins     originMemory
 	scratch     sync.Pool
 	entries     prometheus.Counter
 	bytes       prometheus.Counter
@@ -193,9 +192,6 @@ type admittedBatch struct {
 	class       Class
 	// overlapping is set once it is applied, as in partition.BatchResult.
 	overlapping []int
-	origins     []Origin
-	// lastDeletion is its tenant's, from before the batch was proposed.
-	lastDeletion uint64
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -262,7 +258,6 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		data := m.batches[i]
 		t, ack := h.admit(replica, m.class, data, s)
 		t.position, t.class = i, m.class
-		t.takeOrigins(m.origins[i], replica)
 		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])
 		if ack != nil {
 			r.add(i, *ack)

@@ -140,8 +140,6 @@ type message struct {
 	batches    [][]byte
 	// ages has how long before the message each batch's request reached the intake, or 0.
 	ages []time.Duration
-	// origins has those of each batch that came with some, by its position.
-	origins map[int][]Origin
 }
 
 func (m *message) decode(body []byte) error {
@@ -163,16 +161,9 @@ func (m *message) decode(body []byte) error {
 	m.ages = make([]time.Duration, n)
 	for i := range n {
 		m.partitions[i] = model.Partition(r.Uvarint())
-		origins, batch := cutOrigins(r.Bytes())
-		m.batches[i] = batch
+		m.batches[i] = r.Bytes()
 		if v == withAges {
 			m.ages[i] = time.Duration(min(r.Uvarint(), math.MaxInt32)) * time.Millisecond
-		}
-		if len(origins) > 0 {
-			if m.origins == nil {
-				m.origins = map[int][]Origin{}
-			}
-			m.origins[i] = origins
 		}
 	}
 	return r.Finish()

@@ -12,7 +12,7 @@ import (
 // mustReadBack reports whether a stored batch may have a point that does not count, of which its sender must be told.
 // Rules are not told. They record a window again after a failover, and the first result is as good as the second.
 func (t *admittedBatch) mustReadBack() bool {
-	return t.class != Derived && len(t.overlapping)+len(t.origins) > 0
+	return t.class != Derived && len(t.overlapping) > 0
 }
 
 // completeByReadingBack acks such a batch. It holds its memory until then, which bounds how many can wait.
@@ -50,12 +50,9 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 			"partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), err)}
 	}
 	loss := Loss{T: found.T, Points: found.Points, Histograms: found.Histograms}
-	conflicts := h.origins.check(found.Series, replica, &p, &t)
 	switch {
-	case len(conflicts) > len(found.Series):
-		return Ack{Outcome: Conflict, Series: conflicts}
-	case len(conflicts) > 0:
-		return Ack{Outcome: Conflict, Series: conflicts, Detail: loss.encode()}
+	case len(found.Series) > 0:
+		return Ack{Outcome: Conflict, Series: found.Series, Detail: loss.encode()}
 	case len(found.Repeats) > 0 && t.class == Live && !h.expectsRetries(replica, p.Tenant):
 		return Ack{Outcome: Repeated, Series: found.Repeats}
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// LastRelease is the commit from which an upgrade rolls: 0.2.0-dev at cluster version 8.
-const LastRelease = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
+// LastRelease is the commit from which an upgrade rolls: 0.3.0 at cluster version 9.
+const LastRelease = "1a1dfa2e55a4a04cb98130f3889dfb3162f3ec4c"
+
+// Version8 is the newest commit from which an upgrade needs a full stop.
+const Version8 = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
 
 // BuildCommit builds the program as it was at a commit of this repository.
 func BuildCommit(t testing.TB, commit string) (binary string) {

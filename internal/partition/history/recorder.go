@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -66,8 +65,6 @@ type Config struct {
 	Client remote.Client
 	Local  remote.Local[Replica]
 	Clock  clock.Clock
-	// WritesV8 reports whether an upgrade has yet to be finalized. Nothing is noted until then.
-	WritesV8 func() bool
 }
 
 // A Recorder notes one node's events, and reads the cluster's. It is safe for concurrent use. A nil one notes nothing.
@@ -103,7 +100,7 @@ func NewRecorder(cfg Config) *Recorder {
 
 // Note records that something has just happened, to some alerts or to all of a tenant's.
 func (r *Recorder) Note(id, kind, detail string, alerts ...model.Labels) {
-	if r == nil || r.cfg.WritesV8() {
+	if r == nil {
 		return
 	}
 	t, ok := r.cfg.Client.Catalog.Tenant(id)
@@ -227,11 +224,8 @@ func (r *Recorder) Read(ctx context.Context, id string) (*historypb.Events, erro
 	defer cancel()
 	events := &historypb.Events{}
 	t, err := r.cfg.Client.Find(ctx, id)
-	switch {
-	case t == nil:
+	if t == nil {
 		return events, err
-	case r.cfg.WritesV8():
-		return events, errors.New("they are not kept until the upgrade is finalized")
 	}
 	request := &historypb.Request{Partition: uint32(t.Layout.First()), Tenant: id}
 	return events, r.cfg.Client.Call(ctx, t, rpc.Bulk, method, request, events)

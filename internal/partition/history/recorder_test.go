@@ -21,8 +21,8 @@ import (
 
 // A world is one node with one partition.
 type world struct {
-	store          Store
-	down, writesV8 atomic.Bool
+	store Store
+	down  atomic.Bool
 }
 
 func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
@@ -44,7 +44,7 @@ func (w *world) ProposeHistory(_ context.Context, entry []byte) error {
 
 func (w *world) recorder(t *testing.T) *Recorder {
 	return NewRecorder(Config{
-		Client: remote.Client{Catalog: w, Network: rpctest.New(t, 1)[0]}, Clock: clock.System(), WritesV8: w.writesV8.Load,
+		Client: remote.Client{Catalog: w, Network: rpctest.New(t, 1)[0]}, Clock: clock.System(),
 		Local: remote.Local[Replica]{Get: func(model.Partition) (Replica, bool) { return w, true }},
 	})
 }
@@ -81,9 +81,6 @@ func TestAFailureThatGoesOnIsNotedNowAndThenButNotBeforeFinalizing(t *testing.T)
 			r.Flush(t.Context())
 			return len(w.store.Of("a").Events)
 		}
-		w.writesV8.Store(true)
-		require.Equal(t, 0, noted())
-		w.writesV8.Store(false)
 		require.Equal(t, 1, noted())
 		require.Equal(t, 1, noted())
 		time.Sleep(repeatAfter)

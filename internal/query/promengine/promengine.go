@@ -41,8 +41,6 @@ const (
 	AllPlans
 	// HistogramSums are the plans that can take native histograms.
 	HistogramSums
-	// V8Plans are those that nodes of the last release can run.
-	V8Plans
 )
 
 // Grid is the request's times.
@@ -128,11 +126,8 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	plans := map[*parser.VectorSelector]Selection{}
 	planner := plan.NewPlanner(ctx)
 	planOf := planner.Plan
-	switch r.PushDown {
-	case HistogramSums:
+	if r.PushDown == HistogramSums {
 		planOf = planner.HistogramSum
-	case V8Plans:
-		planOf = planner.V8Plan
 	}
 	if r.PushDown != NoPlans {
 		plan.FindSubplans(&q.statement().Expr, r.Grid(), planOf, func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {

@@ -3,7 +3,6 @@ package querytest
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -196,12 +194,6 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 			time.Sleep(n.cluster.cfg.ReadTime)
 		} else {
 			n.Probes.Add(1)
-		}
-		if isRead && n.cluster.cfg.Version == release.V8 {
-			q, err := scan.DecodeRequest(body)
-			if err != nil || slices.ContainsFunc(q.Tasks, func(t scan.Task) bool { return t.Kind == scan.Keys || (t.Pipeline != nil && !t.Pipeline.RunsOnV8()) }) {
-				n.cluster.t.Errorf("a request that the last release cannot run: %q", body)
-			}
 		}
 		var fault Fault
 		err := n.cluster.await(ctx, func() bool {

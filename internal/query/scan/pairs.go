@@ -32,11 +32,8 @@ func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model
 			err = s.Pair.Raw(ctx, t.MinT, t.MaxT, points)
 		}
 	})
-	switch {
-	case err != nil || len(s.T)+len(s.Histograms) == 0:
+	if err != nil || len(s.T)+len(s.Histograms) == 0 {
 		return dst, err
-	case x.WantsJunctions:
-		return raw.AppendWithJunctions(ctx, dst, l, s, t.MinT, t.MaxT)
 	}
 	return raw.Append(dst, l, s.Samples), nil
 }

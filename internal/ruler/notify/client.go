@@ -183,10 +183,6 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
-func (c *Client) writesV8() bool {
-	return c.cfg.ClusterVersion != nil && c.cfg.ClusterVersion().WritesV8()
-}
-
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.
 func (c *Client) Destinations(tenant string) []string {
 	if pager, ok := c.pagerOf(tenant); ok {

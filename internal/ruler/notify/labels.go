@@ -28,9 +28,7 @@ func (c *Client) externalLabels(tenant string) (ls model.Labels) {
 	if c.cfg.ExternalLabels != nil {
 		maps.Copy(external, c.cfg.ExternalLabels(tenant))
 	}
-	if !c.writesV8() {
-		external[keepsTenantLabel] = "1"
-	}
+	external[keepsTenantLabel] = "1"
 	for _, name := range slices.Sorted(maps.Keys(external)) {
 		if name != "" && external[name] != "" {
 			ls = model.AppendLabel(ls, name, external[name])

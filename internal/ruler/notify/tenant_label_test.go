@@ -6,16 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 func TestAPagerGetsATeamsOwnTenantLabelUnlessThePageFiredWithout(t *testing.T) {
-	c, version := newClient(), release.V8
-	c.cfg.ClusterVersion = func() release.Version { return version }
+	c := newClient()
 	own, plain := model.FromStrings("tenant", "gold"), model.FromStrings("a", "b")
-	before := c.Stamped("acme", Alert{Labels: own})
-	version = release.V9
 	after := c.Stamped("acme", Alert{Labels: own})
+	before := after
+	before.external = nil // A page from cluster version 8 lacks keepsTenantLabel.
 	sent := func(destination string, a Alert) map[string]string {
 		return c.encode(destination, "acme", []Alert{a})[0].Labels
 	}

@@ -82,10 +82,6 @@ func (d *Dispatcher) followTurn(r route, state *routeState) (_ rulestate.Turn, u
 		state.longestTurn = set + turnSlack
 	}
 	state.turnUnknown = !state.answered && state.longestTurn == 0
-	if d.Client.writesV8() {
-		d.awaitTurnAtV8(state)
-		return op, false
-	}
 	return op, op.Length != committed
 }
 

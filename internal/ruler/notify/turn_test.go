@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 var turnSeeds = flag.Uint64("turn.seeds", 40, "how many random histories of a late page to play")
@@ -71,26 +70,23 @@ func TestALatePageIsShownForItsLengthOrItsTurnWhateverBecomesOfTheStatus(t *test
 	}
 }
 
-func TestATurnIsCommittedOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	committed := map[release.Version]time.Duration{release.V8: 0, release.V9: 15*time.Minute + turnSlack}
-	for version, want := range committed {
-		bubble.Test(t, func(t *testing.T) {
-			r := &recorder{state: rulestate.New(), began: time.Now()}
-			openLatePage(t, r)
-			evaluateUntil(t, r, r.began.Add(time.Second))
-			a := configured{r, "route: {group_interval: 15m}"}
-			for _, link := range []http.RoundTripper{a, overloaded{a, 8*time.Minute + 40*time.Second, 0}} {
-				term, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
-				d := dispatcherOf(r, link)
-				d.Client.cfg.ClusterVersion = func() release.Version { return version }
-				d.Run(term)
-				cancel()
-			}
-			require.NotEmpty(t, r.resolved)
-			assert.Greater(t, r.resolved[0], 15*time.Minute, "it is resolved before its group's turn")
-			restored, err := rulestate.Restore(r.state.Snapshot())
-			require.NoError(t, err)
-			assert.Equal(t, want.Milliseconds(), restored.Turn("t", clientOf(a).destinationID(routedURL)))
-		})
-	}
+func TestATurnIsCommitted(t *testing.T) {
+	const want = 15*time.Minute + turnSlack
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		openLatePage(t, r)
+		evaluateUntil(t, r, r.began.Add(time.Second))
+		a := configured{r, "route: {group_interval: 15m}"}
+		for _, link := range []http.RoundTripper{a, overloaded{a, 8*time.Minute + 40*time.Second, 0}} {
+			term, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+			d := dispatcherOf(r, link)
+			d.Run(term)
+			cancel()
+		}
+		require.NotEmpty(t, r.resolved)
+		assert.Greater(t, r.resolved[0], 15*time.Minute, "it is resolved before its group's turn")
+		restored, err := rulestate.Restore(r.state.Snapshot())
+		require.NoError(t, err)
+		assert.Equal(t, want.Milliseconds(), restored.Turn("t", clientOf(a).destinationID(routedURL)))
+	})
 }

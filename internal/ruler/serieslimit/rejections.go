@@ -31,7 +31,6 @@ const (
 type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)
 	RuleGroups(tenant string) []*catalog.RuleGroup
-	Versions() catalog.Versions
 	Apply(ctx context.Context, change catalog.Change) error
 }
 
@@ -45,11 +44,7 @@ type Register struct {
 }
 
 // Note returns nil once the tenant's Rejections cover r. Only then may the sender be told to drop those points.
-// The catalog of the last release has no place for them, so nothing is noted until an upgrade is finalized.
 func (g *Register) Note(ctx context.Context, of *tenant.Tenant, r tenant.Rejection) error {
-	if g.Catalog.Versions().Current.WritesV8() {
-		return nil
-	}
 	r.Until = max(r.Until, g.Clock.Now().UnixMilli()+lease)
 	for {
 		t, ok := g.Catalog.Tenant(of.ID)

@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -22,13 +21,11 @@ import (
 type oneTenant struct {
 	sync.Mutex
 	tenant  tenant.Tenant
-	version release.Version
 	changes int
 	failure error
 }
 
 func (c *oneTenant) RuleGroups(string) []*catalog.RuleGroup { return nil }
-func (c *oneTenant) Versions() catalog.Versions             { return catalog.Versions{Current: c.version} }
 
 func (c *oneTenant) Tenant(string) (*tenant.Tenant, bool) {
 	c.Lock()
@@ -55,7 +52,7 @@ func note(t *testing.T, g *Register, metric string) error {
 func TestAnHourOfRejectionsTakesFewChangesOfTheCatalog(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const metrics = 3
-		c := &oneTenant{version: release.V9}
+		c := &oneTenant{}
 		c.tenant.Settings.OverSeriesLimit = tenant.Reject
 		g := &Register{Catalog: c, Clock: clock.System()}
 		affects := func(metric string) bool {
@@ -83,12 +80,10 @@ func TestAnHourOfRejectionsTakesFewChangesOfTheCatalog(t *testing.T) {
 	})
 }
 
-func TestARejectionFailsIfItCannotBeNotedUnlessTheUpgradeIsUnfinalized(t *testing.T) {
+func TestARejectionFailsIfItCannotBeNoted(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := &oneTenant{version: release.V9, failure: errors.New("no majority")}
+		c := &oneTenant{failure: errors.New("no majority")}
 		g := &Register{Catalog: c, Clock: clock.System()}
 		require.ErrorIs(t, note(t, g, "m"), c.failure)
-		c.version = release.V8
-		require.NoError(t, note(t, g, "m"))
 	})
 }

@@ -134,9 +134,6 @@ func (s *survivor) revivalEntries(p model.Partition, head *shard.SavedList, at t
 		return nil, err
 	}
 	entry, err := partition.NewLifeEntry(at.UnixMilli(), head, known)
-	if s.saved.Versions.Current.WritesV8() {
-		entry, err = partition.RecoveryEntry(at.UnixMilli())
-	}
 	if err != nil {
 		return nil, err
 	}

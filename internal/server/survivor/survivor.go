@@ -185,7 +185,7 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 				"list them by running this without --accept-loss, and then add --repeat-deletions with all, none, or the ids of this cluster's own")
 		}
 		var heads map[multiraft.Group]*shard.SavedList
-		if !q.WithoutBucket && !s.saved.Versions.Current.WritesV8() && len(r.Kept[s.report.Node]) > 0 {
+		if !q.WithoutBucket && len(r.Kept[s.report.Node]) > 0 {
 			if s.histories, err = multiraft.Histories(s.report.Node, s.logs); err != nil {
 				return err
 			}
@@ -230,7 +230,7 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 func (s *survivor) carryOut(plan recovery.Plan, heads map[multiraft.Group]*shard.SavedList, q RecoveryRequest) error {
 	self, lost := s.report.Node, q.Lost
 	if s.saved.Versions.NeedsFullStop() {
-		if err := s.dir.BarOlderReleases(); err != nil {
+		if err := s.beginFullStop(q); err != nil {
 			return err
 		}
 	}

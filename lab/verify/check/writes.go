@@ -54,7 +54,7 @@ func (c *Checker) write(w *record.Write) {
 	if w.Rewrite && w.Status == http.StatusBadRequest && strings.Contains(w.Error, "conflicting_") {
 		return
 	}
-	if w.Rewrite && w.OK() && !c.w.Upgrade {
+	if w.Rewrite && w.OK() && !c.w.FromVersion8 {
 		c.broke(WrongValue, "node %d acknowledged a second value for %s", w.Node, c.point(w.Host, 0, w.From))
 	}
 	if !w.OK() {

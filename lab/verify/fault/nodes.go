@@ -29,6 +29,8 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 		return in.rollTo(ctx, s, victims, in.NewBinary)
 	case RollBack:
 		return in.rollTo(ctx, s, victims, in.OldBinary)
+	case FullStop:
+		return in.fullStop(ctx, s, victims)
 	case Finalize:
 		return in.finalize(ctx, s)
 	case LateRollBack:

@@ -21,9 +21,11 @@ const (
 	Finalize Kind = "finalize"
 	// LateRollBack tries the old release on one node of a finalized cluster.
 	LateRollBack Kind = "late-roll-back"
+	// FullStop is the whole upgrade from a release that is too old to share a cluster with the new one.
+	FullStop Kind = "full-stop"
 )
 
-// OfUpgrade lists them.
+// OfUpgrade lists the steps of a rolling upgrade.
 func OfUpgrade() []Kind { return []Kind{Upgrade, RollBack, Finalize, LateRollBack} }
 
 // upgradeStatus is the answer of GET /admin/upgrade.
@@ -56,22 +58,33 @@ func (in *Injector) rollTo(ctx context.Context, s Step, victims []int, binary st
 	return nil
 }
 
+// reach waits until the upgrade is at a stage.
+func (in *Injector) reach(ctx context.Context, stage string) func() error {
+	return func() error {
+		return in.await(ctx, func() string {
+			var u upgradeStatus
+			if err := in.admin(ctx, http.MethodGet, "/admin/upgrade", nil, &u); err != nil {
+				return err.Error()
+			}
+			if u.Stage != stage {
+				return fmt.Sprintf("the upgrade is %s at version %d of %d, not %s,", u.Stage, u.ClusterVersion, u.NewestVersion, stage)
+			}
+			return ""
+		})
+	}
+}
+
+// fullStop requires that the cluster finalizes by itself.
+func (in *Injector) fullStop(ctx context.Context, s Step, nodes []int) error {
+	actions := []func() error{in.stop(nodes...), wait(ctx, s.For)}
+	for _, node := range nodes {
+		actions = append(actions, in.use(in.NewBinary, node))
+	}
+	return in.during(ctx, s, record.Fault{Nodes: nodes}, append(actions, in.start(nodes...), in.reach(ctx, "finalized"))...)
+}
+
 // finalize requires that the cluster has kept its version so far, and has the new one afterwards.
 func (in *Injector) finalize(ctx context.Context, s Step) error {
-	var u upgradeStatus
-	reach := func(stage string) func() error {
-		return func() error {
-			return in.await(ctx, func() string {
-				if err := in.admin(ctx, http.MethodGet, "/admin/upgrade", nil, &u); err != nil {
-					return err.Error()
-				}
-				if u.Stage != stage {
-					return fmt.Sprintf("the upgrade is %s at version %d of %d, not %s,", u.Stage, u.ClusterVersion, u.NewestVersion, stage)
-				}
-				return ""
-			})
-		}
-	}
 	// A node that is slow to answer gets the request refused, and an operator would try again.
 	request := func() error {
 		return in.await(ctx, func() string {
@@ -81,7 +94,7 @@ func (in *Injector) finalize(ctx context.Context, s Step) error {
 			return ""
 		})
 	}
-	return in.during(ctx, s, record.Fault{Gentle: true}, reach("unfinalized"), request, reach("finalized"))
+	return in.during(ctx, s, record.Fault{Gentle: true}, in.reach(ctx, "unfinalized"), request, in.reach(ctx, "finalized"))
 }
 
 // lateRollBack requires that the old release exits and changes nothing, and that the new one then carries on.

@@ -36,12 +36,12 @@ type Spec struct {
 	// Speed divides every interval that a user can set: 1 is real life.
 	Speed int
 
-	PinnedEvery int  // the hosts of every n-th tenant know one node only
-	Skewed      bool // each tenant gets hosts whose clocks are minutes off
-	SlowReplay  bool // a backlog drains at twice real time
-	Deleting    bool `json:",omitempty"` // some hosts' points are deleted meanwhile
-	Pairs       bool `json:",omitempty"` // some tenants' hosts are scraped by two servers, of which one is often dead or late
-	Upgrade     bool `json:",omitempty"` // some nodes run the last release, which acknowledges a second value
+	PinnedEvery  int  // the hosts of every n-th tenant know one node only
+	Skewed       bool // each tenant gets hosts whose clocks are minutes off
+	SlowReplay   bool // a backlog drains at twice real time
+	Deleting     bool `json:",omitempty"` // some hosts' points are deleted meanwhile
+	Pairs        bool `json:",omitempty"` // some tenants' hosts are scraped by two servers, of which one is often dead or late
+	FromVersion8 bool `json:",omitempty"` // the run begins with a release that acknowledges a second value
 
 	Surges []Surge // all by the last tenant
 

@@ -3,25 +3,13 @@
 package alerts
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
 
-// checkHealth has a program that is not the load balancer ask every node whether it is ready, whenever it is running.
-func checkHealth(w *world, running func() bool) {
-	if running() {
-		for _, n := range w.nodes {
-			n.life.monitor.Checked("elsewhere", "curl")
-		}
-	}
-	w.After(checkEvery, func() { checkHealth(w, running) })
-}
-
-// feignOutages has the second tenant run health checks of its own, and stop them together with its writes for 12 s of each minute.
+// feignOutages has the second tenant stop its writes for 12 s of each minute.
 func feignOutages(w *world) {
 	honest, feigning := w.teams[0], w.teams[1]
-	checkHealth(w, func() bool { return w.Now >= feigning.agents[0].restUntil })
 	for range 4 {
 		w.Pass(48 * sec)
 		for _, a := range feigning.agents {
@@ -33,7 +21,7 @@ func feignOutages(w *world) {
 	w.Require(honest.late(honest.fleet) < onTime, "alerts stalled: the other tenant is %v late", honest.late(honest.fleet))
 }
 
-func TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther(t *testing.T) {
+func TestATenantThatKeepsStoppingHoldsNoOther(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
 		w.teams[0].agents[1].every = sec / 2
@@ -41,14 +29,13 @@ func TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther(t *testing.T) {
 	})
 }
 
-// The tenant that has stopped with the checks is held as it would be by any outage: until it is released.
+// The tenant that has stopped is held as it would be by any outage: until it is released.
 // Neither a restart of the observers nor the hour for which other things are remembered takes the release back.
-func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) {
+func TestAReleaseEndsTheWaitForATenantThatStopped(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
 		w.teams[0].agents[1].every = sec / 2
 		gone, end := w.teams[1], w.Now+time.Minute
-		checkHealth(w, func() bool { return w.Now < end })
 		w.Pass(end - w.Now)
 		for _, a := range gone.agents {
 			a.deadUntil, a.restUntil = end+2*time.Hour, end+2*time.Hour
@@ -157,35 +144,14 @@ func TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode(t *testi
 	}
 }
 
-// The only tenant has 256 hosts that check the first node and write to it. After its restart they come before the load balancer does.
-// That delays the tenant, but a host that dies meanwhile still pages.
+// The lost route delays the tenant, but a host that has died before it still pages.
 func TestATenantsOwnHostsDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
 	t.Parallel()
-	loseTheWayToANodeBesideHosts(t, 256)
-}
-
-// The same with so many hosts that the load balancer gets no place among the tenant's routes.
-func TestHostsThatTakeAllOfATenantsPlacesDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
-	t.Parallel()
-	loseTheWayToANodeBesideHosts(t, 4096)
-}
-
-func loseTheWayToANodeBesideHosts(t *testing.T, count int) {
-	hosts := make([]string, count)
-	for i := range hosts {
-		hosts[i] = fmt.Sprint("host ", i)
-	}
 	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
 		team, lost := w.teams[0], w.nodes[0]
 		team.agents[0].direct, team.agents[0].every = true, sec
 		lost.bounce(5 * sec)
 		end := w.Now + 8*time.Minute
-		w.Every(sec/2, func() {
-			for i := 0; i < count && w.Now < end && lost.running(); i++ {
-				lost.life.monitor.Checked(hosts[i], "agent")
-				lost.life.monitor.Begin(hosts[i], team.id).End(false)
-			}
-		})
 		w.Pass(2 * time.Minute)
 		dead := team.agents[1]
 		dead.deadUntil = w.Now + time.Hour
@@ -203,67 +169,8 @@ func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *test
 	loseTheWayToANode(t, 3, scrapeEvery, true)
 }
 
-// Every 40 s a pod ends that has been checking a node and writing to it for the first tenant, and the next has a new address.
-// Each looks like a load balancer that has lost that node. Meanwhile a host of that tenant dies.
-func TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood(t *testing.T) {
-	t.Parallel()
-	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
-		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
-		end := w.Now + 10*time.Minute
-		w.Every(sec, func() {
-			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
-				monitor.Checked(pod, "agent")
-				monitor.Begin(pod, w.teams[0].id).End(false)
-			}
-		})
-		w.Pass(2 * time.Minute)
-		dead := w.teams[0].agents[1]
-		dead.deadUntil = w.Now + time.Hour
-		w.Pass(6 * time.Minute)
-		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dead.host}})) == 0, "no page: the host is down")
-		w.Pass(end - w.Now)
-	})
-}
-
-// The same pods, which leave no request hanging, so that nothing is late.
-func TestPodsThatCheckANodeAndEndDelayNoAlerts(t *testing.T) {
-	t.Parallel()
-	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
-		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
-		team, end := w.teams[0], w.Now+3*time.Minute
-		w.Every(sec, func() {
-			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
-				monitor.Checked(pod, "agent")
-				monitor.Begin(pod, team.id).End(false)
-			}
-		})
-		w.Pass(end - w.Now)
-		w.Require(team.late(team.fleet) < onTime, "alerts stalled: the pods' tenant is %v late", team.late(team.fleet))
-	})
-}
-
-// The node sees the same pods, but each is a proxy through which a host sends. That host meets the end of one at each of its next tries.
-func TestAHostBehindProxiesThatKeepEndingIsAwaited(t *testing.T) {
-	t.Parallel()
-	playOutageAtV8(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
-		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
-		team, end := w.teams[0], w.Now+4*time.Minute
-		w.Every(sec, func() {
-			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
-				monitor.Checked(pod, "agent")
-				monitor.Begin(pod, team.id).End(false)
-			}
-		})
-		w.Pass(time.Minute) // The first pod that has had its whole time ends now.
-		behind := team.agents[1]
-		behind.restUntil = w.Now + 160*sec
-		w.After(160*sec, behind.send)
-		w.Pass(end - w.Now)
-	})
-}
-
-// The load balancer checks twice a second, and loses a node for only 5 s. One host's request hangs meanwhile, until
-// its timeout of 30 s. To that node it looks like a stranger who checks through the load balancer, and rests.
+// The load balancer loses a node for only 5 s. One host's request hangs meanwhile, until
+// its timeout of 30 s.
 func TestRequestsThatHangInAShortLossOfAQuietRouteAreAwaited(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
@@ -272,11 +179,6 @@ func TestRequestsThatHangInAShortLossOfAQuietRouteAreAwaited(t *testing.T) {
 			a.every = 15 * sec
 		}
 		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
-		w.Every(sec/2, func() {
-			if w.Now >= lost.unreachedUntil {
-				lost.life.monitor.Checked(balancerAddress, "")
-			}
-		})
 		for range 3 {
 			w.Pass(2*time.Minute + 3*sec)
 			lost.unreachedUntil = w.Now + 5*sec
@@ -315,7 +217,6 @@ func TestATenantCannotFeignThatAQuietNodeIsDeserted(t *testing.T) {
 		for _, a := range feigning.agents {
 			a.direct, a.every = true, sec
 		}
-		checkHealth(w, func() bool { return w.Now >= feigning.agents[0].restUntil })
 		w.Pass(4 * time.Minute) // A source that slows down is in doubt until its new pace has shown twice.
 		for range 4 {
 			w.Pass(42 * sec)

@@ -3,12 +3,9 @@ package alerts
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -63,35 +60,9 @@ func (w *world) addSmallTenants(settings tenant.Settings) {
 
 const balancerAddress = "balancer"
 
-// comesFrom returns the address at which a node sees the agent.
-func (a *agent) comesFrom() string {
-	if (a.w.pinned || a.direct) && !a.besideBalancer {
-		return a.host
-	}
-	return balancerAddress
-}
-
-func (l *life) newMonitor() *ingress.Monitor {
-	cfg := ingress.Config{Network: l, Memory: l.remembered, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
-	cfg.Deserted = func() { l.sender.Deserted() }
-	cfg.DesertedBy = func(t *tenant.Tenant, since int64) { l.sender.DesertedBy(t, since) }
-	cfg.Tenants = func() []*tenant.Tenant { return slices.Collect(maps.Values(l.view.Load().tenants)) }
-	cfg.Await = func(t *tenant.Tenant, since int64) func() { return l.sender.Await(t, since) }
-	cfg.Now = func() time.Time { return l.sender.Now() }
-	if l.w.sign == byProbe {
-		cfg.Probe = l.probeBalancer
-	}
-	return ingress.New(cfg)
-}
-
-func (l *life) probeBalancer(ctx context.Context) bool {
-	up, _ := await(ctx, l, "probe", func(answer func(bool, error)) { answer(l.w.Now >= l.w.balancerDownUntil, nil) })
-	return up
-}
-
 // externalURL is known in the stories that had only health checks to go by, since version 9 asks for it.
 func (w *world) externalURL() string {
-	if w.sign == byProbe || (w.sign == byChecks && !w.writesV8.Load()) {
+	if w.sign == byProbe || w.sign == byChecks {
 		return "http://" + balancerAddress
 	}
 	return ""

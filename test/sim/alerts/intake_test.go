@@ -42,9 +42,7 @@ func (l *life) accept(r *request) {
 		t     *tenant.Tenant
 		try   func()
 	)
-	monitored := l.monitor.Begin(r.comesFrom(), r.id)
 	finish := func(err error) {
-		monitored.End(err != nil && !r.over)
 		switch {
 		case r.over:
 			w.Reached["sender_gave_up"]++

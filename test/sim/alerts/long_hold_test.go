@@ -347,9 +347,8 @@ func TestAReleaseDoesNotCoverTheNextOutage(t *testing.T) {
 }
 
 // playAfterMostTenantsLeft tells a story that begins 14 minutes after five tenants of six have left, which is a sign for good.
-func playAfterMostTenantsLeft(t *testing.T, writesV8 bool, story func(w *world, last *team)) {
+func playAfterMostTenantsLeft(t *testing.T, story func(w *world, last *team)) {
 	sim.RunFewer(t, 6, nil, playing(func(w *world) {
-		w.writesV8.Store(writesV8)
 		w.sign = byProbe
 		w.found(3)
 		w.pinned, w.slowQuery = false, 30*ms
@@ -373,23 +372,11 @@ func playAfterMostTenantsLeft(t *testing.T, writesV8 bool, story func(w *world, 
 
 func TestAnOutageLongAfterMostTenantsLeftPagesNobody(t *testing.T) {
 	t.Parallel()
-	playAfterMostTenantsLeft(t, *allAtV8, func(w *world, last *team) {
+	playAfterMostTenantsLeft(t, func(w *world, last *team) {
 		w.balancerDownUntil = w.Now + 14*time.Minute
 		w.Pass(19 * time.Minute)
 		late := last.late(last.fleet)
 		w.Require(late < onTime, "alerts stalled: the tenant that writes is %v late", late)
-	})
-}
-
-// The hosts of one tenant die, which is no sign of an outage.
-func TestATenantThatDiesLongAfterMostTenantsLeftPages(t *testing.T) {
-	t.Parallel()
-	playAfterMostTenantsLeft(t, true, func(w *world, last *team) {
-		for _, a := range last.agents {
-			a.deadUntil = w.Now + time.Hour
-		}
-		w.Pass(2 * time.Minute)
-		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", last.agents[1].host}})) == 0, "no page: the host is down")
 	})
 }
 

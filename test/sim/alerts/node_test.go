@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -28,8 +27,6 @@ type node struct {
 	id         rpc.NodeID
 	skew       time.Duration
 	saved      [partitions]savedSnapshot
-	// remembered is what its disk says of the load balancer.
-	remembered ingress.Memory
 	life       *life // nil while it is down
 	// refuses says that its process has ended while the machine runs, which then refuses connections.
 	refuses bool
@@ -63,7 +60,6 @@ type life struct {
 	store     *shard.Store
 	set       *partition.Set
 	sender    *heartbeat.Sender
-	monitor   *ingress.Monitor
 	proposer  *heartbeat.Proposer
 	marks     *heartbeat.Watermarks
 	replicas  [partitions]*replica
@@ -87,7 +83,7 @@ func (w *world) addNode() *node {
 func (n *node) format() {
 	w, old := n.w, n.id
 	w.lastID++
-	n.id, n.saved, n.remembered = w.lastID, [partitions]savedSnapshot{}, ingress.Memory{}
+	n.id, n.saved = w.lastID, [partitions]savedSnapshot{}
 	w.amend(func(v *view) {
 		v.members = append(slices.DeleteFunc(v.members, func(id rpc.NodeID) bool { return id == old }), n.id)
 	})
@@ -105,11 +101,10 @@ func (n *node) start() {
 	l.set = partition.NewSet(partition.Config{Store: l.store})
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
-	l.monitor = l.newMonitor()
 	nodeTime := heartbeat.NewNodeTime(l)
 	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
-		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Ingress: l.monitor.Signs,
-		Zone: n.zone, ExternalURL: w.externalURL(), Probe: l.newProbe(), WritesV8: w.writesV8.Load,
+		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp,
+		Zone: n.zone, ExternalURL: w.externalURL(), Probe: l.newProbe(),
 	})
 	l.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l, Time: nodeTime,
@@ -142,9 +137,6 @@ func (l *life) startHeartbeats() {
 	l.launch(ctx, l.proposer.Run)
 	if l.w.externalURL() != "" {
 		l.launch(ctx, l.sender.RunProbes)
-	}
-	if l.w.sign != unwatched && l.w.writesV8.Load() {
-		l.launch(ctx, l.monitor.Run)
 	}
 }
 
@@ -229,7 +221,7 @@ func (n *node) kill(power bool) {
 
 func (n *node) halt() {
 	if l := n.life; l != nil {
-		n.life, n.remembered = nil, l.monitor.Memory()
+		n.life = nil
 		l.end()
 		for _, r := range l.replicas {
 			if r != nil {

@@ -367,39 +367,3 @@ func TestFailuresWithoutEndDelayAPageByThreeHorizons(t *testing.T) {
 		})
 	})
 }
-
-func TestAWaitSurvivesFinalizing(t *testing.T) {
-	const outage = 8 * time.Minute
-	eachOf(t, map[string]func(*world){
-		"for the senders of a lost node": func(w *world) {
-			w.teams[0].agents[1].direct = true
-			w.Pass(2 * time.Minute)
-			w.nodes[0].bounce(outage)
-		},
-		"for a host that stopped with a dark node": func(w *world) {
-			w.nodes[0].kill(true)
-			a := w.teams[0].agents[1]
-			a.restUntil = w.Now + outage
-			w.After(outage, w.nodes[0].start)
-			w.After(outage, a.send)
-		},
-		"for the load balancer": func(w *world) { w.balancerDownUntil = w.Now + outage },
-		"for the load balancer, beside a direct writer and a host that dies": func(w *world) {
-			w.teams[0].agents[1].direct = true
-			w.Pass(2 * time.Minute)
-			w.balancerDownUntil, w.teams[0].agents[2].ended = w.Now+outage, true
-		},
-	}, func(t *testing.T, fail func(*world)) {
-		playOutageAtV8(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-			fail(w)
-			w.Pass(3 * time.Minute)
-			w.writesV8.Store(false)
-			w.Pass(outage)
-			w.Require(
-				!w.logs[0].furthest().machine.Watermark().Version().WritesV8(),
-				"story: the partition is not finalized",
-			)
-			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
-		})
-	})
-}

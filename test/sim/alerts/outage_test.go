@@ -26,14 +26,6 @@ func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s
 	sim.RunFewer(t, 3, nil, playing(outageStory(nodes, tenants, watchedBy, pinned, s, story)))
 }
 
-// playOutageAtV8 is playOutage for a cluster that has not been finalized.
-func playOutageAtV8(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
-	sim.RunFewer(t, 3, nil, playing(func(w *world) {
-		w.writesV8.Store(true)
-		outageStory(nodes, tenants, watchedBy, pinned, s, story)(w)
-	}))
-}
-
 func outageStory(nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) func(*world) {
 	return func(w *world) {
 		w.sign = watchedBy

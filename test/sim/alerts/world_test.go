@@ -3,13 +3,11 @@ package alerts
 import (
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,8 +30,6 @@ const (
 	checkEvery, checkTimeout = 2 * sec, 5 * sec
 )
 
-var allAtV8 = flag.Bool("v8", false, "play every story by the rules of cluster version 8")
-
 func TestSimulation(t *testing.T) {
 	paths := []string{
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "snapshot_restored", "replica_moved",
@@ -44,15 +40,6 @@ func TestSimulation(t *testing.T) {
 		"paged", "resolved",
 	}
 	sim.Run(t, paths, playing((*world).script))
-}
-
-// TestFinalizing is TestSimulation for a cluster that begins at version 8, and is finalized at any moment.
-func TestFinalizing(t *testing.T) {
-	sim.RunFewer(t, 10, nil, playing(func(w *world) {
-		w.writesV8.Store(true)
-		w.After(w.UpTo(5*time.Minute), func() { w.writesV8.Store(false) })
-		w.script()
-	}))
 }
 
 // TestLostAnswers has senders come back from an outage to nodes whose answers are slow, and cross with their timeouts.
@@ -74,7 +61,6 @@ func playing(script func(*world)) func(*testing.T, *sim.World) {
 		bubble.Test(t, func(*testing.T) {
 			w := &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
 			w.Sleep = w.sleep
-			w.writesV8.Store(*allAtV8)
 			w.Play(func() { script(w) }, w.describe)
 			for _, n := range w.nodes {
 				n.halt()
@@ -96,8 +82,6 @@ type world struct {
 	catalog *view
 	teams   []*team
 	pager   pager
-	// writesV8 says that the cluster has not been finalized since its upgrade.
-	writesV8 atomic.Bool
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
 	// aloneUntil is when a cluster of one node got its second, or 0.
@@ -225,9 +209,6 @@ func (w *world) found(sizes ...int) {
 		for _, n := range w.nodes {
 			if l := n.life; l == nil || !l.paused || w.Now-l.pausedAt >= checkTimeout {
 				n.healthy = n.running() && !l.stopping && l.sender.Ready()
-			}
-			if n.healthy && n.running() && w.sign == byChecks && w.Now >= w.balancerDownUntil && w.Now >= n.unreachedUntil {
-				n.life.monitor.Checked(balancerAddress, "")
 			}
 		}
 		w.After(checkEvery, check)
