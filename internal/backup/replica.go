@@ -105,7 +105,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 	return func(visit func(model.Labels, *shard.Samples) error) error {
 		set, err := r.store.Select(ctx, shard.Selection{
 			Tenant: t.ID, Partitions: []model.Partition{r.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
-			KeepTallies: true,
+			KeepTallies: true, ReplicaLabel: t.Settings.HAReplicaLabel,
 		})
 		if err != nil {
 			return err

@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -51,6 +52,8 @@ type Config struct {
 	Catalog  *catalog.Catalog
 	Network  *rpc.Network
 	Replicas *partition.Set
+	// ClusterVersion says which formats may be written.
+	ClusterVersion func() release.Version
 	// Bucket is nil if the node has none.
 	Bucket bucket.Bucket
 	// MayDelete reports whether there is evidence that no copy of the cluster shares the bucket. See blockstore.Claim.
@@ -155,7 +158,8 @@ func (s *Service) deleteTenant(ctx context.Context, replica *partition.Replica, 
 	return nil
 }
 
-// DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID.
+// DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID, and binds the selectors to
+// the tenant by d.ReplicaLabel.
 func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := d.Check(); err != nil {
 		return err
@@ -168,7 +172,12 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := tenant.CheckCaller(ctx); err != nil || !ok {
 		return err
 	}
-	d.ID = rand.Uint64()
+	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
+	if s.cfg.ClusterVersion().WritesV9() {
+		if err := asV9(&d); err != nil {
+			return err
+		}
+	}
 	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)

@@ -73,7 +73,7 @@ func (r *Replica) applyRepeatedDeletion(body []byte) error {
 		return err
 	}
 	r.shard.Delete(d)
-	entry, err := r.exemplars.DeletionEntry(context.Background(), d.Tenant, d.Selectors, d.MinT, d.MaxT)
+	entry, err := r.exemplars.DeletionEntry(context.Background(), d.Tenant, d.ExemplarSelectors(), d.MinT, d.MaxT)
 	if entry == nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (r *Replica) applyRepeatedDeletion(body []byte) error {
 }
 
 func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {
-	entry, err := r.exemplars.DeletionEntry(ctx, d.Tenant, d.Selectors, d.MinT, d.MaxT)
+	entry, err := r.exemplars.DeletionEntry(ctx, d.Tenant, d.ExemplarSelectors(), d.MinT, d.MaxT)
 	if entry == nil {
 		return err
 	}

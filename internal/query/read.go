@@ -186,10 +186,9 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	})
 }
 
-// replicaLabel is the label by which the read may select halves of pairs. A rule has none, because what holds a rule
-// back for late data knows only whole pairs.
+// replicaLabel is the label by which the read may select halves of pairs.
 func (r *read) replicaLabel() string {
-	if r.tenant == nil || r.options.Background {
+	if r.tenant == nil {
 		return ""
 	}
 	return r.tenant.Settings.HAReplicaLabel

@@ -30,7 +30,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	})
 	n.tasks = append(n.tasks, engine.Run)
 	deleter := deletion.New(deletion.Config{
-		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete,
+		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
 		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
 			return n.notifier.ResolveAll(ctx, id, pages)

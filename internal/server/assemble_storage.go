@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -35,6 +36,12 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	store := shard.New(shard.Config{
 		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
 		Earliest: n.time.Earliest, KeptBytes: budget.Selections.Of(n.cfg.MemoryBytes),
+		ReplicaLabel: func(id string) string {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return t.Settings.HAReplicaLabel
+			}
+			return tenant.Defaults().HAReplicaLabel
+		},
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()

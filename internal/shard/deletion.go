@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
@@ -26,8 +27,35 @@ type Deletion struct {
 	Tenant     string
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64 // inclusive
+	// ReplicaLabel is the tenant's ha_replica_label as the deletion was made. It is nil before cluster version 10.
+	ReplicaLabel *string
 	// Serials, in order, are those of the matching series that replicas may have in memory. See Shard.Prepare.
 	Serials []uint64
+}
+
+// storedSelectors returns selectors of the stored labels of the series that the deletion means.
+func (d *Deletion) storedSelectors() (bound [][]*labels.Matcher) {
+	if d.ReplicaLabel == nil {
+		return slices.Clone(d.Selectors)
+	}
+	for _, selector := range d.Selectors {
+		bound = append(bound, bindSelector(selector, *d.ReplicaLabel)...)
+	}
+	return bound
+}
+
+// PicksHalves reports whether the deletion could take one half of a pair and spare another, under some replica label.
+func (d *Deletion) PicksHalves(replicaLabel string) bool {
+	ofReplica, _ := splitByLabel(slices.Concat(d.Selectors...), replicaLabel)
+	return len(ofReplica) > 0
+}
+
+// ExemplarSelectors returns selectors of the series whose exemplars go with the points. The halves of a pair share their
+// exemplars, so a selector that picks halves takes none of those.
+func (d *Deletion) ExemplarSelectors() [][]*labels.Matcher {
+	return slices.DeleteFunc(d.storedSelectors(), func(bound []*labels.Matcher) bool {
+		return slices.ContainsFunc(bound, func(m *labels.Matcher) bool { return m.Name == model.HalfLabel })
+	})
 }
 
 // size estimates the cost of keeping the deletion's selectors.
@@ -59,6 +87,9 @@ func (d *Deletion) Encode() []byte {
 
 func (d *Deletion) toProto() *shardpb.Deletion {
 	message := &shardpb.Deletion{Id: d.ID, Tenant: []byte(d.Tenant), MinTime: d.MinT, MaxTime: d.MaxT}
+	if d.ReplicaLabel != nil {
+		message.ReplicaLabel = []byte(*d.ReplicaLabel)
+	}
 	for _, matchers := range d.Selectors {
 		selector := &shardpb.Selector{}
 		for _, m := range matchers {
@@ -85,6 +116,9 @@ func DecodeDeletion(data []byte) (*Deletion, error) {
 
 func deletionFromProto(message *shardpb.Deletion) (*Deletion, error) {
 	d := &Deletion{ID: message.GetId(), Tenant: string(message.GetTenant()), MinT: message.GetMinTime(), MaxT: message.GetMaxTime()}
+	if label := message.GetReplicaLabel(); label != nil {
+		d.ReplicaLabel = new(string(label))
+	}
 	for _, selector := range message.GetSelectors() {
 		var matchers []*labels.Matcher
 		for _, m := range selector.Matchers {

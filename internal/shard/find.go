@@ -24,8 +24,7 @@ type Selection struct {
 	Matchers   []*labels.Matcher // none selects every series
 	MinT, MaxT int64             // inclusive
 	MaxSeries  int               // for Select; 0 is no limit
-	// ReplicaLabel is the tenant's ha_replica_label, or empty. If a matcher requires that label, Select gives each half of
-	// a pair as a series of its own, with the label.
+	// ReplicaLabel is the tenant's ha_replica_label, or empty. See bindSelector and NamesHalves.
 	ReplicaLabel string
 	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
 	Retention time.Duration
@@ -128,6 +127,10 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	if ix == nil {
 		f.shards = f.shards[:0]
 		return f, nil
+	}
+	labelOf := func(tenant string) string { return cmp.Or(sel.ReplicaLabel, s.cfg.ReplicaLabel(tenant)) }
+	for i := range f.shards {
+		f.shards[i].tombstones = f.shards[i].tombstones.withReplicaLabels(labelOf)
 	}
 	f.view = ix.View()
 	f.viewed = true

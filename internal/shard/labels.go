@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,9 +24,6 @@ func (s *Store) LabelNames(ctx context.Context, sel Selection) ([]string, error)
 
 // LabelValues lists, sorted, the values that the selected series have for a label.
 func (s *Store) LabelValues(ctx context.Context, sel Selection, name string) ([]string, error) {
-	if len(sel.Matchers) > 0 {
-		sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: name})
-	}
 	sel.NeededLabels = []string{name}
 	return s.list(ctx, sel, &lister{name: name})
 }
@@ -43,21 +39,54 @@ type lister struct {
 	unheld int
 }
 
-func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string, err error) {
+func (s *Store) list(ctx context.Context, sel Selection, l *lister) ([]string, error) {
 	l.seen = map[string]struct{}{}
+	gather := l.gatherFromIndexes
+	if ofReplica, _ := splitByLabel(sel.Matchers, sel.ReplicaLabel); len(ofReplica) > 0 {
+		gather = l.gatherFromSeries
+	}
+	if err := gather(ctx, s, sel); err != nil {
+		return nil, err
+	}
+	delete(l.seen, model.HalfLabel)
+	list := slices.Collect(maps.Keys(l.seen))
+	return list, ctxsort.Func(ctx, list, strings.Compare)
+}
+
+// gatherFromSeries takes the labels as a read shows them. The indexes do not know the replica label by its name.
+func (l *lister) gatherFromSeries(ctx context.Context, s *Store, sel Selection) error {
+	sel.needsOnlyNames, sel.NeededLabels = false, nil
+	set, err := s.Select(ctx, sel)
+	if err != nil {
+		return err
+	}
+	defer set.Close()
+	l.finder = set.f
+	var shown model.Labels
+	for i := 0; i < set.Len() && err == nil; i++ {
+		shown = set.Labels(i, shown)
+		err = l.addLabels(ctx, shown)
+	}
+	return err
+}
+
+func (l *lister) gatherFromIndexes(ctx context.Context, s *Store, sel Selection) (err error) {
 	count := l.countMatching
 	if len(sel.Matchers) > 0 {
+		if !l.names {
+			sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: l.name})
+		}
 		l.finder, err = s.match(ctx, sel)
 	} else {
 		l.finder, err = s.newFinder(sel)
 		count = l.countOccurring
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer s.release(l.finder)
 	if len(l.shards) == 0 {
-		return nil, nil
+		return nil
 	}
 	if l.kept != nil {
 		err = l.addKept(ctx)
@@ -69,12 +98,16 @@ func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string,
 			return l.addFrom(ctx, file, q, deleted)
 		})
 	}
-	if err != nil {
-		return nil, err
+	return err
+}
+
+func (l *lister) addLabels(ctx context.Context, of model.Labels) error {
+	for name, value := range of.All() {
+		if err := l.addLabel(name, value); err != nil {
+			return err
+		}
 	}
-	delete(l.seen, model.HalfLabel)
-	list := slices.Collect(maps.Keys(l.seen))
-	return list, ctxsort.Func(ctx, list, strings.Compare)
+	return ctx.Err()
 }
 
 func (l *lister) add(item []byte) error {
@@ -124,10 +157,8 @@ func (l *lister) addKept(ctx context.Context) error {
 			continue
 		}
 		labels = l.kept.Labels(labels[:0], uint32(group))
-		for name, value := range labels.All() {
-			if err := cmp.Or(l.addLabel(name, value), ctx.Err()); err != nil {
-				return err
-			}
+		if err := l.addLabels(ctx, labels); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -221,14 +252,7 @@ func (l *lister) keepAlive(i int, series []index.Candidate) []index.Candidate {
 func (l *lister) addFrom(ctx context.Context, file *table.Table, q diskindex.Query, deleted tombstones) error {
 	switch {
 	case len(q.Matchers) > 0 || len(deleted) > 0:
-		return l.findIn(ctx, file, q, deleted, func(s diskindex.Series) error {
-			for name, value := range s.Labels.All() {
-				if err := l.addLabel(name, value); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
-		})
+		return l.findIn(ctx, file, q, deleted, func(s diskindex.Series) error { return l.addLabels(ctx, s.Labels) })
 	case l.names:
 		return l.diskSearch.Names(ctx, file, q.Tenant, q.During, l.add)
 	}

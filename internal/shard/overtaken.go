@@ -14,7 +14,8 @@ import (
 // WouldDelete reports whether a deletion names any point of a batch. A series without labels is looked for in memory,
 // since only there can Append find it.
 func (sh *Shard) WouldDelete(ctx context.Context, d *Deletion, batch []model.Series) (bool, error) {
-	selectors := regex.NewSelectors(d.Selectors)
+	stored := d.storedSelectors()
+	selectors := regex.NewSelectors(stored)
 	unlabelled := map[model.SeriesID]bool{}
 	for _, s := range batch {
 		switch {
@@ -31,7 +32,7 @@ func (sh *Shard) WouldDelete(ctx context.Context, d *Deletion, batch []model.Ser
 	if len(unlabelled) == 0 {
 		return false, nil
 	}
-	for _, selector := range d.Selectors {
+	for _, selector := range stored {
 		if matched, err := sh.matchesAny(ctx, d.Tenant, selector, unlabelled); matched || err != nil {
 			return matched, err
 		}

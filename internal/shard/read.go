@@ -129,7 +129,7 @@ func (r *reader) findTombstones(ctx context.Context, set *Set, i int) (err error
 	}
 	_, served := p.lists()
 	if stones := p.tombstones.after(served.Purged); len(stones) > 0 {
-		r.labels = set.Labels(i, r.labels)
+		r.labels = set.StoredLabels(i, r.labels)
 		r.deleted, err = stones.matching(ctx, nil, r.labels)
 	}
 	return err

@@ -102,6 +102,7 @@ func (sh *Shard) prepareCompaction(ctx context.Context, now int64, propose Propo
 		tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
+	c.tombstones = c.tombstones.withReplicaLabels(sh.store.cfg.ReplicaLabel)
 	c.readRetentions()
 	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.
 	// It takes a round of the catalog's log, which a compaction that has nothing to do can spare.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
@@ -50,12 +52,16 @@ type incarnation struct {
 // Select finds series. It fails, and never answers short, if a partition is not open
 // or is closed or found damaged on the way.
 func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
-	if NamesHalves(sel.Matchers, sel.ReplicaLabel) {
-		return s.selectHalves(ctx, sel)
+	showsHalves := NamesHalves(sel.Matchers, sel.ReplicaLabel)
+	if showsHalves {
+		sel.NeededLabels = nil // The replica label may be among them.
 	}
 	f, err := s.findSeries(ctx, sel)
 	if err != nil {
 		return nil, err
+	}
+	if showsHalves {
+		return &Set{store: s, f: f, replicaLabel: sel.ReplicaLabel}, nil
 	}
 	if f.hasHalves() {
 		isOfThosePairs, err := f.pairFilter()
@@ -70,6 +76,8 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 
 // findSeries returns a finder with the stored series of a selection. It must be released.
 func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) {
+	var ofReplica []*labels.Matcher
+	ofReplica, sel.Matchers = splitByLabel(sel.Matchers, sel.ReplicaLabel)
 	f, err := s.match(ctx, sel)
 	if err != nil {
 		return nil, err
@@ -90,6 +98,12 @@ func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) 
 			if errors.Is(err, ErrTooManySeries) {
 				err = fmt.Errorf("%w: more than %d match", err, sel.MaxSeries)
 			}
+			return nil, err
+		}
+	}
+	if len(ofReplica) > 0 {
+		if err := f.keepReplicas(ctx, ofReplica); err != nil {
+			s.release(f)
 			return nil, err
 		}
 	}

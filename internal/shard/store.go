@@ -82,6 +82,8 @@ type Config struct {
 	// Retention says how long a tenant's points are kept. It must return 0, which
 	// keeps them, whenever it is in doubt.
 	Retention func(tenant string) time.Duration
+	// ReplicaLabel returns a tenant's ha_replica_label, for the deletions that do not state it.
+	ReplicaLabel func(tenant string) string
 	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
 	// dropped unless it does, so none expires by a retention that is older than its write.
 	ConfirmRetention func(context.Context) bool
@@ -137,6 +139,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.Retention == nil {
 		cfg.Retention = func(string) time.Duration { return 0 }
+	}
+	if cfg.ReplicaLabel == nil {
+		cfg.ReplicaLabel = func(string) string { return "" }
 	}
 	if cfg.ConfirmRetention == nil {
 		cfg.ConfirmRetention = func(context.Context) bool { return true }

@@ -40,12 +40,12 @@ type tombstone struct {
 	tenant   uint32
 	period   uint64
 	size     int
-	matchers regex.Selectors
+	matchers regex.Selectors // of stored labels
 }
 
 func newTombstone(d Deletion, tenant uint32, period uint64) *tombstone {
 	d.Serials = nil
-	return &tombstone{Deletion: d, tenant: tenant, period: period, size: d.size(), matchers: regex.NewSelectors(d.Selectors)}
+	return &tombstone{Deletion: d, tenant: tenant, period: period, size: d.size(), matchers: regex.NewSelectors(d.storedSelectors())}
 }
 
 func (t *tombstone) matches(ctx context.Context, ls model.Labels) (bool, error) {
@@ -83,6 +83,21 @@ func (ts tombstones) overlapping(tenant string, minT, maxT int64) (found tombsto
 		}
 	}
 	return found
+}
+
+// withReplicaLabels gives the tenant's present replica label to each tombstone that was made without one, before cluster
+// version 10. Otherwise one that spares a half of a pair would purge it.
+func (ts tombstones) withReplicaLabels(labelOf func(tenant string) string) (bound tombstones) {
+	for _, t := range ts {
+		if t.ReplicaLabel == nil {
+			if d, label := t.Deletion, labelOf(t.Tenant); d.PicksHalves(label) {
+				d.ReplicaLabel = &label
+				t = newTombstone(d, t.tenant, t.period)
+			}
+		}
+		bound = append(bound, t)
+	}
+	return bound
 }
 
 // matching appends to dst the tombstones that match a series.
@@ -145,7 +160,7 @@ func (sh *Shard) Prepare(ctx context.Context, d *Deletion) error {
 	if size > maxTombstoneSize || own.unpurged(logged) >= maxUnpurged {
 		return ErrTooManyDeletions
 	}
-	for _, selector := range d.Selectors {
+	for _, selector := range d.storedSelectors() {
 		if err := sh.findSerials(ctx, d, selector); err != nil {
 			return err
 		}

@@ -73,3 +73,16 @@ func (all RetentionRules) checkPatterns() error {
 	}
 	return nil
 }
+
+// CheckWithout returns an error if a rule spares a half of a pair by a label that is to be the replica label no longer.
+// No half would then have that label, so the rule would take them all.
+func (all RetentionRules) CheckWithout(replicaLabel string) error {
+	sparesAHalf := func(m *labels.Matcher) bool { return m.Name == replicaLabel && m.Matches("") }
+	for i, r := range all {
+		if selector, _ := r.Selector(); slices.ContainsFunc(selector, sparesAHalf) {
+			return fmt.Errorf("rule %d of retention_rules spares a half of a pair by the label %s, and would delete that half too; "+
+				"change the rule first, or in the same request", i+1, replicaLabel)
+		}
+	}
+	return nil
+}

@@ -12,7 +12,8 @@ For that, the upload's first series must have arrived, and it must not be compre
 - **A plain selector shows the preferred half** until that misses a scrape, so its value can then be two intervals old.
 - **When a series is new,** or back after an hour's silence, its interval is not known until one half has sent two points. Until then both halves' points are shown.
 - **A target that stamps its own points,** as cAdvisor does, is known by their uneven times, and the points of both halves are shown. If the halves have hardly any times in common, it is read like any other.
-- **Every stored point can be read.** A selector that requires the label, such as `up{__replica__="a"}` or `up{__replica__=~".+"}`, gives each half as a series of its own. That is for queries and remote read. Rules, listings and deletions know only whole pairs.
+- **Every stored point can be read.** A selector that requires the label, such as `up{__replica__="a"}` or `up{__replica__=~".+"}`, gives each half as a series of its own. One that also accepts its absence, such as `up{__replica__!="b"}`, joins the halves that it matches, and shows no label. So `up{__replica__=""}` has only what was sent without the label.
+- **Exemplars belong to the pair as a whole,** and lack the label. A deletion that picks halves leaves them.
 - Series that were written without the label, by an import or before you had a pair, join up with the pair's.
 
 Give both the same scrape interval, and keep their clocks within half of it. If each scrapes itself as `localhost:9090`, those counters differ, and a `rate` over both

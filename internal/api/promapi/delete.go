@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -42,7 +43,7 @@ func (a api) deleteMatching(q *request) error {
 		return err
 	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT})
-	if errors.Is(err, shard.ErrDeletionTooLarge) {
+	if errors.Is(err, shard.ErrDeletionTooLarge) || errors.Is(err, deletion.ErrNotFinalized) {
 		q.fail("match[]", "%v", err)
 	}
 	return err

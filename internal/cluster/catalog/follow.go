@@ -105,6 +105,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)
 		}
+		if err := read(c, func(s *state) error { return s.checkReplicaLabel(change.Configure) }); err != nil {
+			return err
+		}
 	}
 	by := tenant.CallerOf(ctx)
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {

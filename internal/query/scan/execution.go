@@ -102,13 +102,14 @@ func (x *execution) selection(t *Task) shard.Selection {
 	}
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
-		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
-		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
-		MayRecur:    true,
-		ForRule:     x.Background,
-		Downsampled: need,
-		Retention:   x.Retention,
-		SureTime:    x.SureTime,
+		Reserve:      func(bytes int) error { return x.lease.Grow(int64(bytes)) },
+		Latest:       t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		ReplicaLabel: x.ReplicaLabel,
+		MayRecur:     true,
+		ForRule:      x.Background,
+		Downsampled:  need,
+		Retention:    x.Retention,
+		SureTime:     x.SureTime,
 	}
 }
 
@@ -231,10 +232,6 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 // selectSeries returns a task's series, once they have been counted against the limits.
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
-	// Listings are what a deletion is previewed with, and that cannot name a half.
-	if t.Kind != Series {
-		selection.ReplicaLabel = x.ReplicaLabel
-	}
 	if t.Kind == Pipeline {
 		selection.NeededLabels = t.Pipeline.NeededLabels()
 	} else {

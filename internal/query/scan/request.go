@@ -69,7 +69,7 @@ type Request struct {
 	Irreplaceable bool
 	// Slice restricts the tasks that list series or their points.
 	Slice Slice
-	// ReplicaLabel is shard.Selection's, for the tasks that read points.
+	// ReplicaLabel is shard.Selection's.
 	ReplicaLabel string
 	// Asker, unless it is 0, tells a rule from others with the same selectors.
 	Asker uint64

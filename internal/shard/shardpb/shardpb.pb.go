@@ -469,7 +469,9 @@ type Deletion struct {
 	MinTime int64 `protobuf:"zigzag64,4,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
 	MaxTime int64 `protobuf:"zigzag64,5,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	// The serial numbers of the matching series that replicas may have in memory, each less the one before.
-	SerialSteps   []uint64 `protobuf:"varint,6,rep,packed,name=serial_steps,json=serialSteps,proto3" json:"serial_steps,omitempty"`
+	SerialSteps []uint64 `protobuf:"varint,6,rep,packed,name=serial_steps,json=serialSteps,proto3" json:"serial_steps,omitempty"`
+	// The tenant's ha_replica_label, by which the selectors name halves of pairs. It is absent before cluster version 10.
+	ReplicaLabel  []byte `protobuf:"bytes,7,opt,name=replica_label,json=replicaLabel,proto3,oneof" json:"replica_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *Deletion) GetMaxTime() int64 {
 func (x *Deletion) GetSerialSteps() []uint64 {
 	if x != nil {
 		return x.SerialSteps
+	}
+	return nil
+}
+
+func (x *Deletion) GetReplicaLabel() []byte {
+	if x != nil {
+		return x.ReplicaLabel
 	}
 	return nil
 }
@@ -759,14 +768,16 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\xc3\x01\n" +
+	"\v_generation\"\xff\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x126\n" +
 	"\tselectors\x18\x03 \x03(\v2\x18.tidemark.shard.SelectorR\tselectors\x12\x19\n" +
 	"\bmin_time\x18\x04 \x01(\x12R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x05 \x01(\x12R\amaxTime\x12!\n" +
-	"\fserial_steps\x18\x06 \x03(\x04R\vserialSteps\"?\n" +
+	"\fserial_steps\x18\x06 \x03(\x04R\vserialSteps\x12(\n" +
+	"\rreplica_label\x18\a \x01(\fH\x00R\freplicaLabel\x88\x01\x01B\x10\n" +
+	"\x0e_replica_label\"?\n" +
 	"\bSelector\x123\n" +
 	"\bmatchers\x18\x01 \x03(\v2\x17.tidemark.shard.MatcherR\bmatchers\"G\n" +
 	"\aMatcher\x12\x12\n" +
@@ -823,6 +834,7 @@ func file_internal_shard_shardpb_shardpb_proto_init() {
 		return
 	}
 	file_internal_shard_shardpb_shardpb_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_shard_shardpb_shardpb_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
