@@ -131,14 +131,14 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
-	refusals := map[string]*watermark.Hold{}
+	blankets := map[blanket]*watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
 		if !a.complete.has(l.partition) || slices.Contains(tick.Lost, id) {
 			continue
 		}
 		hb := a.heartbeat
-		hb.Holds = needed(state, refusals, shifted(a.holds[l.partition], a.sentAt()-r.now), shifted(a.everywhere, a.sentAt()-r.now))
+		hb.Holds = needed(state, blankets, shifted(a.holds[l.partition], a.sentAt()-r.now), shifted(a.everywhere, a.sentAt()-r.now))
 		hb.Stored = awaited(state, hb.Stored)
 		in, _ := intakeOf(id)
 		if in.Name == hb.Name {
@@ -271,16 +271,23 @@ func awaited(state *watermark.State, stored []watermark.Retry) []watermark.Retry
 	})
 }
 
+// A blanket names the holds that are for all of a tenant's senders, which several intakes may report alike.
+type blanket struct {
+	tenant string
+	kind   watermark.Kind
+}
+
 // needed leaves out the holds that would change nothing, such as a refusal that another intake has reported.
-func needed(state *watermark.State, refusals map[string]*watermark.Hold, lists ...[]*watermark.Hold) (holds []watermark.Hold) {
+func needed(state *watermark.State, blankets map[blanket]*watermark.Hold, lists ...[]*watermark.Hold) (holds []watermark.Hold) {
 	for _, list := range lists {
 		holds = slices.Grow(holds, len(list))
 		for _, h := range list {
-			if (h.Kind == watermark.Refused && coversRefusal(refusals[h.Tenant], h)) || !state.Needs(*h) {
+			key, isBlanket := blanket{h.Tenant, h.Kind}, h.Kind == watermark.Refused || h.Reason == watermark.HoldQueue
+			if (isBlanket && covers(blankets[key], h)) || !state.Needs(*h) {
 				continue
 			}
-			if h.Kind == watermark.Refused {
-				refusals[h.Tenant] = h
+			if isBlanket {
+				blankets[key] = h
 			}
 			holds = append(holds, *h)
 		}
@@ -288,7 +295,7 @@ func needed(state *watermark.State, refusals map[string]*watermark.Hold, lists .
 	return holds
 }
 
-// coversRefusal reports whether a known refusal, which may be nil, holds all that another does.
-func coversRefusal(known, h *watermark.Hold) bool {
+// covers reports whether a known hold, which may be nil, holds all that another of the same blanket does.
+func covers(known, h *watermark.Hold) bool {
 	return known != nil && known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
 }

@@ -156,10 +156,11 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 		}
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
-	identity, host := withTargets(f.identity, batch, hasher), firstHost(batch)
+	identity, firstTarget := withTargets(f.identity, batch, hasher)
+	host := firstHost(batch)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.identity, f.host = identity, host
+	f.identity, f.firstTarget, f.host = identity, firstTarget, host
 	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.
@@ -176,15 +177,15 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 }
 
 // withTargets adds a request's targets to an identity. It goes by the first and the last series, since it runs for every request.
-func withTargets(id watermark.Identity, batch []model.Series, hasher model.Hasher) watermark.Identity {
+func withTargets(id watermark.Identity, batch []model.Series, hasher model.Hasher) (_ watermark.Identity, first uint16) {
 	if len(batch) == 0 {
-		return id
+		return id, 0
 	}
 	target := hasher.ID(batch[0].Labels).TargetHash()
 	if hasher.ID(batch[len(batch)-1].Labels).TargetHash() != target {
-		return watermark.Identity{Address: id.Address, Targets: watermark.SeveralTargets}
+		return watermark.Identity{Address: id.Address, Targets: watermark.SeveralTargets}, target
 	}
-	return watermark.Identity{Address: id.Address, Targets: watermark.OneTarget, Target: target}
+	return watermark.Identity{Address: id.Address, Targets: watermark.OneTarget, Target: target}, target
 }
 
 // streamOf returns the least hash of the series that have a point between two times, and that series.

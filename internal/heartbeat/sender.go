@@ -347,12 +347,14 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		s.missed, hb.Epoch, hb.Resumes = "", s.epoch, 0
 	}
 	s.lastSent = hb.At
+	probes := s.countProbes()
+	s.tracker.queues.update(hb.At, probes.bypassed && s.probes.answeredAt != 0)
 	holds := s.tracker.holds(hb.At)
 	hb.Stored = s.tracker.retries.stored(hb.At)
 	for f := range s.tracker.active {
 		s.hear(f, hb.At)
 	}
-	reports, probes := s.tracker.heard.due(hb.At, s.tracker.committed), s.countProbes()
+	reports := s.tracker.heard.due(hb.At, s.tracker.committed)
 	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
 	for id, node := range s.peers {
 		leads[id] = node.leads
@@ -445,7 +447,7 @@ func (s *Sender) forgetOldTime() {
 	s.cfg.Time.objection.Store(nil)
 	s.tracker.active = active
 	for f := range active {
-		f.began, f.arrived = s.now(), s.now()
+		f.began, f.arrived, f.coveredAt = s.now(), s.now(), s.now()
 	}
 	clear(s.peers)
 }

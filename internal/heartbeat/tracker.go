@@ -62,6 +62,8 @@ type activeRequest struct {
 	newestFirst bool
 	// host is as firstHost gives it.
 	host uint64
+	// firstTarget is the hash of its first series' target.
+	firstTarget uint16
 
 	covered        bool // its timestamps are known
 	coveredAt      int64
@@ -162,12 +164,13 @@ type tracker struct {
 	heard        pendingReports
 	retries      retries
 	repeats      repeats
+	queues       queues
 }
 
 func newTracker(partitions int) *tracker {
 	return &tracker{
 		active: map[*activeRequest]struct{}{}, refusals: map[string]*refusal{}, late: spans{},
-		committed: make([]int64, partitions), heard: pendingReports{},
+		committed: make([]int64, partitions), heard: pendingReports{}, queues: newQueues(),
 	}
 }
 
@@ -184,12 +187,16 @@ func newTracker(partitions int) *tracker {
 //
 // A point that has been stored again and again for over a horizon holds nothing: see repeats.
 //
+// A sender that has fallen behind may take longer for its next request, so it gets twice the time of its last. While it
+// loses ground, it holds even if the watermark has passed it: see straggle.
+//
 // A throttled request holds for as long as it could at most, and as a refusal does. All of its tenant's senders are falling behind, and
 // keeping their holds apart would take a third of the processors just when they are short.
 func (tr *tracker) accept(f *activeRequest, now int64) {
 	if !f.covered {
 		return
 	}
+	straggle := tr.queues.accept(f, now)
 	times := int64(1)
 	longest := int64(backlogHold)
 	if now-f.arrived > slowAnswer {
@@ -201,6 +208,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 		if t == f.newest && now-t >= f.terms.Lateness {
 			h.BacklogSeries = f.lastSeries
 			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
+			straggle.prolong(&h, f.terms)
 		} else if t != f.newest {
 			// This prolongs nothing, unless the partition finds that the sender's oldest points are always late.
 			h.BacklogSeries = f.firstSeries
@@ -355,6 +363,7 @@ func (tr *tracker) holds(now int64) []pendingHold {
 		}
 	}
 	clear(tr.late)
+	tr.backlog = append(tr.backlog, slices.DeleteFunc(tr.queues.holds(now), tr.coveredByRefusal)...)
 	tr.backlog = slices.DeleteFunc(tr.backlog, func(p *pendingHold) bool { return p.Until < now-keepExpired || post(p) })
 	for _, p := range tr.inFlight(now) {
 		if !tr.coveredByRefusal(p) {

@@ -101,6 +101,10 @@ const (
 // isFailure reports whether the sender has been left to try again.
 func (k Kind) isFailure() bool { return k == Refused || k == Failed }
 
+// HoldQueue is the Reason of a backlog that no request of the tenant's has shown: its writes may be waiting in front of
+// the intake, as those of others do.
+const HoldQueue = "queue"
+
 // A Hold asks a partition to keep one tenant's watermark back until its clock reaches Until.
 type Hold struct {
 	Terms

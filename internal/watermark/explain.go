@@ -63,6 +63,9 @@ func (c Cause) Remedy() string {
 	case ReasonRefused:
 		return "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes."
 	case ReasonInFlight, ReasonBacklog:
+		if c.Sender == "" {
+			return "Check the nodes' disks and processors, and add nodes if they are short. Give gateways and the load balancer more connections."
+		}
 		return "Wait if the named sender is gaining. If it is not, give it more bandwidth, set its clock right, or stop it."
 	case ReasonIntakeLost, ReasonRollCall:
 		return "Bring the node back, or point its senders at another. Removing the node starts a last ten minutes." + release
@@ -186,6 +189,9 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 	case Backlog:
 		c.Reason = ReasonBacklog
 		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", o.sender, span(s.Clock()-mark), intake)
+		if o.reason == HoldQueue {
+			c.Detail = fmt.Sprintf("writes may be waiting in a gateway or a load balancer in front of %s: %s", intake, o.detail)
+		}
 	}
 	return c
 }
@@ -253,7 +259,7 @@ func (s *State) timeLeft(failure moment, horizon int64) string {
 	if n := len(s.rough); n > 0 {
 		last = latest(last, s.rough[n-1].lastFailure(horizon))
 	}
-	return "for " + span(min(last.at+horizon-s.Clock(), failure.open+mostHorizons*horizon-s.open)) + " more"
+	return "for " + span(min(last.at+horizon-s.Clock(), failure.open+MostHorizons*horizon-s.open)) + " more"
 }
 
 func describe(id rpc.NodeID, name string) string {

@@ -14,7 +14,8 @@ import (
 // horizons must do. Time in which most requests fail is shut, and does not count towards those.
 
 const (
-	mostHorizons = 3
+	// MostHorizons is for how many retry horizons failures that nobody sees can delay a page.
+	MostHorizons = 3
 	// longestSpan cuts rough time that goes on into spans which end one by one, so that it delays alerts and never
 	// stops them.
 	longestSpan = 10 * second
@@ -145,7 +146,7 @@ type timer moment
 
 // timer returns that of senders which try again within a horizon. It looks only at the spans that still hold those.
 func (s *State) timer(horizon int64) timer {
-	t := timer{at: s.Clock() - horizon, open: s.open - mostHorizons*horizon}
+	t := timer{at: s.Clock() - horizon, open: s.open - MostHorizons*horizon}
 	for _, r := range slices.Backward(s.rough) {
 		if !t.awaits(r.end.after(lastRefusal)) {
 			break

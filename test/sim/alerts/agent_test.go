@@ -36,6 +36,8 @@ type agent struct {
 	source string
 	// breaker, unless nil, takes the place of each batch's own backoff.
 	breaker *breaker
+	// gateway, unless nil, is where each of its requests waits for a connection.
+	gateway *gateway
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration
@@ -176,6 +178,8 @@ type request struct {
 	over       bool
 	// abandoned says that the sender hangs up in the middle of the body.
 	abandoned bool
+	// connected says that it has one of its gateway's connections.
+	connected bool
 }
 
 func (a *agent) send() {
@@ -190,8 +194,15 @@ func (b *batch) try() {
 	if b.breaker != nil && !b.breaker.admits(b) {
 		return
 	}
-	w := b.w
-	r := &request{batch: b}
+	if r := (&request{batch: b}); b.gateway != nil {
+		b.gateway.enqueue(r)
+	} else {
+		r.start()
+	}
+}
+
+func (r *request) start() {
+	b, w := r.batch, r.w
 	l := b.address()
 	if l == nil || l.closed {
 		r.fail("no connection")
@@ -210,6 +221,7 @@ func (b *batch) try() {
 }
 
 func (r *request) succeed() {
+	r.leaveGateway()
 	if r.breaker != nil {
 		r.breaker.note(r.batch, false)
 	}
@@ -237,6 +249,7 @@ func (r *request) fail(why string) {
 	if r.over {
 		return
 	}
+	r.leaveGateway()
 	r.over, r.backoff = true, min(max(2*r.backoff, r.minBackoff), r.maxBackoff)
 	if r.breaker != nil {
 		r.breaker.note(r.batch, true)

@@ -102,6 +102,8 @@ func (l *life) accept(r *request) {
 				case errors.Is(err, errFenced):
 					l.followFence(r.team, t)
 					l.after(w.UpTo(sec), try)
+				case err == nil && w.slowWrite > 0:
+					l.after(w.slowWrite, func() { l.tellFormerPartitions(t, watch.Source(), route(t, batch), deadline, finish) })
 				case err == nil:
 					l.tellFormerPartitions(t, watch.Source(), route(t, batch), deadline, finish)
 				default:

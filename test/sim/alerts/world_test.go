@@ -96,6 +96,8 @@ type world struct {
 
 	slowQuery time.Duration // the longest that one query in three takes
 	latency   time.Duration
+	// slowWrite is how much longer each write takes to be stored.
+	slowWrite time.Duration
 	// rejection, unless it is nil, is the error with which a call over a cut link fails at once.
 	rejection                    error
 	rejectedSince                time.Duration

@@ -1,0 +1,153 @@
+package heartbeat
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// This file finds the senders that have fallen behind. The age of a point does not show that, since a wrong clock, an
+// import and a slow exporter all give old points. So the intake follows a sample of the targets that it has seen on
+// time, and compares each with itself.
+
+const (
+	// followedTargets is the size of each tenant's sample.
+	followedTargets = 16
+	// writerMemory is how long a silent tenant or target is remembered. Behind a load balancer, a target returns to
+	// one intake only now and then.
+	writerMemory = 20 * minute
+)
+
+// A writer is a tenant that has lately written through this intake.
+type writer struct {
+	terms      watermark.Terms
+	partitions []model.Partition
+	heardAt    int64
+	targets    []followedTarget
+	// heldUntil is the end of its last hold for a queue.
+	heldUntil int64
+}
+
+type followedTarget struct {
+	// hash is the target's, and address stands for its sender's.
+	hash    uint16
+	address uint32
+	// newest is its latest point, which arrived at heardAt.
+	newest, heardAt int64
+	// usualAge is over the lateness only if the target's clock seems to have gone wrong.
+	usualAge int64
+}
+
+func (t *followedTarget) age() int64 { return t.heardAt - t.newest }
+
+// isBehind allows for the time that a sender spends filling a batch.
+func (t *followedTarget) isBehind(terms watermark.Terms) bool {
+	return t.age() > t.usualAge+terms.Lateness/3 && t.age() > terms.Lateness/2
+}
+
+// A straggle describes a target that used to be on time, and has now come over a lateness late twice in a row.
+// The zero value stands for any other.
+type straggle struct {
+	// gap is the time between those two requests.
+	gap int64
+	// losesGround says that the second was the later. A wrong clock keeps its age.
+	losesGround bool
+}
+
+// prolong changes the hold of the second request, if it might not last until a third.
+func (s straggle) prolong(h *watermark.Hold, terms watermark.Terms) {
+	until := h.Seen + min(2*s.gap, watermark.MostHorizons*terms.Horizon)
+	if until <= h.Longest {
+		return
+	}
+	h.Longest = until
+	if s.losesGround {
+		h.To, h.Streams = h.Seen-terms.Lateness/2, nil
+	}
+}
+
+// punctuality is pure, and not safe for concurrent use.
+type punctuality struct {
+	writers map[string]*writer
+	// behind has the writers that may have a target which is, so that a heartbeat in good health reads no others.
+	behind map[*writer]struct{}
+	// settledAt is when the delay of many targets last proved to be their habit.
+	settledAt int64
+}
+
+// note takes a request that has been stored.
+func (p *punctuality) note(f *activeRequest) straggle {
+	w := p.writers[f.terms.Tenant]
+	if w == nil {
+		w = &writer{}
+		p.writers[f.terms.Tenant] = w
+	}
+	w.terms, w.partitions, w.heardAt = f.terms, f.partitions, f.began
+	i := slices.IndexFunc(w.targets, func(t followedTarget) bool { return t.hash == f.firstTarget })
+	if i < 0 {
+		w.follow(f)
+		return straggle{}
+	}
+	t, before, lateness := &w.targets[i], w.targets[i], f.terms.Lateness
+	if f.newest <= t.newest || f.newest > f.began+lateness {
+		if !t.isBehind(f.terms) && f.began-f.newest > lateness { // Its clock may have been set back.
+			w.targets = slices.Delete(w.targets, i, i+1)
+		}
+		return straggle{}
+	}
+	t.newest, t.heardAt = f.newest, f.began
+	// A queue grows bit by bit, so a leap counts only once the age has grown further.
+	hasLeapt := before.age() <= lateness && t.age() > f.terms.Horizon
+	switch {
+	case t.isBehind(f.terms) && (hasLeapt || before.heardAt <= p.settledAt):
+		t.usualAge = t.age()
+	case t.usualAge > lateness:
+		t.usualAge = min(t.usualAge, t.age())
+	}
+	if t.isBehind(f.terms) {
+		t.address, p.behind[w] = uint32(hostKey(f.sender)), struct{}{}
+	}
+	if min(before.age(), t.age()) < lateness {
+		return straggle{}
+	}
+	return straggle{gap: t.heardAt - before.heardAt, losesGround: t.age() > before.age()+lateness/3}
+}
+
+// follow adds a request's target to the sample, if it is on time. The least hashes stay, so that a target which writes
+// seldom has the same chance as any.
+func (w *writer) follow(f *activeRequest) {
+	age := f.began - f.newest
+	if abs(age) > f.terms.Lateness {
+		return
+	}
+	if len(w.targets) == followedTargets {
+		if f.firstTarget > w.targets[followedTargets-1].hash {
+			return
+		}
+		w.targets = w.targets[:followedTargets-1]
+	}
+	w.targets = append(w.targets, followedTarget{
+		hash: f.firstTarget, address: uint32(hostKey(f.sender)), newest: f.newest, heardAt: f.began, usualAge: age,
+	})
+	slices.SortFunc(w.targets, func(a, b followedTarget) int { return cmp.Compare(a.hash, b.hash) })
+}
+
+// settle takes the laggards' delay for their habit. So it does with any that a target shows when it is next heard.
+func (p *punctuality) settle(behind []laggard, now int64) {
+	p.settledAt = now
+	for _, l := range behind {
+		l.usualAge = l.age()
+	}
+}
+
+// forget drops the tenants and targets that have been silent for long.
+func (p *punctuality) forget(now int64) {
+	for id, w := range p.writers {
+		w.targets = slices.DeleteFunc(w.targets, func(t followedTarget) bool { return t.heardAt < now-writerMemory })
+		if w.heardAt < now-writerMemory {
+			delete(p.writers, id)
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package heartbeat
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// This file holds watermarks for the writes that wait in front of Tidemark: in a gateway, a load balancer, or a
+// sender's pool of connections.
+//
+// A late request holds its own tenant. That is not enough where tenants share a queue, since a tenant's first late
+// request arrives after its watermark has passed. But the requests of the others show how long the queue is, and slow
+// answers show that one may be forming. So the intake holds all tenants that could be in it, as far back as it reaches.
+//
+// Invariants:
+//   - One tenant's late points hold no other tenant.
+//   - The hold moves on with the queue. It ends once the queue is empty, or has neither grown nor shrunk for
+//     settlesAfter although nothing is slow.
+
+const (
+	// sightingMemory is how long a request says how late its sender is, and an answer how slow the intake is.
+	sightingMemory = 30 * second
+	// The intake is slow once its answers have taken over promptAnswer on average for slowAfter.
+	promptAnswer, slowAfter = 200, 5 * second
+	// answersToNotice is how many answers a queue may take to show itself at one intake of several.
+	answersToNotice = 20
+	// Tenants fall behind together if they are at least leastCrowd, and over one in crowdShare of those that write.
+	leastCrowd, crowdShare = 3, 4
+	// settlesAfter is how long a delay must stay as it is to be its senders' habit, or their clock.
+	settlesAfter = 90 * second
+	// leastMove is the least change of a queue's length that is not chance.
+	leastMove = 5 * second
+	// queueStep is how long one hold lasts. The intakes end theirs alike, so that a leader logs only one.
+	queueStep = 10 * second
+
+	// anyAddress stands for the queue that all senders share.
+	anyAddress = 0
+)
+
+// A queue is one that the intake takes to exist.
+type queue struct {
+	// since is the time of the earliest point that can be in it, and length how long requests wait.
+	since, length int64
+	// level is its length when it last moved, and movedAt when that was, or when it last had a cause.
+	level, movedAt int64
+}
+
+// A laggard is a tenant's target that has fallen behind.
+type laggard struct {
+	*followedTarget
+	writer *writer
+}
+
+// delay is how long its latest request may have waited on the way.
+func (l laggard) delay() int64 { return l.age() - min(l.usualAge, l.writer.terms.Lateness) }
+
+// queues is pure, and not safe for concurrent use.
+type queues struct {
+	punctuality
+	answers   answerTimes
+	byAddress map[uint32]*queue
+	// Requests may have timed out in a queue, which began at overflowSince, until overflowAt.
+	overflowSince, overflowAt int64
+	forgotAt                  int64
+}
+
+func newQueues() queues {
+	return queues{
+		punctuality: punctuality{writers: map[string]*writer{}, behind: map[*writer]struct{}{}},
+		byAddress:   map[uint32]*queue{},
+	}
+}
+
+// answerTimes says how long the intake takes to store a request that it has read.
+type answerTimes struct {
+	// sum and count are since the last heartbeat.
+	sum, count int64
+	// mean is that of the last heartbeat to have had any, which was at meanAt.
+	mean, meanAt int64
+	// slowSince, unless it is zero, is since when the mean has been over promptAnswer.
+	slowSince int64
+}
+
+func (a *answerTimes) update(now int64) {
+	if a.count > 0 {
+		a.mean, a.meanAt, a.sum, a.count = a.sum/a.count, now, 0, 0
+	}
+	if a.mean <= promptAnswer || now > a.meanAt+sightingMemory {
+		a.slowSince = 0
+	} else if a.slowSince == 0 {
+		a.slowSince = now - a.mean
+	}
+}
+
+func (a *answerTimes) areSlow() bool { return a.slowSince != 0 && a.meanAt-a.slowSince >= slowAfter }
+
+// accept takes a request that has been stored. One that was throttled says nothing of how others are served.
+func (qs *queues) accept(f *activeRequest, now int64) straggle {
+	if !f.throttled {
+		qs.answers.sum += now - f.coveredAt
+		qs.answers.count++
+	}
+	return qs.note(f)
+}
+
+// update judges the queues anew, for a heartbeat. probesLost says that writes get through the load balancer, and probes
+// no longer do.
+func (qs *queues) update(now int64, probesLost bool) {
+	qs.answers.update(now)
+	laggards := qs.laggards(now)
+	maps.DeleteFunc(qs.byAddress, func(address uint32, _ *queue) bool { return laggards[address] == nil })
+	for address, behind := range laggards {
+		q := cmp.Or(qs.byAddress[address], &queue{since: now})
+		if q.level != 0 && (probesLost || qs.answers.areSlow()) {
+			q.movedAt = now // It has a cause, however steady it is.
+		}
+		if qs.judge(q, address, behind, now) {
+			qs.byAddress[address] = q
+		} else {
+			delete(qs.byAddress, address)
+		}
+	}
+	if q := qs.byAddress[anyAddress]; q != nil && probesLost {
+		if now > qs.overflowAt+settlesAfter {
+			qs.overflowSince = q.since
+		}
+		qs.overflowAt = now
+	}
+	if now > qs.forgotAt+minute {
+		qs.forget(now)
+		qs.forgotAt = now
+	}
+}
+
+// laggards lists each under its sender's address, and under anyAddress.
+func (qs *queues) laggards(now int64) map[uint32][]laggard {
+	found := map[uint32][]laggard{}
+	for w := range qs.behind {
+		before := len(found[anyAddress])
+		for i := range w.targets {
+			if t := &w.targets[i]; t.isBehind(w.terms) && t.heardAt > now-sightingMemory {
+				found[anyAddress] = append(found[anyAddress], laggard{t, w})
+				found[t.address] = append(found[t.address], laggard{t, w})
+			}
+		}
+		if len(found[anyAddress]) == before {
+			delete(qs.behind, w)
+		}
+	}
+	return found
+}
+
+// judge brings a queue up to date, and reports whether it exists. It begins when tenants fall behind together, or while
+// the intake is slow. Without either it lasts for as long as it shrinks.
+func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) bool {
+	tenants, length := measure(behind, 0)
+	crowded := tenants >= leastCrowd && crowdShare*tenants > qs.countWriters(address, now)
+	slow := address == anyAddress && qs.answers.areSlow()
+	if crowded {
+		q.since = min(q.since, now-length-sightingMemory)
+	}
+	if slow {
+		q.since = min(q.since, qs.answers.slowSince-leastMove)
+	}
+	if tenants, q.length = measure(behind, q.since); tenants < 2 {
+		return false
+	}
+	grows, shrinks := crowded && (q.level == 0 || q.length > q.level+leastMove), q.length < q.level-leastMove
+	if slow || grows || shrinks {
+		q.level, q.movedAt = q.length, now
+	}
+	if now <= q.movedAt+settlesAfter {
+		return true
+	}
+	qs.settle(behind, now)
+	return false
+}
+
+// measure counts the tenants of the laggards whose points were due since a time. It returns the delay of the tenant that
+// is second furthest behind, so that no tenant decides by itself how long others wait.
+func measure(behind []laggard, since int64) (tenants int, delay int64) {
+	delays := map[*writer]int64{}
+	for _, l := range behind {
+		if l.heardAt-l.delay() >= since {
+			delays[l.writer] = max(delays[l.writer], l.delay())
+		}
+	}
+	if len(delays) < 2 {
+		return len(delays), 0
+	}
+	return len(delays), slices.Sorted(maps.Values(delays))[len(delays)-2]
+}
+
+func (qs *queues) countWriters(address uint32, now int64) (count int) {
+	for _, w := range qs.writers {
+		if w.usedSince(address, now-sightingMemory) {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *writer) usedSince(address uint32, since int64) bool {
+	if address == anyAddress {
+		return w.heardAt > since
+	}
+	return slices.ContainsFunc(w.targets, func(t followedTarget) bool { return t.address == address && t.heardAt > since })
+}
+
+// reach returns the time of the tenant's earliest point that may be waiting, and the reason to think so.
+func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
+	from, horizon := now, w.terms.Horizon
+	lower := func(since, length int64, reason string) {
+		if at := max(since, now-length) - w.terms.Lateness/3; at < from {
+			from, why = at, reason
+		}
+	}
+	if qs.answers.areSlow() {
+		lower(qs.answers.slowSince, min(answersToNotice*qs.answers.mean, horizon), "it is slow to store writes")
+	}
+	for address, q := range qs.byAddress {
+		if w.usedSince(address, 0) { // The queue may have grown since, and not all its lanes move alike.
+			lower(q.since, q.length+min(q.length, horizon), "the points of several tenants arrive later than they did")
+		}
+	}
+	if now <= qs.overflowAt+horizon { // As for any failures that nobody sees.
+		lower(qs.overflowSince, watermark.MostHorizons*horizon, "writes arrive late, and probes of --external-url time out")
+	}
+	return from, why
+}
+
+// holds returns one for each tenant whose watermark would pass a queue, unless its last still stands.
+func (qs *queues) holds(now int64) (due []*pendingHold) {
+	if len(qs.byAddress) == 0 && !qs.answers.areSlow() && now > qs.overflowAt+writerMemory {
+		return nil
+	}
+	for _, w := range qs.writers {
+		if now < w.heldUntil || w.terms.Horizon == 0 {
+			continue
+		}
+		from, why := qs.reach(w, now)
+		if from > now-w.terms.Lateness {
+			continue
+		}
+		phase := int64(xxh3.HashString(w.terms.Tenant) % queueStep)
+		w.heldUntil = now + queueStep - (now+phase)%queueStep
+		due = append(due, &pendingHold{partitions: w.partitions, Hold: watermark.Hold{
+			Terms: w.terms, Kind: watermark.Backlog, From: from, To: w.heldUntil, Seen: now, Until: w.heldUntil,
+			Reason: watermark.HoldQueue, Detail: why,
+		}})
+	}
+	slices.SortFunc(due, func(a, b *pendingHold) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return due
+}
