@@ -157,10 +157,13 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
 	identity, firstTarget := withTargets(f.identity, batch, hasher)
-	host := firstHost(batch)
+	host, machine := firstHost(batch), identity.Host()
+	if !s.cfg.WritesV9() { // All intakes must give a machine the same number.
+		machine = s.lookalikes.machineOf(batch, identity, xxh3.HashStringSeed(f.source, xxh3.HashString(f.terms.Tenant)))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.identity, f.firstTarget, f.host = identity, firstTarget, host
+	f.identity, f.firstTarget, f.host, f.machine = identity, firstTarget, host, machine
 	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.

@@ -56,7 +56,9 @@ type SenderConfig struct {
 	// ExternalURL is the load balancer's, and Probe calls it. Both are unset if it is not known.
 	ExternalURL string
 	Probe       Probe
-	Partitions  int
+	// WritesV9 is the cluster version's. Nil means false.
+	WritesV9   func() bool
+	Partitions int
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
 	Placement Placement
@@ -87,6 +89,7 @@ type Sender struct {
 	startedAt             int64 // monotonic
 	// awake is when Run last ran, in monotonic time, and stoodStill its longest gap since the last heartbeat.
 	awake, stoodStill atomic.Int64
+	lookalikes        lookalikes
 
 	mu                 sync.Mutex
 	time               steadyClock
@@ -129,6 +132,9 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
+	}
+	if cfg.WritesV9 == nil {
+		cfg.WritesV9 = func() bool { return false }
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock)

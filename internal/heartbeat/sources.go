@@ -103,7 +103,7 @@ func (s *Sender) hear(f *activeRequest, now int64) {
 	if f.source == "" || f.partitions == nil {
 		return
 	}
-	h := watermark.Heard{At: now, Target: f.identity.Host()}
+	h := watermark.Heard{At: now, Target: f.machine}
 	if f.covered {
 		h.Age = max(f.began-f.oldest, 0) / second * second
 	}

@@ -64,6 +64,8 @@ type activeRequest struct {
 	host uint64
 	// firstTarget is the hash of its first series' target.
 	firstTarget uint16
+	// machine is as machineOf gives it.
+	machine uint32
 
 	covered        bool // its timestamps are known
 	coveredAt      int64

@@ -22,7 +22,9 @@ type agent struct {
 	style
 	host, service string
 	cores         []model.Labels
-	home          *node
+	// others are series that no rule reads. They come last in each request.
+	others []model.Labels
+	home   *node
 	// direct says that it writes to its home, even if the others use a load balancer.
 	direct bool
 	// roams says that it takes the nodes in turn by itself, and so has a new home for each request.
@@ -167,6 +169,9 @@ func (b *batch) series() (all []model.Series) {
 	}
 	if b.fleet != nil {
 		all = append(all, b.probes()...)
+	}
+	for _, labels := range b.others {
+		all = append(all, model.Series{Labels: labels, Points: b.points})
 	}
 	return all
 }

@@ -69,7 +69,7 @@ func (l *life) RoundTrip(r *http.Request) (*http.Response, error) {
 const straggling = 30 * sec
 
 func (w *world) hear(n notice) {
-	p, pager := page{alertOn{n.Labels["alertname"], cmp.Or(n.Labels["host"], n.Labels["service"])}, n.StartsAt.UnixMilli()}, &w.pager
+	p, pager := page{alertOn{n.Labels["alertname"], cmp.Or(n.Labels["host"], n.Labels["box"], n.Labels["service"])}, n.StartsAt.UnixMilli()}, &w.pager
 	if p.alert == "TidemarkSourceSilent" {
 		w.count("noticed", pager.noticed == 0)
 		pager.noticed = cmp.Or(pager.noticed, w.Now)

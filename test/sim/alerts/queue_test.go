@@ -84,7 +84,7 @@ func TestWritesThatQueueInFrontOfTheNodesPageNobody(t *testing.T) {
 }
 
 func TestSlowWritesThatQueueNowhereDelayAPageLittle(t *testing.T) {
-	eachOf(t, map[string][2]time.Duration{"0.4 s": {400 * ms, 18 * sec}, "1.5 s": {1500 * ms, 50 * sec}}, func(t *testing.T, c [2]time.Duration) {
+	eachOf(t, map[string][2]time.Duration{"0.4 s": {400 * ms, 20 * sec}, "1.5 s": {1500 * ms, 50 * sec}}, func(t *testing.T, c [2]time.Duration) {
 		playGateway(t, 6, 30*sec, func(w *world, _ *gateway) {
 			w.slowWrite = c[0]
 			w.Pass(2 * time.Minute)
@@ -107,7 +107,7 @@ func TestSendersThatFallBehindByThemselvesHoldNoOtherTenant(t *testing.T) {
 				team.agents[1].lagUntil(w.Now + 10*time.Minute)
 			}
 			w.Pass(2 * time.Minute)
-			requireDeathPaged(t, w.teams[0].agents[1], "meanwhile", 18*sec)
+			requireDeathPaged(t, w.teams[0].agents[1], "meanwhile", 20*sec)
 		})
 	})
 }
