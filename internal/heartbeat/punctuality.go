@@ -77,8 +77,8 @@ type punctuality struct {
 	settledAt int64
 }
 
-// note takes a request that has been stored.
-func (p *punctuality) note(f *activeRequest) straggle {
+// note takes a request that has been stored. slow says that the intake is.
+func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	w := p.writers[f.terms.Tenant]
 	if w == nil {
 		w = &writer{}
@@ -98,8 +98,8 @@ func (p *punctuality) note(f *activeRequest) straggle {
 		return straggle{}
 	}
 	t.newest, t.heardAt = f.newest, f.began
-	// A queue grows bit by bit, so a leap counts only once the age has grown further.
-	hasLeapt := before.age() <= lateness && t.age() > f.terms.Horizon
+	// A leap that nothing explains may be a clock's, so it counts only once the age has grown further.
+	hasLeapt := !slow && before.age() <= lateness && t.age() > f.terms.Horizon
 	switch {
 	case t.isBehind(f.terms) && (hasLeapt || before.heardAt <= p.settledAt):
 		t.usualAge = t.age()

@@ -90,12 +90,15 @@ func (a *answerTimes) update(now int64) {
 	if a.count > 0 {
 		a.mean, a.meanAt, a.sum, a.count = a.sum/a.count, now, 0, 0
 	}
-	if a.mean <= promptAnswer || now > a.meanAt+sightingMemory {
+	if a.mean <= promptAnswer || now > a.meanAt+a.memory() {
 		a.slowSince = 0
 	} else if a.slowSince == 0 {
 		a.slowSince = now - a.mean
 	}
 }
+
+// memory is longer than sightingMemory if answers are so slow that a queue's requests may come further apart.
+func (a *answerTimes) memory() int64 { return max(sightingMemory, answersToNotice*a.mean) }
 
 func (a *answerTimes) areSlow() bool { return a.slowSince != 0 && a.meanAt-a.slowSince >= slowAfter }
 
@@ -105,7 +108,7 @@ func (qs *queues) accept(f *activeRequest, now int64) straggle {
 		qs.answers.sum += now - f.coveredAt
 		qs.answers.count++
 	}
-	return qs.note(f)
+	return qs.note(f, qs.answers.areSlow())
 }
 
 // update judges the queues anew, for a heartbeat. probesLost says that writes get through the load balancer, and probes
@@ -143,7 +146,7 @@ func (qs *queues) laggards(now int64) map[uint32][]laggard {
 	for w := range qs.behind {
 		before := len(found[anyAddress])
 		for i := range w.targets {
-			if t := &w.targets[i]; t.isBehind(w.terms) && t.heardAt > now-sightingMemory {
+			if t := &w.targets[i]; t.isBehind(w.terms) && t.heardAt > now-qs.answers.memory() {
 				found[anyAddress] = append(found[anyAddress], laggard{t, w})
 				found[t.address] = append(found[t.address], laggard{t, w})
 			}
@@ -198,7 +201,7 @@ func measure(behind []laggard, since int64) (tenants int, delay int64) {
 
 func (qs *queues) countWriters(address uint32, now int64) (count int) {
 	for _, w := range qs.writers {
-		if w.usedSince(address, now-sightingMemory) {
+		if w.usedSince(address, now-qs.answers.memory()) {
 			count++
 		}
 	}
