@@ -196,6 +196,18 @@ func EachCatalog(ctx context.Context, from bucket.Bucket, cluster string, visit 
 	return nil
 }
 
+// SavedCatalog returns the bucket's copy of a cluster's catalog, which is empty if that is missing or damaged.
+func SavedCatalog(ctx context.Context, from bucket.Bucket, cluster uint64) (catalog.Snapshot, error) {
+	data, err := catalogRecord(blockstore.ClusterFolder(cluster)).read(ctx, from)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+		return catalog.Snapshot{}, nil
+	} else if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	m, err := decodeManifest(data)
+	return m.Catalog, err
+}
+
 // findCatalog returns that of the cluster with the given ID or, with none, of the only cluster that has tenants.
 func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manifest, error) {
 	var found Manifest

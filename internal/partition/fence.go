@@ -28,13 +28,18 @@ func (r *Replica) Fence(ctx context.Context, id string, oldShardSize, shardSize 
 	if shardSize <= oldShardSize {
 		return tenant.Span{}, fmt.Errorf("tenant %s is not being resharded beyond %d partitions", id, oldShardSize)
 	}
-	entry, err := encodeEntry(kindFence, &partitionpb.FenceEntry{
-		Tenant: id, OldShardSize: uint32(oldShardSize), ShardSize: uint32(shardSize), NotBefore: notBefore,
-	})
+	entry, err := FenceEntry(id, oldShardSize, shardSize, notBefore)
 	if err != nil {
 		return tenant.Span{}, err
 	}
 	return resultOf[tenant.Span](r.proposeAndWait(ctx, entry))
+}
+
+// FenceEntry returns the entry that Fence proposes. It does nothing in a partition that has the fence.
+func FenceEntry(id string, oldShardSize, shardSize int, notBefore int64) ([]byte, error) {
+	return encodeEntry(kindFence, &partitionpb.FenceEntry{
+		Tenant: id, OldShardSize: uint32(oldShardSize), ShardSize: uint32(shardSize), NotBefore: notBefore,
+	})
 }
 
 // Stale reports whether a read or write with timestamps up to maxT must be rejected, because its sender assumed a

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
 
 // noteBucket keeps --bucket in the data folder, where "tidemark recover" finds it.
@@ -49,7 +50,19 @@ func (l leadership) Confirm(ctx context.Context, p model.Partition) (shard.Stand
 	status := r.Status()
 	return shard.Standing{
 		Generations: generations, RecoveredAt: r.RecoveredAt(), Term: term, Index: status.Applied, Terms: status.Terms,
+		Spans: l.spansOf,
 	}, err
+}
+
+func (l leadership) spansOf(id string) (spans []*shardpb.Span) {
+	t, ok := l.catalog.Tenant(id)
+	if !ok || l.catalog.Versions().Current.WritesV9() {
+		return nil
+	}
+	for _, span := range t.Layout.Spans {
+		spans = append(spans, &shardpb.Span{From: span.From, ShardSize: uint32(span.ShardSize)})
+	}
+	return spans
 }
 
 func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {

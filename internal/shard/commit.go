@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
 
 // A log can go back, as in a recovery, but a bucket cannot. So a list of blocks that are in a bucket is committed there
@@ -31,6 +32,8 @@ import (
 type Standing struct {
 	// Generations has those of the tenants, unless they are 0. A list may outlive a tenant, once it is set aside.
 	Generations map[string]uint64
+	// Spans, unless it is nil, returns a tenant's layout. A recovery needs that to find the points in the blocks again.
+	Spans func(tenant string) []*shardpb.Span
 	// RecoveredAt is the time of the latest recovery, after which the blocks may have holes.
 	RecoveredAt int64
 	// Term and Index are a place in the log that the shard has applied.

@@ -54,6 +54,11 @@ func (sh *Shard) newHeadFor(list *block.List, s Standing) (*SavedList, error) {
 	if closed {
 		return nil, notOpen(sh.partition)
 	}
+	if s.Spans != nil {
+		for _, t := range h.Tenants {
+			t.Spans = s.Spans(string(t.Name))
+		}
+	}
 	// A store's tag is a hash of the content, so no two heads may be alike.
 	h.HeadNonce = 1 + rand.Uint64N(math.MaxUint64)
 	h.AppliedTerm, h.AppliedIndex = s.Term, s.Index
@@ -78,6 +83,8 @@ type SavedList struct {
 	RecoveredAt int64
 	// Generations has those that were recorded, by tenant.
 	Generations map[string]uint64
+	// Spans has the layouts that were recorded, of Tenants.
+	Spans map[string][]*shardpb.Span
 	// Life is that of a head's log, and Term and Index a place in that log up to which the head has every deletion.
 	Life, Term, Index uint64
 
@@ -103,9 +110,11 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 	if list.tombstones, err = tombstonesOf(h); err != nil {
 		return SavedList{}, err
 	}
+	list.Spans = map[string][]*shardpb.Span{}
 	for number, t := range h.Tenants {
 		if slices.ContainsFunc(list.Blocks.Blocks, func(m *block.Meta) bool { return m.Overlaps(uint32(number), math.MinInt64, math.MaxInt64) }) {
 			list.Tenants = append(list.Tenants, string(t.Name))
+			list.Spans[string(t.Name)] = t.Spans
 		}
 		if t.Generation != nil {
 			list.Generations[string(t.Name)] = *t.Generation

@@ -56,7 +56,7 @@ With `--trust-reused-names` it gets the dashboards, the silences and each partit
 
 The restore also exits with 3 if the bucket lacks a block, a partition's list of blocks or its documents. A cluster that was lost in its first ten seconds has not saved those yet.
 
-If a recovery, or a start from old disks, has changed any settings, rules or pagers, the bucket keeps the earlier ones as `catalogs/CLUSTER-before-recovery-N-HASH`, and a node logs that name. Give it as `--cluster-id` to restore those, and delete the object once you no longer want it. A tenant that the recovered catalog has missed gets empty answers until it is restored or written to.
+If a recovery, or a start from old disks, has changed any settings, rules or pagers, the bucket keeps the earlier ones as `catalogs/CLUSTER-before-recovery-N-HASH`, and a node logs that name. Give it as `--cluster-id` to restore those, and delete the object once you no longer want it.
 
 ## When a majority is gone for good
 
@@ -65,7 +65,7 @@ Deletions that the replica missed are repeated if another survivor knows of them
 A [copy of the cluster](../../docs/storage.md#a-copy-of-a-cluster) may have put deletions there too, and to repeat those would destroy your data. So step 4 lists each deletion that only the bucket knows of, with its id, tenant, selectors and span. If there are any, step 5 changes nothing until you add `--repeat-deletions`, alike on each survivor. Give it `all` if no copy has ever run on that bucket, and otherwise `none` or the ids of your own.
 The list notes a deletion whose node no survivor knows at that address, and all while the bucket has the object `CLUSTER/shared`. A copy at the very same addresses may leave neither sign. Keep the list, since `recover` does not show it again once it has revived the partitions, and the cluster removes those objects once it has run for a minute without `CLUSTER/shared`.
 
-With a bucket, each partition also goes on from its [head](../../docs/storage.md#the-bucket). So it has every point that was sealed, and no point that was deleted, however far behind the survivor was. `recover` only reads the bucket, and checks each block that is new to the survivor. Once the nodes have started, the lost ones can seal nothing into it.
+With a bucket, each partition also goes on from its [head](../../docs/storage.md#the-bucket). So it has every point that was sealed, and no point that was deleted, however far behind the survivor was. The reshardings and the new tenants that it missed come from the bucket too, those without their rules and pagers. Without a bucket, such a tenant gets empty answers until it is restored or written to. `recover` only reads the bucket, and checks each block that is new to the survivor. Once the nodes have started, the lost ones can seal nothing into it.
 
 ## Points that are set aside
 

@@ -87,11 +87,15 @@ func (s Snapshot) WithDeletions(forgotten map[string]DeletedTenant) (Snapshot, e
 		next.Deleted[id] = d
 		if !d.Pending {
 			delete(next.Deleted, id)
-			keepAll := tenant.Overrides{"retention_days": []byte(strconv.Itoa(tenant.MaxRetentionDays))}
-			next.Tenants[id] = TenantRecord{Overrides: keepAll, Spans: d.Spans, ShardSize: d.ShardSize, Generation: d.Version}
+			next.Tenants[id] = TenantRecord{Overrides: KeepAllPoints(), Spans: d.Spans, ShardSize: d.ShardSize, Generation: d.Version}
 		}
 	}
 	return next.Snapshot, nil
+}
+
+// KeepAllPoints returns the overrides of a tenant whose settings a recovery has lost.
+func KeepAllPoints() tenant.Overrides {
+	return tenant.Overrides{"retention_days": []byte(strconv.Itoa(tenant.MaxRetentionDays))}
 }
 
 // PendingDeletions returns the deleted tenants that some partition may still have, by name.

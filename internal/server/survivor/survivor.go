@@ -79,6 +79,8 @@ type survivor struct {
 	// blocks has the list of each replica that can be read, and histories what each has committed.
 	blocks    map[multiraft.Group]*block.List
 	histories map[multiraft.Group]multiraft.History
+	// missedLayouts has the tenants for which the bucket knows spans that this node does not.
+	missedLayouts map[string]catalog.TenantRecord
 }
 
 // withSurvivor locks a data folder, and reads it.
@@ -189,7 +191,10 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 			if s.histories, err = multiraft.Histories(s.report.Node, s.logs); err != nil {
 				return err
 			}
-			if heads, err = s.readHeads(plan, offered); err != nil {
+			if heads, err = s.readHeads(plan, offered); err == nil {
+				err = s.readLayouts(heads)
+			}
+			if err != nil {
 				return fmt.Errorf("nothing has been changed, as this node's bucket cannot be read: %w; "+
 					"try again, or add --without-bucket", err)
 			}
@@ -264,7 +269,9 @@ func (s *survivor) carryOut(plan recovery.Plan, heads map[multiraft.Group]*shard
 			if err != nil {
 				return err
 			}
-			revival.Keep[g] = entries
+			if revival.Keep[g], err = s.withMissedFences(p, entries); err != nil {
+				return err
+			}
 		}
 	}
 	if err := multiraft.Revive(self, s.logs, revival); err != nil {
@@ -311,7 +318,7 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	restarted := from.Restarted(s.report.Node)
+	restarted := from.WithLayouts(s.missedLayouts).Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {
 		return nil, err
 	}

@@ -387,7 +387,9 @@ type Tenant struct {
 	Series uint64 `protobuf:"varint,4,opt,name=series,proto3" json:"series,omitempty"`
 	// Which tenant of this name the points belong to: the catalog version of the name's latest deletion, or 0.
 	// Only a list that is saved in the bucket has it, from cluster version 2.
-	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// The tenant's layout, by which its points came to this partition. Only a head has it, from cluster version 10.
+	Spans         []*Span `protobuf:"bytes,6,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,66 @@ func (x *Tenant) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Tenant) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// A Span gives a tenant's number of partitions, for points from a timestamp on.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"zigzag64,1,opt,name=from,proto3" json:"from,omitempty"`
+	ShardSize     uint32                 `protobuf:"varint,2,opt,name=shard_size,json=shardSize,proto3" json:"shard_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Span) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Span) GetShardSize() uint32 {
+	if x != nil {
+		return x.ShardSize
+	}
+	return 0
+}
+
 // Deletion names the points of a tenant's series that match any of some selectors, in a span of time.
 type Deletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +540,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{4}
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Deletion) GetId() uint64 {
@@ -565,7 +627,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +639,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +652,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{5}
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Selector) GetMatchers() []*Matcher {
@@ -612,7 +674,7 @@ type Matcher struct {
 
 func (x *Matcher) Reset() {
 	*x = Matcher{}
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +686,7 @@ func (x *Matcher) String() string {
 func (*Matcher) ProtoMessage() {}
 
 func (x *Matcher) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +699,7 @@ func (x *Matcher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Matcher.ProtoReflect.Descriptor instead.
 func (*Matcher) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{6}
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Matcher) GetType() uint32 {
@@ -673,7 +735,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +747,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +760,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstone) GetDeletion() *Deletion {
@@ -759,7 +821,7 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0ffooter_checksum\x18\x02 \x01(\aR\x0efooterChecksum\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\xb5\x01\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\xe1\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x12R\x06newest\x123\n" +
@@ -767,8 +829,13 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\x06series\x18\x04 \x01(\x04R\x06series\x12#\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\xff\x01\n" +
+	"generation\x88\x01\x01\x12*\n" +
+	"\x05spans\x18\x06 \x03(\v2\x14.tidemark.shard.SpanR\x05spansB\r\n" +
+	"\v_generation\"9\n" +
+	"\x04Span\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x12R\x04from\x12\x1d\n" +
+	"\n" +
+	"shard_size\x18\x02 \x01(\rR\tshardSize\"\xff\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x126\n" +
@@ -800,32 +867,34 @@ func file_internal_shard_shardpb_shardpb_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shardpb_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shardpb_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_shard_shardpb_shardpb_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_shard_shardpb_shardpb_proto_goTypes = []any{
 	(*Header)(nil),    // 0: tidemark.shard.Header
 	(*Period)(nil),    // 1: tidemark.shard.Period
 	(*File)(nil),      // 2: tidemark.shard.File
 	(*Tenant)(nil),    // 3: tidemark.shard.Tenant
-	(*Deletion)(nil),  // 4: tidemark.shard.Deletion
-	(*Selector)(nil),  // 5: tidemark.shard.Selector
-	(*Matcher)(nil),   // 6: tidemark.shard.Matcher
-	(*Tombstone)(nil), // 7: tidemark.shard.Tombstone
+	(*Span)(nil),      // 4: tidemark.shard.Span
+	(*Deletion)(nil),  // 5: tidemark.shard.Deletion
+	(*Selector)(nil),  // 6: tidemark.shard.Selector
+	(*Matcher)(nil),   // 7: tidemark.shard.Matcher
+	(*Tombstone)(nil), // 8: tidemark.shard.Tombstone
 }
 var file_internal_shard_shardpb_shardpb_proto_depIdxs = []int32{
-	1, // 0: tidemark.shard.Header.open_period:type_name -> tidemark.shard.Period
-	2, // 1: tidemark.shard.Header.chunk_files:type_name -> tidemark.shard.File
-	2, // 2: tidemark.shard.Header.index_files:type_name -> tidemark.shard.File
-	2, // 3: tidemark.shard.Header.label_files:type_name -> tidemark.shard.File
-	3, // 4: tidemark.shard.Header.tenants:type_name -> tidemark.shard.Tenant
-	7, // 5: tidemark.shard.Header.tombstones:type_name -> tidemark.shard.Tombstone
-	5, // 6: tidemark.shard.Deletion.selectors:type_name -> tidemark.shard.Selector
-	6, // 7: tidemark.shard.Selector.matchers:type_name -> tidemark.shard.Matcher
-	4, // 8: tidemark.shard.Tombstone.deletion:type_name -> tidemark.shard.Deletion
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: tidemark.shard.Header.open_period:type_name -> tidemark.shard.Period
+	2,  // 1: tidemark.shard.Header.chunk_files:type_name -> tidemark.shard.File
+	2,  // 2: tidemark.shard.Header.index_files:type_name -> tidemark.shard.File
+	2,  // 3: tidemark.shard.Header.label_files:type_name -> tidemark.shard.File
+	3,  // 4: tidemark.shard.Header.tenants:type_name -> tidemark.shard.Tenant
+	8,  // 5: tidemark.shard.Header.tombstones:type_name -> tidemark.shard.Tombstone
+	4,  // 6: tidemark.shard.Tenant.spans:type_name -> tidemark.shard.Span
+	6,  // 7: tidemark.shard.Deletion.selectors:type_name -> tidemark.shard.Selector
+	7,  // 8: tidemark.shard.Selector.matchers:type_name -> tidemark.shard.Matcher
+	5,  // 9: tidemark.shard.Tombstone.deletion:type_name -> tidemark.shard.Deletion
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shardpb_proto_init() }
@@ -834,14 +903,14 @@ func file_internal_shard_shardpb_shardpb_proto_init() {
 		return
 	}
 	file_internal_shard_shardpb_shardpb_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_shard_shardpb_shardpb_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_shard_shardpb_shardpb_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shardpb_proto_rawDesc), len(file_internal_shard_shardpb_shardpb_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
