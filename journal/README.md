@@ -69,6 +69,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if a node cannot read its data?](unreadable-data.md) | Refuse to start; halt the replica | Replaying the log; skipping the entry |
 | [What if a leader's link is bad?](slow-links.md) | It gives up its partitions | More patience at the intake (d056cea) |
 | [How to back up?](backups.md) | Copy files out, and write points back | Restoring the files (aacabd5) |
+| [What may a restore replace?](restores-and-edits.md) | What has not changed since a baseline | A flag; the later time of saving |
 
 ## Never answer short, and answer fast
 

@@ -16,6 +16,7 @@
 //   - The manifest is written last, so a backup without one is not a backup.
 //   - No archive is read before its checksum has been compared with the manifest's.
 //   - A restore can be run again, because points are stored once.
+//   - A restore undoes no edit that is later than its backup, unless it is asked to (edits.go).
 //   - A restore deletes no point, so it never shortens the retention of a tenant that is there already.
 //
 // docs/formats/backup.md describes the files.
@@ -147,6 +148,7 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 	default:
 		err = m.takeAll(ctx, from, to, o.Since, progress)
 	}
+	m.Catalog.Baselines = nil // They say nothing to a restore from this backup, and name every tenant.
 	if err == nil {
 		err = m.takeSilences(ctx, from)
 	}

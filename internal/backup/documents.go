@@ -169,7 +169,10 @@ func (r *bucketRestore) replayDocuments(ctx context.Context, docs documents, use
 			r.leaveOut("the dashboards and silences of tenant %s: %v", t.ID, errUnknownOwner)
 			continue
 		}
-		if err := r.saveDashboards(ctx, t, docs.Dashboards[t.ID]); err != nil {
+		savedAt := func(id string) int64 {
+			return cmp.Or(cmp.Or(docs.Origin, new(origin)).Versions[dashboardKey(t.ID, id)].SavedAt, r.Began.UnixMilli())
+		}
+		if err := r.saveDashboards(ctx, t, docs.Dashboards[t.ID], savedAt); err != nil {
 			return err
 		}
 		r.addSilences(t.ID, docs.Silences[t.ID])

@@ -119,7 +119,7 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 	}
 	// The mark is a change too, but no reason for another save.
 	saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
-	snapshot.SaveMarks = saved.marks
+	snapshot.SaveMarks, snapshot.Baselines = saved.marks, nil
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom})
 	if err != nil {
 		return saved, err
@@ -248,16 +248,16 @@ type bucketRestore struct {
 }
 
 // RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
-func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to client.Cluster, only []string, progress Progress) (Restored, error) {
+func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to client.Cluster, how RestoreOptions, progress Progress) (Restored, error) {
 	from = watchedBucket{from}
 	m, err := findCatalog(ctx, from, o.Cluster)
 	if err != nil {
 		return Restored{}, err
 	}
 	m.Silences = map[string][]Silence{}
-	r := &bucketRestore{restore: restore{Manifest: m, to: to}, BucketOptions: o, from: from}
+	r := &bucketRestore{restore: restore{Manifest: m, to: to, how: how}, BucketOptions: o, from: from}
 	r.replay = r.replayPartition
-	return r.run(ctx, m.Catalog.InitialCluster.Cluster.Partitions, only, progress)
+	return r.run(ctx, m.Catalog.InitialCluster.Cluster.Partitions, progress)
 }
 
 // replayPartition replays a partition's documents and its latest list. One that was reset or recovered also has a list from before that.

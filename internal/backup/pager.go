@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
@@ -26,10 +27,13 @@ type Silence struct {
 	EndsAt    time.Time        `json:"endsAt"`
 	CreatedBy string           `json:"createdBy"`
 	Comment   string           `json:"comment"`
+	// UpdatedAt is zero in the backups of release 0.3.0.
+	UpdatedAt time.Time `json:"updatedAt,omitzero"`
 }
 
 func silenceOf(stored *pagerstate.Silence) Silence {
 	s := Silence{StartsAt: time.UnixMilli(stored.StartsAt).UTC(), EndsAt: time.UnixMilli(stored.EndsAt).UTC(), CreatedBy: stored.CreatedBy, Comment: stored.Comment}
+	s.UpdatedAt = time.UnixMilli(stored.UpdatedAt).UTC()
 	for _, m := range stored.Matchers {
 		s.Matchers = append(s.Matchers, map[string]any{"name": m.Name, "value": m.Value, "isRegex": m.Regex, "isEqual": !m.Negated})
 	}
@@ -70,33 +74,65 @@ func (r *restore) addSilences(id string, silences []Silence) {
 
 // restorePager gives a tenant its routes and receivers, and those of its silences that it lacks.
 func (r *restore) restorePager(ctx context.Context, id string) error {
-	source := r.catalog.Pager(id)
+	source, present := r.catalog.Pager(id), r.here.Pagers[id]
 	if source == nil {
 		return nil
 	}
-	d, err := amconfig.Decode(source.Config)
-	if err != nil {
-		return err
+	var here edition
+	if present != nil {
+		here = edition{r.here.SumsOf(id)[catalog.PagerItem], present.UpdatedAt}
 	}
-	document, err := d.YAML()
-	if err != nil {
-		return err
+	backup := edition{r.Catalog.SumsOf(id)[catalog.PagerItem], source.UpdatedAt}
+	if here.sum != backup.sum && r.takes(id, catalog.PagerItem, here, backup) {
+		d, err := amconfig.Decode(source.Config)
+		if err != nil {
+			return err
+		}
+		document, err := d.YAML()
+		if err != nil {
+			return err
+		}
+		if err := send(ctx, r.to.As(id), http.MethodPost, "/alertmanager/config", document); err != nil {
+			return err
+		}
+	} else if present == nil {
+		return nil
 	}
+	return r.restoreSilences(ctx, id)
+}
+
+func (s Silence) equals(other Silence) bool {
+	return s.EndsAt.Equal(other.EndsAt) && reflect.DeepEqual(s.Matchers, other.Matchers)
+}
+
+// isEditOf reports whether one of the cluster's silences is what somebody has since made of one of a backup's, by
+// shortening, lengthening or expiring it. To make that again would mute an alert that they want to page.
+func (s Silence) isEditOf(earlier Silence, backup []Silence) bool {
+	savedAt := earlier.UpdatedAt
+	if savedAt.IsZero() {
+		savedAt = earlier.StartsAt
+	}
+	return reflect.DeepEqual(s.Matchers, earlier.Matchers) && s.UpdatedAt.After(savedAt) && !slices.ContainsFunc(backup, s.equals)
+}
+
+func (r *restore) restoreSilences(ctx context.Context, id string) error {
 	to := r.to.As(id)
-	if err := send(ctx, to, http.MethodPost, "/alertmanager/config", document); err != nil {
-		return err
-	}
 	var present []Silence
 	if err := get(ctx, to, silencesPath, &present); err != nil {
 		return err
 	}
 	for _, s := range r.Silences[id] {
-		same := func(other Silence) bool {
-			return s.EndsAt.Equal(other.EndsAt) && reflect.DeepEqual(s.Matchers, other.Matchers)
-		}
-		if s.endsSoon() || slices.ContainsFunc(present, same) {
+		if s.endsSoon() || slices.ContainsFunc(present, s.equals) {
 			continue
 		}
+		// A pager forgets a silence some days after its end.
+		isForgotten := r.lineages[id].follows && r.fillsInALoss() && !r.mayHaveLostDocuments()
+		isEdited := isForgotten || slices.ContainsFunc(present, func(here Silence) bool { return here.isEditOf(s, r.Silences[id]) })
+		if isEdited && !r.how.Replace {
+			r.tell(&r.done.Kept, "the later edit of the silence %v of tenant %s", s.Matchers, id)
+			continue
+		}
+		s.UpdatedAt = time.Time{} // The pager sets that.
 		body, err := json.Marshal(s)
 		if err != nil {
 			return err

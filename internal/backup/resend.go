@@ -108,7 +108,7 @@ func (s *sender) flush(ctx context.Context) error {
 	err := persist(ctx, "writing points", func() error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		receipt, err := s.to.Backfill(ctx, request, points, verbatimHeader, "true")
+		receipt, err := s.to.Backfill(ctx, request, points, verbatim()...)
 		s.receipt.Add(receipt)
 		return err
 	})

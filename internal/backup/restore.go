@@ -26,6 +26,17 @@ type Restored struct {
 	Points     int64 `json:"points"`
 	// LeftOut has a sentence for each thing that the source had, or should have had, and that the cluster has not got.
 	LeftOut []string `json:"left_out,omitempty"`
+	// Kept names the later edits that stay, and Replaced what the cluster had and the backup has taken the place of.
+	Kept     []string `json:"kept,omitempty"`
+	Replaced []string `json:"replaced,omitempty"`
+}
+
+// RestoreOptions say how much of a backup to restore.
+type RestoreOptions struct {
+	// Only names the tenants. Without any, all are restored.
+	Only []string
+	// Replace undoes the edits that are later than the backup.
+	Replace bool
 }
 
 type restore struct {
@@ -34,11 +45,19 @@ type restore struct {
 	// replay sends the points that one partition has of some tenants.
 	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
+	how     RestoreOptions
 	tenants []*tenant.Tenant
+	here    target
+	// defaults are the cluster's, once the backup's have been restored.
+	defaults tenant.Settings
+	// lineages are those of the tenants and the template, as the restore began.
+	lineages map[string]lineage
 
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex
 	done Restored
+	// baselines has, by tenant, the sums that the backup's catalog does not give.
+	baselines map[string]catalog.Sums
 	// suspended has the tenants whose retention_rules wait for their rule groups.
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
@@ -51,14 +70,14 @@ type restore struct {
 	recoveredAt map[string]int64
 }
 
-// Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.
+// Restore sends a backup's settings, points and rules to a cluster.
 // It goes on past what is damaged, missing or refused. It fails only if the store or the cluster does.
 //
 // A tenant's limits do not apply to its history. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
-func Restore(ctx context.Context, from Store, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
+func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOptions, progress Progress) (done Restored, err error) {
 	m, err := loadManifest(ctx, from)
-	r := &restore{Manifest: m, to: to}
+	r := &restore{Manifest: m, to: to, how: how}
 	if errors.Is(err, errLaterRunUnknown) {
 		r.leaveOut("whatever a later run may have put in this place: %v", err)
 	} else if err != nil {
@@ -68,29 +87,40 @@ func Restore(ctx context.Context, from Store, to client.Cluster, only []string, 
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
 		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
 	}
-	return r.run(ctx, len(m.Archives), only, progress)
+	return r.run(ctx, len(m.Archives), progress)
 }
 
-func (r *restore) run(ctx context.Context, partitions int, only []string, progress Progress) (Restored, error) {
-	if err := r.plan(only); err != nil {
+func (r *restore) run(ctx context.Context, partitions int, progress Progress) (Restored, error) {
+	if err := r.plan(ctx); err != nil {
 		return Restored{}, err
 	}
-	if len(only) == 0 && r.Tenant == "" {
+	if !r.namesTenants() {
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
 	}
 	err := r.load(ctx, partitions, progress)
+	if err == nil && !r.namesTenants() {
+		err = r.saveBaseline(ctx, tenant.Template)
+	}
 	r.done.Tenants = len(r.tenants)
 	for id, points := range r.tooOld {
 		r.leaveOut("%d points of tenant %s, which are beyond its retention_days; raise that and restore again if you want them", points, id)
 	}
-	slices.Sort(r.done.LeftOut)
-	r.done.LeftOut = slices.Compact(r.done.LeftOut)
+	for _, list := range []*[]string{&r.done.LeftOut, &r.done.Kept, &r.done.Replaced} {
+		slices.Sort(*list)
+		*list = slices.Compact(*list)
+	}
 	return r.done, err
 }
 
+// namesTenants reports whether the restore is of some tenants, and not of a cluster.
+func (r *restore) namesTenants() bool { return len(r.how.Only) > 0 || r.Tenant != "" }
+
 func (r *restore) load(ctx context.Context, partitions int, progress Progress) error {
+	if err := get(ctx, r.to, tenantPath(tenant.Template), &r.defaults); err != nil {
+		return err
+	}
 	if err := r.eachTenant(ctx, r.begin); err != nil {
 		return err
 	}
@@ -111,10 +141,15 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 	if err := errors.Join(replays.Wait(), context.Cause(ctx)); err != nil {
 		return err
 	}
+	// The points may have taken hours, in which people have gone on editing.
+	if err := r.readTarget(ctx); err != nil {
+		return err
+	}
 	return r.eachTenant(ctx, r.finish)
 }
 
-func (r *restore) plan(only []string) (err error) {
+func (r *restore) plan(ctx context.Context) (err error) {
+	r.baselines = map[string]catalog.Sums{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
@@ -124,16 +159,24 @@ func (r *restore) plan(only []string) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, id := range only {
+	for _, id := range r.how.Only {
 		t, ok := r.catalog.Tenant(id)
 		if !ok {
 			return fmt.Errorf("the backup has no tenant %q", id)
 		}
 		r.tenants = append(r.tenants, t)
 	}
-	if len(only) == 0 {
+	if len(r.how.Only) == 0 {
 		r.tenants = slices.Clone(r.catalog.Tenants())
 	}
+	if err := r.readTarget(ctx); err != nil {
+		return err
+	}
+	r.lineages = map[string]lineage{tenant.Template: r.here.lineageOf(tenant.Template, r.Manifest)}
+	for _, t := range r.tenants {
+		r.lineages[t.ID] = r.here.lineageOf(t.ID, r.Manifest)
+	}
+	r.tenants = slices.DeleteFunc(r.tenants, r.staysDeleted)
 	return nil
 }
 
@@ -154,7 +197,7 @@ func (r *restore) note(f func()) {
 }
 
 func (r *restore) leaveOut(format string, args ...any) {
-	r.note(func() { r.done.LeftOut = append(r.done.LeftOut, fmt.Sprintf(format, args...)) })
+	r.tell(&r.done.LeftOut, format, args...)
 }
 
 func isOutage(err error) bool { return errors.As(err, new(outage)) }
@@ -190,16 +233,39 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	if err := r.goOn(r.restorePager(ctx, t.ID), "the pager of tenant %s", t.ID); err != nil {
 		return err
 	}
-	for _, g := range r.catalog.RuleGroups(t.ID) {
-		err := sendVerbatim(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
+	if err := r.restoreRuleGroups(ctx, t.ID); err != nil {
+		return err
+	}
+	err := r.resumeRetentionRules(ctx, t.ID)
+	if err := r.goOn(err, "the retention_rules of tenant %s, which wait until you set restoring=null", t.ID); err != nil {
+		return err
+	}
+	return r.saveBaseline(ctx, t.ID)
+}
+
+func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
+	present, backup := r.here.SumsOf(id), r.Catalog.SumsOf(id)
+	updatedAt := map[catalog.Item]int64{}
+	for _, g := range r.here.RuleGroups[id] {
+		updatedAt[catalog.GroupItem(g)] = g.UpdatedAt
+	}
+	for _, g := range r.catalog.RuleGroups(id) {
+		item := catalog.GroupItem(g)
+		if !r.takes(id, item, edition{present[item], updatedAt[item]}, edition{backup[item], g.UpdatedAt}) {
+			continue
+		}
+		var err error
+		if present[item] != backup[item] {
+			err = sendVerbatim(ctx, r.to.As(id), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
+		}
 		if err == nil {
 			r.note(func() { r.done.RuleGroups++ })
 		}
-		if err := r.goOn(err, "the rule group %q in namespace %q of tenant %s", g.Name, g.Namespace, t.ID); err != nil {
+		if err := r.goOn(err, "%s of tenant %s", item, id); err != nil {
 			return err
 		}
 	}
-	return r.goOn(r.resumeRetentionRules(ctx, t.ID), "the retention_rules of tenant %s, which wait until you set restoring=null", t.ID)
+	return nil
 }
 
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
@@ -209,7 +275,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 		for _, name := range a.Lost {
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
 		}
-		if err := r.saveDashboards(ctx, users[0], a.Dashboards); err != nil {
+		if err := r.saveDashboards(ctx, users[0], a.Dashboards, func(string) int64 { return r.Began.UnixMilli() }); err != nil {
 			return err
 		}
 	}
@@ -239,7 +305,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		}
 		dashboards, err := replica.dashboardsOf(t)
 		if err == nil {
-			err = r.saveDashboards(ctx, t, dashboards)
+			err = r.saveDashboards(ctx, t, dashboards, replica.savedAt(t))
 		}
 		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
 			return err

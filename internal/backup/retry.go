@@ -18,8 +18,6 @@ const (
 	retryTimeout = 5 * time.Minute
 	// patience is how long a node or a store may send nothing, before that request is given up.
 	patience = time.Minute
-
-	verbatimHeader = "X-Tidemark-Verbatim"
 )
 
 // An outage is an error that says nothing of the data: the cluster or the store is not answering as it should.
@@ -77,7 +75,11 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 
 // sendVerbatim is send for what a cluster has once stored, which no limit of its tenant may then keep out.
 func sendVerbatim(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
-	return send(ctx, to, method, path, body, append(headers, "X-Tidemark-Backfill", "true", verbatimHeader, "true")...)
+	return send(ctx, to, method, path, body, append(headers, verbatim()...)...)
+}
+
+func verbatim() (headers []string) {
+	return []string{"X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true"}
 }
 
 // get is call for a question whose answer is JSON.

@@ -1,13 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/tenant/relabel"
 )
@@ -46,26 +51,87 @@ func (r *restore) spareDropRules(id string, changes tenant.Overrides, backup, he
 	}
 }
 
-// configure returns the settings that are then in force.
+// configure returns the settings that are then in force. An ordinary request would count as the operator's word that a
+// revived catalog has forgotten no retention.
 func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) (now tenant.Settings, _ error) {
 	body, err := json.Marshal(o)
 	if err != nil {
 		return now, err
 	}
-	answer, err := call(ctx, r.to, http.MethodPut, tenantPath(id), body)
+	answer, err := call(ctx, r.to, http.MethodPut, tenantPath(id), body, verbatim()...)
 	if err != nil {
 		return now, err
 	}
 	return now, decodeAnswer(r.to, answer, &now)
 }
 
-// restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
-func (r *restore) restoreTemplate(ctx context.Context) error {
-	var tenants []struct{}
-	var here settingsHere
-	if err := get(ctx, r.to, tenantsPath, &tenants); err != nil {
+// change makes those of some changes that undo no later edit, and returns the settings that are then in force. It goes on
+// past a setting that the cluster refuses.
+func (r *restore) change(ctx context.Context, id string, changes tenant.Overrides) (tenant.Settings, error) {
+	present, wanted := r.here.SumsOf(id), catalog.SumsOfSettings(changes.Merge(nil))
+	r.addToBaseline(id, wanted)
+	maps.DeleteFunc(changes, func(name string, _ json.RawMessage) bool {
+		item := catalog.SettingItem(name)
+		return name != "restoring" && (present[item] == wanted[item] || !r.takes(id, item, edition{sum: present[item]}, edition{sum: wanted[item]}))
+	})
+	now, err := r.configure(ctx, id, changes)
+	if err == nil || isOutage(err) {
+		return now, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(changes)) {
+		_, err := r.configure(ctx, id, tenant.Overrides{name: changes[name]})
+		if name == "partitions" && !isOutage(err) {
+			continue // The name keeps a larger shard size from a deleted tenant, which the settings do not show.
+		}
+		if err := r.goOn(err, "%s of tenant %s", catalog.SettingItem(name), id); err != nil {
+			return now, err
+		}
+	}
+	return r.configure(ctx, id, tenant.Overrides{})
+}
+
+// pinInherited adds to a tenant's changes each setting that it had from the source's defaults, and would not have from
+// this cluster's. In the cluster that it came from, it follows the later defaults, but for those that name its series.
+func (r *restore) pinInherited(t *tenant.Tenant, changes tenant.Overrides) error {
+	inherited, err := t.Settings.With(tenant.Overrides{"own_limits": json.RawMessage("{}")})
+	if err != nil {
 		return err
 	}
+	template := r.catalog.Template()
+	for name := range t.Settings.OwnLimits {
+		inherited.Copy(name, &template)
+	}
+	var values tenant.Overrides
+	encoded, err := json.Marshal(inherited)
+	if err := cmp.Or(err, json.Unmarshal(encoded, &values)); err != nil {
+		return err
+	}
+	for name, value := range values {
+		switch name {
+		case "partitions", "retention_days", "retention_rules", "loss_accepted_until", "restored_loss_at", "restoring", "own_limits":
+			continue // These have rules of their own.
+		case "alertmanager_urls":
+			if len(inherited.AlertmanagerURLs) == 0 {
+				continue // Each cluster's operator says where alerts go by default.
+			}
+		}
+		isWanted := !r.lineages[tenant.Template].isSame || namesSeries(name)
+		if isWanted && t.Overrides[name] == nil && !r.defaults.Has(name, value) {
+			changes[name] = value
+		}
+	}
+	return nil
+}
+
+// namesSeries reports whether a setting decides under which labels a sender's series are stored.
+func namesSeries(name string) bool {
+	return strings.HasPrefix(name, "otlp_") || name == "ha_replica_label" || name == "influx_bucket_label"
+}
+
+// restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
+func (r *restore) restoreTemplate(ctx context.Context) error {
+	tenants := r.here.Tenants
+	var here settingsHere
 	if err := get(ctx, r.to, tenantPath(tenant.Template), &here); err != nil {
 		return err
 	}
@@ -79,12 +145,8 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	if len(tenants) > 0 {
 		r.spareDropRules(tenant.Template, o, r.catalog.Template().MetricRelabelConfigs, here.MetricRelabelConfigs)
 	}
-	body, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	// An ordinary request would count as the operator's word that a revived catalog has forgotten no retention.
-	return sendVerbatim(ctx, r.to, http.MethodPut, tenantPath(tenant.Template), body)
+	_, err := r.change(ctx, tenant.Template, o)
+	return err
 }
 
 // restoreSettings gives a tenant its settings from the backup. If it already has a larger
@@ -101,6 +163,11 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	}
 
 	o := here.replacedBy(r.catalog.Overrides(t.ID))
+	if !r.lineages[t.ID].isSame {
+		if err := r.pinInherited(t, o); err != nil {
+			return 0, err
+		}
+	}
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
 	}
@@ -124,12 +191,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 		o["influx_bucket_label"] = json.RawMessage(fmt.Sprint(t.Settings.InfluxBucketLabel))
 	}
 	r.note(func() { r.configured[t.ID] = true })
-	now, err := r.configure(ctx, t.ID, o)
-	if client.StatusOf(err) == http.StatusBadRequest && o["partitions"] != nil {
-		// The name may keep a larger shard size from a deleted tenant, which the settings do not show.
-		delete(o, "partitions")
-		now, err = r.configure(ctx, t.ID, o)
-	}
+	now, err := r.change(ctx, t.ID, o)
 	if err != nil && !isOutage(err) {
 		r.note(func() { delete(r.configured, t.ID) })
 	}

@@ -31,10 +31,11 @@ func backupCommand(c *invocation) *cobra.Command {
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
-	var fromBucket bool
+	var fromBucket, replace bool
 	var o backup.BucketOptions
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
-		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, o) })
+		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, replace, o) })
+	cmd.Flags().BoolVar(&replace, "replace", false, "also undo the later edits of settings, rule groups, pagers, silences and dashboards")
 	cmd.Flags().BoolVar(&fromBucket, "from-bucket", false, "PLACE is no backup, but the --bucket of a cluster that has been lost")
 	cmd.Flags().StringVar(&o.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
 	cmd.Flags().BoolVar(&o.TrustReusedNames, "trust-reused-names", false, "with --from-bucket, also restore what may be a deleted tenant's into a later tenant of its name")
@@ -101,24 +102,24 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 	return nil
 }
 
-func (c *invocation) runRestore(place string, fromBucket bool, o backup.BucketOptions) (backup.Restored, error) {
-	only := strings.Fields(c.cluster.Tenant)
+func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
+	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
 			return backup.Restored{}, err
 		}
-		return backup.RestoreBucket(c.ctx, from, o, c.cluster.As(""), only, c.progress())
+		return backup.RestoreBucket(c.ctx, from, o, c.cluster.As(""), how, c.progress())
 	}
 	store, err := backup.OpenStore(place, false)
 	if err != nil {
 		return backup.Restored{}, err
 	}
-	return backup.Restore(c.ctx, store, c.cluster.As(""), only, c.progress())
+	return backup.Restore(c.ctx, store, c.cluster.As(""), how, c.progress())
 }
 
-func (c *invocation) restore(place string, fromBucket bool, o backup.BucketOptions) error {
-	done, err := c.runRestore(place, fromBucket, o)
+func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {
+	done, err := c.runRestore(place, fromBucket, replace, o)
 	if err != nil {
 		return err
 	}
@@ -129,6 +130,15 @@ func (c *invocation) restore(place string, fromBucket bool, o backup.BucketOptio
 			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
 		}
 	})
+	for _, what := range done.Replaced {
+		fmt.Fprintf(c.log, "put back: %s\n", what)
+	}
+	for _, what := range done.Kept {
+		fmt.Fprintf(c.log, "kept: %s\n", what)
+	}
+	if len(done.Kept) > 0 {
+		fmt.Fprintln(c.log, "To undo those too, restore again with --replace, and with --tenant for one tenant.")
+	}
 	return cmp.Or(err, c.reportLeftOut(done.LeftOut))
 }
 

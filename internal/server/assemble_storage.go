@@ -110,7 +110,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
-	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time.Ago)...)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time)...)
 }
 
 // place is where the node runs, as far as that tells it from a copy of itself. The machine's name

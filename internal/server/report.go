@@ -32,7 +32,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 			Unannounced: s.Unannounced,
 		}
 		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
-			r.Watermark = replica.Mark(typical)
+			r.Watermark, r.RecoveredAt = replica.Mark(typical), replica.RecoveredAt()
 			if s.Leading && (q.AllTenants || q.Tenant != "") {
 				r.Usage, r.DeletedAt = tenantsIn(replica, q)
 			}

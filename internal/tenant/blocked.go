@@ -44,6 +44,11 @@ func (all *BlockedQueries) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*[]BlockedQuery)(all)); err != nil {
 		return fmt.Errorf(`give a list like [{"pattern": "huge_metric", "regex": true}]: %w`, err)
 	}
+	return nil
+}
+
+// check is for a list that somebody sets. The one in force joins two of those, and a client must be able to decode that.
+func (all *BlockedQueries) check() error {
 	if len(*all) > maxBlockedQueries || slices.ContainsFunc(*all, func(b BlockedQuery) bool { return b.Pattern == "" }) {
 		return fmt.Errorf("give at most %d, each with a pattern", maxBlockedQueries)
 	}

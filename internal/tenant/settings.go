@@ -229,6 +229,9 @@ func (s Settings) With(o Overrides) (Settings, error) {
 			}
 			return s, fmt.Errorf("%s must be %s, not %s", name, describe(field.Kind()), o[name])
 		}
+		if blocked, ok := field.Addr().Interface().(*BlockedQueries); ok && blocked.check() != nil {
+			return s, fmt.Errorf("%s: %w", name, blocked.check())
+		}
 		if (field.CanInt() && field.Int() < 0) || (field.CanFloat() && field.Float() < 0) {
 			return s, fmt.Errorf("%s must not be negative", name)
 		}

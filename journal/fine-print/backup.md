@@ -32,7 +32,11 @@ The settings include the tenant's own `alertmanager_urls`, so check those for pa
 
 The target is any running cluster, with any number of nodes and partitions, empty or not. The points are sent as backfill, so they delay no alerts and give way to
 live traffic. They carry the header `X-Tidemark-Verbatim`, which needs the admin scope, so that what only a rule can write is taken too. Where the cluster has a point already, that one stays, and the restore says so if their values differ. A restore waits up to five minutes for a partition that is down. One that was interrupted is simply run again.
-The backup's settings and dashboards replace the cluster's, except that a tenant which is there already keeps its partitions and its retention where those are greater.
+The catalog remembers what each tenant had at its latest recovery or restore. What has changed since then is an edit, and stays. The rest gives way to a later backup. In the cluster that was backed up, with no such event since, every difference is an edit.
+A tenant that has nothing to do with the backup yet gets the backup's settings. It keeps a rule group, pager or dashboard that was saved after the backup began, and the restore then exits with 3. Until an upgrade from 0.3.0 is finalized, the catalog remembers neither restores nor blocks that were given up.
+After a recovery, a dashboard that is missing always comes back, since it may have been lost. A tenant that has been deleted comes back whenever `--tenant` names it.
+
+In another cluster, a tenant gets as its own each setting that it had from `_default`, if the defaults there differ. A setting that the cluster refuses is named, and the rest is loaded. A tenant which is there already keeps its partitions and its retention where those are greater.
 Such a tenant, and the defaults of a cluster that has any tenant, get only the `retention_rules` whose `match` they have already, with the greater `hours`. The restore names the others, and exits with 3.
 The rules delete nothing while the setting `restoring` is on, so after an interrupted restore they wait until it has been run again.
 
@@ -79,7 +83,7 @@ Disks from before a recovery seal nothing, and their log says which object to re
 ## What a recovery marks
 
 Each partition that is revived or reset records that in its log. Nothing tells which points it lost, and a backlog or a backfill may have had any timestamp. So every answer of its tenants that reaches back to ten minutes after the recovery, or further,
-A tenant's own value, even an older one, hides that of `_default`. A restore puts back the earlier value, so set it afterwards. A time in the future also accepts the recoveries to come. Exemplars, descriptions, dashboards and silences are not marked.
+A tenant's own value, even an older one, hides that of `_default`. A time in the future also accepts the recoveries to come. Exemplars, descriptions, dashboards and silences are not marked.
 
 A restore into another cluster, from a backup or from the bucket, brings the marks that the source had not accepted. It puts the recovery's time into each such tenant's `restored_loss_at`, and answers are marked as above, for all the tenant's partitions.
 If that cluster's `_default` already accepts losses of that time, the tenant also gets a `loss_accepted_until` of its own, which is then the one to set. The marks come after the points, so run a restore to its end.

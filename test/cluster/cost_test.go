@@ -97,7 +97,7 @@ func TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints(t *testing.T) {
 	set("_default", "")
 	set("a", `{"match": "mistaken", "hours": 1}, {"match": "raised", "hours": 9}, {"match": "lowered", "hours": 1}`)
 	writeHosts(t, n, "newer", "m", 1, time.Now())
-	shell{node: n}.run(t, "restore "+place, 3, `"removed" of tenant a`, `"raised" of tenant a`, `"everyones" of tenant _default`)
+	shell{node: n}.run(t, "restore --replace "+place, 3, `"removed" of tenant a`, `"raised" of tenant a`, `"everyones" of tenant _default`)
 	expect(n, "a", rule("raised", 9), rule("lowered", 9))
 	expect(n, "newer")
 

@@ -251,7 +251,7 @@ func TestAPagerIsBackedUpRestoredAndDeletedWithItsTenant(t *testing.T) {
 	m.configure("http://elsewhere.invalid", true)
 	require.NotContains(t, tidemark("silence"), "planned")
 
-	tidemark("restore", folder)
+	tidemark("restore", "--replace", folder)
 	tidemark("restore", folder)
 	require.Equal(t, 1, strings.Count(tidemark("silence"), `alertname="Muted" host!~"db-.*"`))
 	tidemark("pager", "test", "alertname=Muted")

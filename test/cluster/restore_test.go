@@ -100,7 +100,7 @@ func TestARestoreReplacesATenantsSettings(t *testing.T) {
 	shell{node: n}.run(t, "backup "+place, 0)
 
 	a.must("PUT", "/admin/tenants/a", `{"alertmanager_urls": ["http://127.0.0.1:1/mistake"], "lateness_seconds": 1}`)
-	shell{node: n}.run(t, "restore "+place, 0)
+	shell{node: n}.run(t, "restore --replace "+place, 0)
 	require.NotContains(t, a.call("GET", "/admin/tenants/a", "").body, "mistake")
 }
 
@@ -195,8 +195,8 @@ func TestARestoreGoesOnPastWhatTheClusterRefuses(t *testing.T) {
 	shell{node: n}.run(t, "backup "+place, 0)
 	fresh := start(t, 1).Nodes[0]
 	sh := shell{node: fresh}
-	sh.run(t, "restore --url "+refusing(t, fresh, "/api/v1/write", http.StatusBadRequest)+" "+place, 3, "1 rule group", "points of tenant a")
 	sh.run(t, "restore --url "+refusing(t, fresh, "/prometheus/config/v1/rules/n", http.StatusBadRequest)+" "+place, 3, "0 rule groups and 1 point", `rule group "g"`)
+	sh.run(t, "restore --url "+refusing(t, fresh, "/api/v1/write", http.StatusBadRequest)+" "+place, 3, "1 rule group", "points of tenant a")
 }
 
 // refusing returns the URL of a proxy that answers one path itself.

@@ -102,6 +102,8 @@ type Partition struct {
 	MovingTo   []rpc.NodeID `json:"moving_to,omitempty"`
 	MovingFrom []rpc.NodeID `json:"moving_from,omitempty"`
 	Bytes      int64        `json:"bytes"`
+	// RecoveredAt is the time of its latest recovery, in Unix seconds.
+	RecoveredAt float64 `json:"recovered_at,omitempty"`
 }
 
 func (s server) refresh(ctx context.Context) error {
@@ -226,7 +228,7 @@ func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
 		is := groups[multiraft.Group(i)]
 		partitions[i] = Partition{
 			ID: i, Leader: is.Leader, Replicas: s.voters(want, is), Watermark: float64(is.Watermark) / 1000,
-			Bytes: is.Bytes,
+			Bytes: is.Bytes, RecoveredAt: float64(is.RecoveredAt) / 1000,
 		}
 		if want.Moving {
 			partitions[i].MovingTo, partitions[i].MovingFrom = want.Voters, want.Leaving

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
@@ -33,11 +34,12 @@ const (
 	sendWithin = 6 * time.Hour
 )
 
-// Routes returns the endpoints. ago is heartbeat.NodeTime.Ago.
-func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, ago func(time.Duration) int64) []rest.Route {
-	s := server{c, host, blocks, replicas, ago, new(sync.Map)}
+// Routes returns the endpoints.
+func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, now *heartbeat.NodeTime) []rest.Route {
+	s := server{c, host, blocks, replicas, now, new(sync.Map)}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
+		{Pattern: "PUT /admin/backup/baselines/{id}", Scope: rest.Admin, Serve: s.setBaseline},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "DELETE /admin/partitions/{id}/blocks/{name}", Scope: rest.Admin, Serve: s.giveUp},
@@ -51,7 +53,7 @@ type server struct {
 	host     *multiraft.Host
 	blocks   *blockstore.Store
 	replicas *partition.Set
-	ago      func(time.Duration) int64
+	nodeTime *heartbeat.NodeTime
 	// damaged has the names of the blocks whose last copying failed its checksum.
 	damaged *sync.Map
 }
@@ -61,7 +63,31 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	rest.JSON(w, http.StatusOK, backup.Describe(s.catalog, s.ago))
+	rest.JSON(w, http.StatusOK, backup.Describe(s.catalog, s.nodeTime.Ago))
+}
+
+func (s server) setBaseline(w http.ResponseWriter, r *http.Request, _ string) {
+	change := catalog.SetBaseline{Tenant: r.PathValue("id")}
+	if err := rest.ReadRestoredJSON(w, r, &change.Baseline); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "reading the baseline: %v", err)
+		return
+	}
+	switch err := s.noteForRestores(r.Context(), catalog.Change{SetBaseline: &change}); {
+	case errors.As(err, new(*catalog.Invalid)):
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// noteForRestores makes a change that only later restores read. They do without it until the upgrade is finalized.
+func (s server) noteForRestores(ctx context.Context, c catalog.Change) error {
+	if s.catalog.Versions().Current.WritesV9() {
+		return nil
+	}
+	return s.catalog.Apply(ctx, c)
 }
 
 // partition leaves out the blocks that the request's body names.
@@ -156,6 +182,8 @@ func (s server) giveUp(w http.ResponseWriter, r *http.Request, _ string) {
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "%v; try again", err)
 	default:
+		// The block is gone whether or not the catalog has a majority. Without the note, a restore names what it brings back.
+		_ = s.noteForRestores(r.Context(), catalog.Change{NoteBlockGivenUp: s.nodeTime.Now().UnixMilli()})
 		w.WriteHeader(http.StatusNoContent)
 	}
 }

@@ -50,8 +50,14 @@ type Route struct {
 }
 
 // ReadJSON decodes a small body into v. It refuses a field that v does not have.
-func ReadJSON(w http.ResponseWriter, r *http.Request, v any) error {
-	const maxBytes = 64 << 10
+func ReadJSON(w http.ResponseWriter, r *http.Request, v any) error { return readJSON(w, r, v, 64<<10) }
+
+// ReadRestoredJSON is ReadJSON for an administrator's restore, which sends at once what many requests have set.
+func ReadRestoredJSON(w http.ResponseWriter, r *http.Request, v any) error {
+	return readJSON(w, r, v, 8<<20)
+}
+
+func readJSON(w http.ResponseWriter, r *http.Request, v any, maxBytes int64) error {
 	text := bufio.NewReader(http.MaxBytesReader(w, r.Body, maxBytes))
 	// Some editors begin a file with a byte order mark.
 	if first, _, err := text.ReadRune(); err == nil && first != '\ufeff' {

@@ -146,6 +146,9 @@ type Change struct {
 	// NoteLoneWrites adds to Snapshot.LoneWrites.
 	NoteLoneWrites int64      `json:"note_lone_writes,omitempty"`
 	SetBucket      *SetBucket `json:"set_bucket,omitempty"`
+	// SetBaseline and NoteBlockGivenUp, which is a time, are made from cluster version 10.
+	SetBaseline      *SetBaseline `json:"set_baseline,omitempty"`
+	NoteBlockGivenUp int64        `json:"note_block_given_up,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -270,6 +273,10 @@ func (s *state) apply(c Change) (err error) {
 		s.markSave(*c.MarkSave)
 	case c.NoteLoneWrites != 0:
 		s.noteLoneWrites(c.NoteLoneWrites)
+	case c.SetBaseline != nil:
+		err = s.setBaseline(*c.SetBaseline)
+	case c.NoteBlockGivenUp != 0:
+		s.BlockGivenUpAt = c.NoteBlockGivenUp
 	case c.Finalize != 0:
 		err = s.finalize(c.Finalize)
 	default:

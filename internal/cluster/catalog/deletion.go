@@ -51,6 +51,7 @@ func (s *state) deleteTenant(id string) {
 	s.deletePager(id)
 	delete(s.Tenants, id)
 	delete(s.tenants, id)
+	delete(s.Baselines, id)
 	if s.Deleted == nil {
 		s.Deleted = map[string]DeletedTenant{}
 	}

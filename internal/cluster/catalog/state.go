@@ -54,6 +54,10 @@ type Snapshot struct {
 	UnconfirmedRetentions bool `json:"unconfirmed_retentions,omitempty"`
 	// GapsAwaited, from cluster version 7 on, are the partitions that have yet to hand a revived catalog the gaps which it lacks. It is immutable.
 	GapsAwaited []model.Partition `json:"gaps_awaited,omitempty"`
+	// Baselines has that of each tenant, and of the template, that has been recovered or restored.
+	Baselines map[string]Baseline `json:"baselines,omitempty"`
+	// BlockGivenUpAt is when an operator last gave up a lost block.
+	BlockGivenUpAt int64 `json:"block_given_up_at,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }
@@ -131,6 +135,7 @@ func (s Snapshot) clone() Snapshot {
 	s.RuleGroups = maps.Clone(s.RuleGroups)
 	s.Tokens = maps.Clone(s.Tokens)
 	s.Pagers = maps.Clone(s.Pagers)
+	s.Baselines = maps.Clone(s.Baselines)
 	return s
 }
 

@@ -79,6 +79,8 @@ type Replica struct {
 	Halted bool `json:"halted,omitempty"`
 	// Watermark is that of a tenant with the default settings and no holds of its own.
 	Watermark int64 `json:"watermark,omitempty"`
+	// RecoveredAt is the time of the partition's latest recovery.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// Usage is reported by the leader alone.
 	Usage map[string]Usage `json:"usage,omitempty"`
 	// DeletedAt has the version of the catalog that last deleted an earlier tenant of each of those names, if one did.

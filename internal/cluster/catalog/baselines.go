@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A Baseline says what a tenant's settings, rule groups, pager and dashboards were at one version of some cluster's
+// catalog. The tenant has gone on from there, by a recovery or a restore. So a later restore can tell what is merely older
+// than its backup from what somebody has edited since.
+type Baseline struct {
+	Cluster uint64 `json:"cluster"`
+	Version uint64 `json:"version"`
+	// Began is that of the backup, if there was one. Two backups of one version can differ in their dashboards.
+	Began int64 `json:"began,omitempty"`
+	// Since is this catalog's version when it went on from that.
+	Since uint64 `json:"since,omitempty"`
+	Sums  Sums   `json:"sums,omitempty"`
+}
+
+// Sums has a hash of each of a tenant's items.
+type Sums map[Item]uint64
+
+// An Item names one thing of a tenant that people edit. The name is stored, and is also shown to them.
+type Item string
+
+// PagerItem is the configuration of a tenant's pager.
+const PagerItem Item = "the pager"
+
+// SettingItem is a setting that a tenant has as its own.
+func SettingItem(name string) Item { return Item("the setting " + name) }
+
+// DashboardItem is one of its dashboards.
+func DashboardItem(id string) Item { return Item(fmt.Sprintf("the dashboard %q", id)) }
+
+// GroupItem is one of its rule groups.
+func GroupItem(g *RuleGroup) Item {
+	return Item(fmt.Sprintf("the rule group %q in namespace %q", g.Name, g.Namespace))
+}
+
+// SumsOfSettings returns the sums of some overrides.
+func SumsOfSettings(o tenant.Overrides) Sums {
+	sums := Sums{}
+	for name, value := range o {
+		compact, _ := json.Marshal(value) // It has been decoded.
+		sums[SettingItem(name)] = xxh3.Hash(compact)
+	}
+	return sums
+}
+
+// SumsOf returns those of all that the catalog has of a tenant, or of tenant.Template.
+func (s Snapshot) SumsOf(id string) Sums {
+	if id == tenant.Template {
+		return SumsOfSettings(s.Template)
+	}
+	sums := SumsOfSettings(s.Tenants[id].Overrides)
+	for _, g := range s.RuleGroups[id] {
+		sums[GroupItem(g)] = xxh3.Hash(g.YAML)
+	}
+	if pager := s.Pagers[id]; pager != nil {
+		sums[PagerItem] = xxh3.Hash(pager.Config)
+	}
+	return sums
+}
+
+// baselinesAtRestart returns those of a catalog that goes on from s at another version.
+func (s Snapshot) baselinesAtRestart(since uint64) map[string]Baseline {
+	baselines := map[string]Baseline{}
+	for _, id := range append(slices.Collect(maps.Keys(s.Tenants)), tenant.Template) {
+		baselines[id] = Baseline{Cluster: s.InitialCluster.Cluster.ID, Version: s.Version, Since: since, Sums: s.SumsOf(id)}
+	}
+	return baselines
+}
+
+// SetBaseline says that a restore has finished a tenant, or tenant.Template.
+type SetBaseline struct {
+	Tenant   string   `json:"tenant"`
+	Baseline Baseline `json:"baseline"`
+}
+
+func (s *state) setBaseline(c SetBaseline) error {
+	if _, exists := s.Tenants[c.Tenant]; !exists && c.Tenant != tenant.Template {
+		return invalid("there is no tenant %s", c.Tenant)
+	}
+	if s.Baselines == nil {
+		s.Baselines = map[string]Baseline{}
+	}
+	c.Baseline.Since = s.Version
+	s.Baselines[c.Tenant] = c.Baseline
+	return nil
+}

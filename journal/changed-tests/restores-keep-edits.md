@@ -1,0 +1,13 @@
+# The tests in which a restore undid an edit
+
+A restore used to replace whatever had been edited since its backup, which was [T408](../bugs/t408-restore-undid-later-edits.md). It now does so only with `--replace`. Three tests edit something after the backup and expect the backup's back. Each has gained that flag in one command, and keeps all its assertions.
+
+| Test | What it edits |
+|---|---|
+| `TestARestoreReplacesATenantsSettings` | Two settings |
+| `TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints` | The retention rules |
+| The test of the pager's commands and backup, in `pager_test.go` | The pager of a later tenant of the name |
+
+`restore_edits_test.go` asserts what happens without the flag.
+
+`TestARestoreGoesOnPastWhatTheClusterRefuses` has its two restores in the other order, with the same assertions. A group that the cluster has already is no longer sent, since that could undo an edit of that moment, and so it could not be refused.
