@@ -180,7 +180,7 @@ func (sh *Shard) findForgotten(ctx context.Context, sel Selection) (seriesEnds, 
 	var ends seriesEnds
 	for i := range f.shards {
 		inMemory := f.searchMemory(ctx, i, func(_ index.Doc, _ uint32, rec *seriestable.Record) bool {
-			if rec.Forgotten {
+			if rec.Forgotten() {
 				ends = append(ends, seriesEnd{uint32(rec.ID.Lo), rec.Lifetime.Last})
 			}
 			return true

@@ -20,7 +20,7 @@ func (s *Store) CountActive(ctx context.Context, sel Selection, counts func(mode
 	var docs []index.Doc
 	for i := range f.shards {
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
-			if !rec.Forgotten {
+			if !rec.Forgotten() {
 				docs = append(docs, doc)
 			}
 			return true

@@ -28,8 +28,8 @@ func (c *snapshot) chooseEvictions() {
 	room := lingerAnyway * lingerShare
 	for i := range c.series {
 		m := &c.series[i]
-		m.evicting = m.Forgotten && m.At < before
-		if !m.Forgotten {
+		m.evicting = m.Forgotten() && m.At < before
+		if !m.Forgotten() {
 			room++
 		} else if !m.evicting {
 			lingering[m.Tenant] = append(lingering[m.Tenant], m)

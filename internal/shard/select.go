@@ -132,7 +132,7 @@ func (f *finder) collect(ctx context.Context, part int) error {
 		if groups != nil {
 			f.incarnations[i].group = groups[n]
 		}
-		if rec.Forgotten {
+		if rec.Forgotten() {
 			f.link(i)
 		} else {
 			f.series = append(f.series, i)
@@ -283,6 +283,8 @@ type LastWrite struct {
 	Lag int64
 	// Roams says that its sender changes intakes as a habit, and Ended that Via is not known, since the write was a stale marker.
 	Roams, Ended bool
+	// Shared says that it is a delta to which more than one source has added.
+	Shared bool
 }
 
 // LastWrite is zero if series i has left memory.
@@ -297,7 +299,7 @@ func (set *Set) LastWrite(i int) LastWrite {
 	rec := sh.table.Get(l.slot)
 	return LastWrite{
 		Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000, Sender: rec.Habits.Sender()},
-		Lag:    int64(rec.Lag) * 1000, Roams: rec.Roams(), Ended: rec.Via == seriestable.Ended,
+		Lag:    int64(rec.Lag) * 1000, Roams: rec.Roams(), Ended: rec.Via == seriestable.Ended, Shared: rec.Shared(),
 	}
 }
 

@@ -72,7 +72,7 @@ func (sh *Shard) CountSeries(via uint32, since int64) map[string]SeriesCount {
 	tallies := make([]seriestable.Tally, len(sh.tenantsByNumber))
 	limit := seconds(since)
 	for _, rec := range sh.table.All() {
-		if !rec.Forgotten {
+		if !rec.Forgotten() {
 			tallies[rec.Tenant].Add(rec, rec.Running() && (rec.Via == via || via == 0) && rec.At >= limit)
 		}
 	}
@@ -135,7 +135,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	}
 	for rec, n := range seriestable.Runs(sh.table.All()) {
 		own := byTenant[rec.Tenant]
-		if len(own) == 0 || rec.Forgotten {
+		if len(own) == 0 || rec.Forgotten() {
 			continue
 		}
 		if wholes[rec.Tenant].AddRun(rec, n, false); rec.Running() {

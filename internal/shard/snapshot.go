@@ -131,7 +131,7 @@ func (c *snapshot) copySeries() {
 		for walk := frozen.Walk(); walk.More(); {
 			sh.reading(func() {
 				walk.Step(recordsPerLock, func(slot uint32, rec *seriestable.Record) {
-					if !rec.Forgotten || sh.table.HasKey(slot, rec.Key) {
+					if !rec.Forgotten() || sh.table.HasKey(slot, rec.Key) {
 						visit(slot, rec)
 					}
 				})

@@ -87,7 +87,7 @@ func (c *snapshot) appendState(b []byte) []byte {
 			}
 			m := captured[0].Record
 			step := (m.Key.Serial() - last.Key.Serial()) << 1
-			if m.Forgotten {
+			if m.Forgotten() {
 				step |= 1
 			}
 			b = binary.AppendUvarint(b, step)
@@ -118,6 +118,8 @@ type restorer struct {
 	vias    []uint32
 	last    seriestable.Record
 	labels  []byte
+	// lastSender is what packSender gave for the last record.
+	lastSender uint64
 }
 
 // CheckSnapshot reports whether this build can read a snapshot's state and the footers
@@ -304,8 +306,9 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 		rec.ID = id
 		rec.Key = seriestable.NewKey(labels.Get(model.MetricName), serial)
 		rec.Tenant = t.number
-		rec.Forgotten = forgotten
-		if !forgotten {
+		if forgotten {
+			rec.Forget()
+		} else {
 			t.known++
 		}
 		r.labels = append(r.labels, labels...)
@@ -328,11 +331,21 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 // appendLastWrite leaves out a lag and a sender that are the same as those of the series before, as they are among the series of one sender.
 func appendLastWrite(b []byte, rec, before *seriestable.Record) []byte {
 	atStep := int64(int32(rec.At - before.At))
-	if rec.Lag == before.Lag && rec.Habits.Sender() == before.Habits.Sender() {
+	if rec.Lag == before.Lag && packSender(rec) == packSender(before) {
 		return binary.AppendVarint(b, atStep<<1)
 	}
 	b = append(binary.AppendVarint(b, atStep<<1|1), rec.Lag)
-	return codec.AppendCount(b, int(rec.Habits.Sender()))
+	return codec.AppendCount(b, packSender(rec))
+}
+
+// sharedSender is the bit for Record.Shared. It lies above the sender's tag, where readers of version 9 drop it.
+const sharedSender = 1 << model.SenderTagBits
+
+func packSender(rec *seriestable.Record) int {
+	if rec.Shared() {
+		return int(rec.Habits.Sender()) | sharedSender
+	}
+	return int(rec.Habits.Sender())
 }
 
 func (r *restorer) readRecord() seriestable.Record {
@@ -344,13 +357,16 @@ func (r *restorer) readRecord() seriestable.Record {
 	r.last.Via = r.vias[via]
 	at := r.state.Varint()
 	r.last.At += uint32(at >> 1)
-	sender := r.last.Habits.Sender()
 	if at&1 != 0 {
 		r.last.Lag = r.state.Byte()
-		sender = model.SenderTag(r.state.Uvarint() % (1 << model.SenderTagBits))
+		r.lastSender = r.state.Uvarint()
 	}
-	r.last.Habits = seriestable.NewHabits(sender, int(both%roamings))
+	r.last.Habits = seriestable.NewHabits(model.SenderTag(r.lastSender%sharedSender), int(both%roamings))
 	r.last.Lifetime.First += int32(r.state.Varint())
 	r.last.Lifetime.Last += int32(r.state.Varint())
-	return r.last
+	rec := r.last
+	if r.lastSender&sharedSender != 0 {
+		rec.Share()
+	}
+	return rec
 }

@@ -231,12 +231,12 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 		if rec.Tenant != t.number || !stone.spans(rec.Lifetime) || !matches(rec.Key) {
 			continue
 		}
-		if !rec.Forgotten {
+		if !rec.Forgotten() {
 			t.known--
 		}
 		// No search finds a series without a lifetime, and the next snapshot evicts one that was never written.
 		rec = sh.table.Edit(slot)
-		rec.Forgotten = true
+		rec.Forget()
 		rec.Lifetime = seriestable.EmptyLifetime()
 		rec.At = 0
 	}

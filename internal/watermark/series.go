@@ -24,6 +24,11 @@ const (
 // SourceLabels are those that name one source of series. A source's new series are taken to arrive with its old ones.
 func SourceLabels() []string { return []string{"instance", "host", "pod"} }
 
+// HasTarget reports whether a series has one of the SourceLabels.
+func HasTarget(ls model.Labels) bool {
+	return slices.ContainsFunc(SourceLabels(), func(name string) bool { return len(ls.Get(name)) > 0 })
+}
+
 // Evidence is what a shard knows of one series.
 type Evidence struct {
 	// Times are its timestamps in order, from History before the tenant's watermark.
@@ -42,11 +47,14 @@ type Evidence struct {
 	// Via is the source from which it last came, or zero if that is not known. Roams says that it often changes.
 	Via   uint32
 	Roams bool
+	// Delta says that senders may add to its stored points, and Shared that more than one source has done so.
+	// HasTarget says that a delta has one of the SourceLabels.
+	Delta, Shared, HasTarget bool
 }
 
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
-	namesNoSource := t.Via == 0 || t.Via == model.AnySource || e.Via == 0
+	namesNoSource := t.Via == 0 || t.Via == model.AnySource || e.Via == 0 || e.Shared
 	return (namesNoSource || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
 }
 
@@ -89,11 +97,23 @@ func (o *Outlook) catchingUp(e Evidence) bool {
 // The watermark stops at the first gap in the timestamps that may yet be filled. If the series was running and
 // the gap begins in a trouble, or if the series is catching up, its sender is expected back, and awaited is true.
 // Any other gap is like a series that has never been seen, and stops the watermark no earlier than Unseen.
+// A delta may lack something even where it has no gap: see deltas.go.
 func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 	spacing := leastSpacing(e.Times)
-	switch {
-	case e.Recorded && o.Recorded != 0:
+	if e.Recorded && o.Recorded != 0 {
 		return o.recordedSeries(e, spacing)
+	}
+	watermark, awaited = o.byTimestamps(e, spacing)
+	if e.Delta {
+		final, senderAwaited := o.lateDeltas(e)
+		return min(watermark, final), awaited || senderAwaited
+	}
+	return watermark, awaited
+}
+
+// byTimestamps is Series for one whose stored points are final.
+func (o *Outlook) byTimestamps(e Evidence, spacing int64) (watermark int64, awaited bool) {
+	switch {
 	case o.awaitsEarlierPoints(e, spacing):
 		return o.Tenant, true
 	case len(e.Times) == 0 && !o.Vouches(e):

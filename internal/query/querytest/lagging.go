@@ -28,6 +28,8 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		}
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
 		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
+		evidence.Delta = s.Metric.Get(model.TemporalityLabel) == model.Delta
+		evidence.HasTarget = watermark.HasTarget(model.FromPrometheus(s.Metric))
 		mark, awaited := o.Series(evidence)
 		evidence.MayDrop = s.Metric.Has("otel_scope_name")
 		d := query.LaggingSeries{

@@ -227,7 +227,7 @@ func unbrokenUntil(o watermark.Outlook, e watermark.Evidence, failed func(i int)
 	o.Unseen = o.Tenant
 	// A stale marker is no measurement. Nothing is taken on trust from how the half was written, either: one that was
 	// imported, or has left memory, would pass for the output of a rule.
-	measured := watermark.Evidence{At: e.At, Lag: e.Lag, IsStale: func(int) bool { return false }}
+	measured := watermark.Evidence{At: e.At, Lag: e.Lag, Delta: e.Delta, IsStale: func(int) bool { return false }}
 	for i, t := range e.Times {
 		if !e.IsStale(i) && !failed(i) {
 			measured.Times = append(measured.Times, t)
@@ -246,6 +246,9 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Target: set.ID(i).TargetHash(), Sender: write.Sender, Recorded: write.Via == 0}
 	if !write.Ended {
 		e.Via, e.Roams, e.MayDrop = write.Via, write.Roams, write.Via&model.SourceMayDrop != 0
+	}
+	if set.ID(i).IsDelta() {
+		e.Delta, e.Shared, e.HasTarget = true, write.Shared, watermark.HasTarget(set.Labels(i, nil))
 	}
 	if len(buffer.Histograms) > 0 {
 		e.Times = slices.Clone(e.Times)

@@ -14,12 +14,30 @@ type Record struct {
 	Tenant   uint32
 	Via      uint32 // the intake that last wrote it, or Ended
 	At       uint32 // when, in Unix seconds
-	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
-	Forgotten bool
+	flags    uint8
 	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
 	Lag    uint8
 	Habits Habits
 }
+
+// The flags of a Record, which has no room for a second bool.
+const (
+	forgotten = 1 << iota
+	shared
+)
+
+// Forgotten reports whether the series can't be found by its ID. Queries still find it in memory until it is evicted.
+func (rec *Record) Forgotten() bool { return rec.flags&forgotten != 0 }
+
+// Forget makes the series Forgotten.
+func (rec *Record) Forget() { rec.flags |= forgotten }
+
+// Shared reports whether the series is a delta to which more than one source has added. Unlike the roaming score this
+// never fades, since it matters most when one of the sources has been silent for long.
+func (rec *Record) Shared() bool { return rec.flags&shared != 0 }
+
+// Share makes the series Shared.
+func (rec *Record) Share() { rec.flags |= shared }
 
 // Ended takes the place of the intake in a series whose last point is a stale marker, since nobody need wait for it.
 const Ended = math.MaxUint32
@@ -45,6 +63,9 @@ func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
+	if rec.ID.IsDelta() && rec.Via != 0 && !model.SameSource(via, rec.Via) {
+		rec.Share()
+	}
 	roaming := max(rec.Habits.Roaming()-1, 0)
 	switch {
 	case via == 0 || via == rec.Via || rec.Via == Ended:

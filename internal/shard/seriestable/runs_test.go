@@ -15,7 +15,7 @@ func TestRunsSpellOutTheRecords(t *testing.T) {
 		var rec Record
 		changes := []func(){
 			func() { rec.Tenant++ }, func() { rec.Via++ }, func() { rec.At++ }, func() { rec.Habits++ },
-			func() { rec.Forgotten = !rec.Forgotten },
+			func() { rec.flags ^= forgotten },
 		}
 		runs := 0
 		for i := range count {

@@ -69,5 +69,5 @@ func (r *Table) Holds(slot, tenant uint32, serial uint64) bool {
 		return false
 	}
 	rec := r.records.At(slot)
-	return rec.Key != 0 && rec.Key.Serial() == serial && rec.Tenant == tenant && !rec.Forgotten
+	return rec.Key != 0 && rec.Key.Serial() == serial && rec.Tenant == tenant && !rec.Forgotten()
 }

@@ -49,7 +49,7 @@ func (r *Table) hash(id model.SeriesID) uint32 {
 }
 
 func (rec *Record) is(tenant uint32, id model.SeriesID) bool {
-	return rec.ID == id && rec.Tenant == tenant && rec.Key != 0 && !rec.Forgotten
+	return rec.ID == id && rec.Tenant == tenant && rec.Key != 0 && !rec.Forgotten()
 }
 
 // Is reports whether a slot has a known series.
@@ -176,7 +176,7 @@ func (r *Table) freeSlot() uint32 {
 // unlistForgotten takes a forgotten series with this hash out of byID, where Find has no use for it. A series that is
 // deleted and written again and again would otherwise be there once for each time, and only a few hundred may share a hash.
 func (r *Table) unlistForgotten(hash uint32) {
-	if slot, ok := r.byID.Find(hash, func(slot uint32) bool { return r.records.At(slot).Forgotten }); ok {
+	if slot, ok := r.byID.Find(hash, func(slot uint32) bool { return r.records.At(slot).Forgotten() }); ok {
 		r.byID.Delete(r.pool, hash, slot)
 	}
 }

@@ -22,7 +22,7 @@ func TestOneSeriesMayHaveAnyNumberOfIncarnations(t *testing.T) {
 	var bytesForOne int64
 	for serial := range uint64(incarnations) {
 		if serial > 0 {
-			table.Edit(slots[serial-1]).Forgotten = true
+			table.Edit(slots[serial-1]).Forget()
 		}
 		slots = append(slots, table.Add(Record{ID: id, Key: NewKey(nil, serial+1)}))
 		if serial == 0 {
