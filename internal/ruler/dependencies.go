@@ -12,10 +12,8 @@ import (
 // A window waits as a whole for the main lanes of the groups that feed it, which are behind only briefly. A side lane
 // may be behind for days, so only the rules that read it wait for that.
 
-// awaitDependencies fails while the main lane of a group that feeds this one is behind. Otherwise
-// it reports whether the window comes before a dependency had recorded anything.
-func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (skip bool, err error) {
-	graph := s.tenantGroups.graph()
+// awaitDependencies fails while the main lane of a group that feeds this one is behind.
+func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) error {
 	window := state.Next
 	for _, source := range s.notKnownReady(state, window) {
 		if p, ok := s.localProgress(source.Owner, source.Created); ok && !s.mayLackGaps(p) {
@@ -25,29 +23,16 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 	if sources := s.notKnownReady(state, window); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
 			if s.mayLackGaps(p) {
-				return false, catalogBehind()
+				return catalogBehind()
 			}
 			s.tenantGroups.entries[id].noteProgress(p)
 			s.stalled = s.stalled || p.Leader.Stalled
 		}
 	}
 	if sources := s.awaited(window); len(sources) > 0 {
-		return false, waitForGroup(sources[0])
+		return waitForGroup(sources[0])
 	}
-
-	if state.First != 0 || window-s.source.CreatedAt > maxFirstWindowDelay.Milliseconds() {
-		return false, nil
-	}
-	for _, f := range graph.Dependencies(s.id) {
-		// A group that is made or deleted much later is no reason to pass over a window of a hold.
-		e := s.tenantGroups.entries[f.ID]
-		first, next := e.progress()
-		existed := e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds()
-		if existed && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
-			return true, nil
-		}
-	}
-	return false, nil
+	return nil
 }
 
 func waitForGroup(source *catalog.RuleGroup) *Wait {

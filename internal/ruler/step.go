@@ -20,9 +20,6 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// maxFirstWindowDelay bounds how long a new group puts off its first window for the sake of its dependencies.
-const maxFirstWindowDelay = 10 * time.Minute
-
 // farAhead is how far in the future a rule must have been added for the date to have been wrong.
 const farAhead = time.Minute
 
@@ -281,13 +278,8 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		return waitf(WaitCatalog, "the group has just been changed")
 	}
 	g := s.work.group
-	if skip, err := s.awaitDependencies(ctx, state); err != nil {
+	if err := s.awaitDependencies(ctx, state); err != nil {
 		return err
-	} else if skip {
-		return s.commit(ctx, rulestate.Advance{
-			Group: s.lane, Revision: state.Revision, Members: state.Members.Sum(),
-			Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Skipped: true,
-		})
 	}
 	if err := s.restAfterStall(state); err != nil {
 		return err
@@ -340,7 +332,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetHoles(s.holes())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
-	s.work.window.SetUnrecorded(s.unrecorded(state.Next))
+	s.work.window.SetBeginnings(s.beginnings(state, false))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
 	}

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -20,6 +19,8 @@ type tenantGroups struct {
 	entries      map[uint64]*groupEntry
 	graph        func() *rules.Graph
 	edits        func() *rules.Edits
+	// inputsBegin is as in rules.Graph.InputsBegin.
+	inputsBegin func() func(reader uint64) int64
 
 	circlesMu sync.Mutex
 	// circles has one function for all the groups of a cycle, once one of them has asked.
@@ -39,6 +40,8 @@ type groupEntry struct {
 
 	// parsedForLanes has, by revision, a function that returns the parsed group.
 	parsedForLanes sync.Map
+	// recipes keeps the results of recipesThrough.
+	recipes sync.Map
 
 	redefinedKnown sync.Once
 	redefined      []rules.ShortOutput
@@ -87,6 +90,9 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 			flows[id] = e.knownFlow(p)
 		}
 		return rules.NewGraph(flows)
+	})
+	b.inputsBegin = sync.OnceValue(func() func(uint64) int64 {
+		return b.graph().InputsBegin(func(id uint64) int64 { return b.entries[id].changedAt() })
 	})
 	b.edits = sync.OnceValue(func() *rules.Edits {
 		var edits rules.Edits
@@ -196,36 +202,4 @@ func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 		}
 	}
 	return latest
-}
-
-// unrecorded returns the metrics that the group's dependencies were to record, but had not begun to by one of its
-// windows. It leaves out the edits that a punctual window would not have known, so that a late one has the same result.
-func (s *step) unrecorded(window int64) []string {
-	at := max(window, s.source.UpdatedAt) + s.tenant.Settings.Lateness().Milliseconds()
-	return s.tenantGroups.graph().Unrecorded(s.id, window, func(id uint64) rules.Past {
-		return s.tenantGroups.entries[id].past(at, s.cfg.Processors)
-	})
-}
-
-// past describes the group without the changes that were made to it after a time.
-func (e *groupEntry) past(at int64, p Processors) rules.Past {
-	e.mu.Lock()
-	past := rules.Past{First: e.first, Added: e.added}
-	e.mu.Unlock()
-	if max(e.source.UpdatedAt, e.source.EndedAt) <= at {
-		past.Flow = e.knownFlow(p)
-		return past
-	}
-	if e.source.CreatedAt > at {
-		return rules.Past{}
-	}
-	past.Flow = e.flowAt(at, p)
-	// The rule state knows only of the rules that it has now. A revision is kept until its readers need it no more.
-	past.Added = map[rulestate.RuleKey]int64{}
-	for i, source := range e.revisions[1:] {
-		if before := e.revisions[i]; before.EndedAt <= at {
-			maps.Copy(past.Added, flowOf(p, source).AddedTo(flowOf(p, before), source.Created, before.EndedAt))
-		}
-	}
-	return past
 }

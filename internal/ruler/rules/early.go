@@ -41,6 +41,8 @@ type EarlyPass struct {
 	External External
 	Outlook  watermark.Outlook
 	Expiry   Expiry
+	// Beginnings are those of the group's next window, if it needs any.
+	Beginnings *Beginnings
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64
 	// DroppedGaps are those of recording rules that have left their groups.
@@ -138,8 +140,7 @@ func (e *EarlyPass) lastBehind(mark int64) int64 {
 // Run evaluates the rules for which something has changed since the last run. A rule that fails is
 // left to the group's own windows, which will report the error. Run returns the last of those errors.
 func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyProgress) (failure error) {
-	// The first windows of a new group may be passed over, if what it reads was not being recorded yet.
-	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Dependencies(e.State.GroupID())) > 0) {
+	if e.Group.Pinned >= e.Outlook.Tenant {
 		return nil
 	}
 	// Late series can take a result over a limit, or bring it back under. That fails the rule or not, for all its outputs alike.
@@ -149,7 +150,7 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	if progress.rules == nil {
 		progress.rules = map[rulestate.RuleKey]*ruleProgress{}
 	}
-	replays, outlook := e.plan(store, progress), new(e.Outlook)
+	replays, outlook := e.plan(ctx, store, progress), new(e.Outlook)
 	for i, r := range replays {
 		err := r.fillBatch(ctx, replays[i:])
 		if err == nil {
@@ -170,7 +171,7 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 }
 
 // plan returns a replay for each rule that is due one, in the group's order.
-func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*replay) {
+func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyProgress) (replays []*replay) {
 	batch := &Batch{}
 	readFirst := map[string]bool{}
 	recorders := e.Group.recorders()
@@ -185,6 +186,11 @@ func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*
 			readFirst[s.name] = true
 		}
 		outlook, ok := e.outlookFor(r)
+		if ok {
+			// A replay would judge the windows that the group is going to pass over.
+			precedes, err := e.Beginnings.precedesInput(ctx, store, e.State, r)
+			ok = !precedes && err == nil
+		}
 		// Rules that share a name and labels may hand a series on to each other, which one's stale marker would hide.
 		if !ok || (r.Recording && (twins[r.Name+r.Labels.String()] > 1 || !e.recordsEarly(r, readFirst) || !e.Graph.outlastEdits(recorders[r.Name]))) {
 			delete(progress.rules, r.Key)

@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/query"
 )
 
 // Finishing returns the group that is to evaluate the windows for which an older revision has recorded series ahead. Each metric
@@ -103,67 +101,6 @@ func (f Flow) AddedTo(before Flow, group uint64, at int64) map[rulestate.RuleKey
 		delete(added, key)
 	}
 	return added
-}
-
-// A Past is what was known of a group at some time, and when it began to record that.
-type Past struct {
-	Flow Flow
-	// First is the group's first window or 0, and Added has those of the rules that were added to it later.
-	First int64
-	Added map[rulestate.RuleKey]int64
-}
-
-// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of
-// its windows, or all had ceased to but those. pastOf describes a group as of that window.
-func (g *Graph) Unrecorded(reader uint64, window int64, pastOf func(group uint64) Past) (metrics []string) {
-	var active [][]string
-	for _, d := range g.Dependencies(reader) {
-		past := pastOf(d.ID)
-		f, running := past.Flow, past.First != 0 && past.First <= window
-		settled := running && len(past.Added)+len(f.until) == 0
-		// The series of a slow group are absent most of the time, and its readers must not stand still for so long.
-		if exempt := !d.Named || f.Interval > lookback; settled || exempt || g.inSameCycle(reader, d.ID) {
-			active = append(active, f.records)
-			continue
-		}
-		for i, name := range f.records {
-			switch until, ends := f.until[f.keys[i]]; {
-			case ends && window > until-f.Interval.Milliseconds(): // The rule has ceased.
-			case running && past.Added[f.keys[i]] <= window:
-				active = append(active, []string{name})
-			default:
-				metrics = append(metrics, name)
-			}
-		}
-	}
-	if len(metrics) == 0 {
-		return nil
-	}
-	recorded := append(slices.Concat(active...), pastOf(reader).Flow.records...)
-	return slices.DeleteFunc(metrics, func(name string) bool { return slices.Contains(recorded, name) })
-}
-
-// SetUnrecorded tells the window of the metrics that Graph.Unrecorded has found.
-func (w *Window) SetUnrecorded(metrics []string) { w.unrecorded = metrics }
-
-// precedesInput reports whether a rule reads a metric that is absent only because its recording rule is newer than the
-// window. That happens when an alert is changed to read a new rule, and its group is behind the other.
-func (w *Window) precedesInput(ctx context.Context, store Store, r *Rule) (bool, error) {
-	for _, s := range r.reads {
-		if !slices.Contains(w.unrecorded, s.name) {
-			continue
-		}
-		// A sender may be writing the metric, or a rule that has since been replaced may have.
-		text := fmt.Sprintf("count({__name__=%q})", s.name)
-		expr, err := query.Parse(text)
-		if err != nil {
-			return false, fault{err}
-		}
-		if found, err := instant(ctx, store, query.PrepareParsed(text, expr), w.state.Next); err != nil || len(found) == 0 {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // A Handover says which rules record a metric after one has been taken out of its group, and from which window on.

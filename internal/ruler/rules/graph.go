@@ -26,6 +26,8 @@ type selector struct {
 	name string
 	// matchers are those on the metric's name, unless name is set, and on the alert's. If it is not set, so are all those of equality.
 	matchers []*labels.Matcher
+	// written are all its matchers. A Flow lacks them.
+	written []*labels.Matcher
 	// back and ahead are how far its range and offsets reach from the evaluation time.
 	// Each range counts for longestHold at most.
 	back, ahead time.Duration
@@ -77,7 +79,7 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 			whole = min(whole+min(length, longestReach), longestReach)
 		}
 		anchored := anchoredOffset(v, path)
-		s := selector{back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
+		s := selector{written: v.LabelMatchers, back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
 		s.reach = min(max(offset, anchored), longestReach) + whole
 		s.fixed, s.fixedRange = fixedTime(v, path), whole
 		ahead = max(ahead, s.ahead)
@@ -367,13 +369,6 @@ func (g *Graph) Waits(reader uint64, window, horizon int64, dependency uint64, n
 
 // lookback is how long a query sees a series' last point.
 const lookback = 5 * time.Minute
-
-// Precedes reports whether a new reader's window comes before a dependency had
-// recorded anything, first being the dependency's first window or 0. Evaluating it
-// would find the series absent only because the two groups' phases differ.
-func (g *Graph) Precedes(reader uint64, window int64, f Dependency, first int64) bool {
-	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inSameCycle(reader, f.ID)
-}
 
 // sees reports whether a selector may read the series that a rule of the given name writes.
 func (s selector) sees(name string, recording bool) bool {

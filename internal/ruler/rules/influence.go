@@ -146,6 +146,8 @@ type analysis struct {
 	opaque bool
 	// keepsLabels says that each selector names its metric, and that the expression drops no other label of its series.
 	keepsLabels bool
+	// makesSeries says that the result may have a series that comes from no selector.
+	makesSeries bool
 }
 
 // keepsSeriesApart reports whether each output depends only on series with its own labels.
@@ -305,6 +307,8 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 	switch n.Func.Name {
 	case "absent", "absent_over_time", "scalar":
 		in = everywhere()
+	case "vector":
+		a.makesSeries = true
 	case "label_replace", "label_join":
 		in.kept = a.withoutNamed(in.kept, n.Args[1])
 	case "histogram_quantile", "histogram_fraction":

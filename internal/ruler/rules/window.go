@@ -93,7 +93,7 @@ type Window struct {
 	out        output
 	changes    []rulestate.Change
 	logged     int
-	unrecorded []string
+	beginnings *Beginnings
 	succession Succession
 	policy     Policy
 	lags       []Lag
@@ -333,6 +333,12 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if w.expiry.covers(r, out.at) {
 		return r.passOver(before, out), nil
 	}
+	if precedes, err := w.beginnings.precedesInput(ctx, store, w.state, r); precedes || err != nil {
+		for _, a := range before.Alerts {
+			out.alert(a)
+		}
+		return rulestate.Change{Rule: r.Key}, err
+	}
 	doubts, err := w.checkGaps(ctx, store, r)
 	if err != nil {
 		return rulestate.Change{}, err
@@ -349,12 +355,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		change, err := r.record(vector, before, out)
 		change.Error = cmp.Or(doubts.text, r.stateError(fitOutputs(&change, reserve)))
 		return change, err
-	}
-	if precedes, err := w.precedesInput(ctx, store, r); precedes || err != nil {
-		for _, a := range before.Alerts {
-			out.alert(a)
-		}
-		return rulestate.Change{Rule: r.Key}, err
 	}
 	breaches, err := w.breaches(ctx, store, r, before, doubts)
 	if err != nil {

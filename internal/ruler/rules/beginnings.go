@@ -1,0 +1,262 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+// Each group has its own phase, so a new rule may have a window before the new recording rule that it reads has had one.
+// It would then take series for absent that have only not begun. Such a rule *precedes its input*, and is passed over:
+// its alerts and series stay as they were. A recording rule that is passed over has not begun either, so the same goes
+// for its readers. All other rules are evaluated, in the same group too.
+//
+// Nobody waits for a group that is slower than the lookback, whose series are absent most of the time, or for one in
+// its own cycle, since one of them must begin.
+
+// A Past is what was known of a group at some time, and when it began to record that.
+type Past struct {
+	Flow Flow
+	// First is the group's first window or 0, and Added has those of the rules that were added to it later.
+	First int64
+	Added map[rulestate.RuleKey]int64
+	// ChangedAt is when the group had last been made or edited.
+	ChangedAt int64
+	// Recipes may have to parse the group.
+	Recipes func() Recipes
+}
+
+// Beginnings find the rules of one group that precede their input in one window.
+type Beginnings struct {
+	Graph *Graph
+	// Lateness is the tenant's. A window knows of the changes that were made up to that long after it.
+	Lateness int64
+	// PastOf describes a group as of a window.
+	PastOf func(ctx context.Context, group uint64, window int64) (Past, error)
+
+	passedOver map[ruleWindow]bool
+	absent     map[selectorWindow]bool
+}
+
+type ruleWindow struct {
+	group  uint64
+	key    rulestate.RuleKey
+	window int64
+}
+
+type selectorWindow struct {
+	query  string
+	window int64
+}
+
+// A reader is a rule in one of its windows.
+type reader struct {
+	ruleWindow
+	reads []selector
+	// addedAt is when the rule was made, and changedAt the latest that it may have been edited.
+	addedAt, changedAt int64
+}
+
+// An input is a recording rule that a selector may read.
+type input struct {
+	recipe
+	key       rulestate.RuleKey
+	changedAt int64
+	// hasRun says that it has had a window.
+	hasRun bool
+}
+
+// inputs are sorted by how far they have got in a window.
+type inputs struct{ pending, running, ceased []input }
+
+// precedesInput reports whether a rule is to be passed over in a lane's next window. Without Beginnings none is.
+func (b *Beginnings) precedesInput(ctx context.Context, store Querier, state *rulestate.Group, r *Rule) (bool, error) {
+	if b == nil {
+		return false, nil
+	}
+	own, err := b.PastOf(ctx, state.GroupID(), state.Next)
+	if err != nil {
+		return false, err
+	}
+	at := ruleWindow{state.GroupID(), r.Key, state.Next}
+	return b.passesOver(ctx, store, reader{ruleWindow: at, reads: r.reads, addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt})
+}
+
+func (b *Beginnings) passesOver(ctx context.Context, store Querier, r reader) (bool, error) {
+	if passed, known := b.passedOver[r.ruleWindow]; known {
+		return passed, nil
+	}
+	if b.passedOver == nil {
+		b.passedOver, b.absent = map[ruleWindow]bool{}, map[selectorWindow]bool{}
+	}
+	b.passedOver[r.ruleWindow] = false // A rule that reads itself finds this.
+	for _, s := range r.reads {
+		lacks, err := b.lacks(ctx, store, r, s)
+		if err != nil {
+			delete(b.passedOver, r.ruleWindow)
+			return false, err
+		}
+		if lacks {
+			b.passedOver[r.ruleWindow] = true
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// lacks reports whether a selector would miss series only because their rule has not begun.
+func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s selector) (bool, error) {
+	in, err := b.inputsOf(ctx, store, r, s)
+	if err != nil {
+		return false, err
+	}
+	// A reader came with an input if its first window already knew of that.
+	firstWindowKnows := b.Graph.flows[r.group].Interval.Milliseconds() + b.Lateness
+	for _, p := range in.pending {
+		isSame := func(other input) bool { return other.hasRun && other.key == p.key && other.expr == p.expr }
+		lacks := false
+		switch {
+		case slices.ContainsFunc(in.running, isSame):
+		case slices.ContainsFunc(in.ceased, isSame):
+			// The input is between two groups. What it lacked before it moved is really absent.
+			lacks, err = b.hasLapsed(ctx, store, s, p, r.window)
+		case p.changedAt <= r.addedAt+firstWindowKnows:
+			// Both are new. The reader awaits each such input, unless a sender or an older rule has been writing its series.
+			lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
+		case len(in.running) == 0 && (p.changedAt <= r.changedAt+firstWindowKnows || len(in.ceased) > 0):
+			// The reader has been turned to a new input, or its input has been replaced.
+			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
+		}
+		if lacks || err != nil {
+			return lacks, err
+		}
+	}
+	return false, nil
+}
+
+func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s selector) (all inputs, _ error) {
+	for _, id := range b.Graph.Recorders(s.name) {
+		if id != r.group && !b.Graph.awaitsBeginning(r.group, id) {
+			all.running = append(all.running, input{})
+			continue
+		}
+		past, err := b.PastOf(ctx, id, r.window)
+		if err != nil {
+			return inputs{}, err
+		}
+		f := past.Flow
+		for i, key := range f.keys[:len(f.records)] {
+			if f.records[i] != s.name || !past.Recipes()[key].fixed.mayMatch(s) {
+				continue
+			}
+			in := input{recipe: past.Recipes()[key], key: key, changedAt: past.ChangedAt}
+			in.hasRun = past.First != 0 && max(past.First, past.Added[key]) <= r.window
+			if until, ends := f.until[key]; ends && r.window > until-f.Interval.Milliseconds() {
+				all.ceased = append(all.ceased, in)
+				continue
+			}
+			pending := id != r.group && !in.hasRun
+			if !pending {
+				last := (&Group{Interval: f.Interval}).WindowFrom(id, r.window+1) - f.Interval.Milliseconds()
+				itself := reader{ruleWindow: ruleWindow{id, key, last}, reads: in.reads, addedAt: past.addedAt(key), changedAt: past.ChangedAt}
+				if pending, err = b.passesOver(ctx, store, itself); err != nil {
+					return inputs{}, err
+				}
+			}
+			if pending {
+				all.pending = append(all.pending, in)
+			} else {
+				all.running = append(all.running, in)
+			}
+		}
+	}
+	return all, nil
+}
+
+// addedAt returns the latest time at which a recording rule may have been made.
+func (p Past) addedAt(key rulestate.RuleKey) int64 {
+	if p.First == 0 {
+		return p.ChangedAt
+	}
+	return min(max(p.First, p.Added[key]), p.ChangedAt)
+}
+
+// hasLapsed reports whether a selector found series of an input as that was made, and finds none in a window.
+func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s selector, in input, window int64) (bool, error) {
+	if absent, err := b.isAbsent(ctx, store, s, in.fixed, window); !absent {
+		return false, err
+	}
+	wasAbsent, err := b.isAbsent(ctx, store, s, in.fixed, min(in.changedAt-1, window))
+	return !wasAbsent, err
+}
+
+// isAbsent reports whether, at any of the given times, a selector finds no series that has some labels.
+func (b *Beginnings) isAbsent(ctx context.Context, store Querier, s selector, fixed fixedLabels, times ...int64) (bool, error) {
+	narrowed := parser.VectorSelector{LabelMatchers: slices.Clone(s.written)}
+	for _, l := range fixed {
+		narrowed.LabelMatchers = append(narrowed.LabelMatchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	}
+	text := fmt.Sprintf("count(%s)", &narrowed)
+	if s.back > 0 && s.back < lookback {
+		text = fmt.Sprintf("count(last_over_time(%s[%dms]))", &narrowed, max(s.back.Milliseconds(), 1))
+	}
+	for _, at := range times {
+		key := selectorWindow{text, at}
+		if _, known := b.absent[key]; !known {
+			expr, err := query.Prepare(text)
+			if err != nil {
+				return false, fault{err}
+			}
+			found, err := instant(ctx, store, expr, at)
+			if err != nil {
+				return false, err
+			}
+			b.absent[key] = len(found) == 0
+		}
+		if b.absent[key] {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// awaitsBeginning reports whether a group's rules are passed over for the sake of another's.
+func (g *Graph) awaitsBeginning(reader, recorder uint64) bool {
+	return g.flows[recorder].Interval <= lookback && !g.inSameCycle(reader, recorder)
+}
+
+// InputsBegin returns, for each group, a time by which all that it reads has begun to be recorded. From then on it needs
+// no Beginnings. changedAt says when a group was last made, edited or deleted.
+func (g *Graph) InputsBegin(changedAt func(group uint64) int64) func(reader uint64) int64 {
+	var mu sync.Mutex
+	known := map[uint64]int64{}
+	var find func(uint64) int64
+	find = func(reader uint64) int64 {
+		latest, ok := known[reader]
+		if ok {
+			return latest
+		}
+		for _, d := range g.Dependencies(reader) {
+			if d.Named && g.awaitsBeginning(reader, d.ID) {
+				latest = max(latest, max(changedAt(d.ID), find(d.ID))+g.flows[d.ID].Interval.Milliseconds())
+			}
+		}
+		known[reader] = latest
+		return latest
+	}
+	return func(reader uint64) int64 {
+		mu.Lock()
+		defer mu.Unlock()
+		return find(reader)
+	}
+}
+
+// SetBeginnings must be called before each Run, if some of the group's inputs may not have begun.
+func (w *Window) SetBeginnings(b *Beginnings) { w.beginnings = b }

@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// Many rules may record one metric, as the generated rules of SLOs do for each service. Their fixed labels tell whose series are whose.
+
+// fixedLabels are those that every series of a recording rule has. An empty value says that none has the label.
+type fixedLabels []labels.Label
+
+// fixedLabels returns the labels that the rule sets, and those that all its selectors ask for and its expression keeps.
+func (r *Rule) fixedLabels() (fixed fixedLabels) {
+	r.Labels.Range(func(l labels.Label) { fixed = append(fixed, l) })
+	a := &r.analysis
+	if len(a.influences) == 0 || a.opaque || a.makesSeries {
+		return fixed
+	}
+	for _, m := range a.influences[0].equal {
+		same := func(other *labels.Matcher) bool { return other.Name == m.Name && other.Value == m.Value }
+		mayDiffer := func(in influence) bool { return !in.kept.has(m.Name) || !slices.ContainsFunc(in.equal, same) }
+		if !slices.ContainsFunc(a.influences, mayDiffer) {
+			fixed = append(fixed, labels.Label{Name: m.Name, Value: m.Value})
+		}
+	}
+	return fixed
+}
+
+// mayMatch reports whether a selector could select a series that has the labels. A regular expression is taken to match, since it may be slow.
+func (f fixedLabels) mayMatch(s selector) bool {
+	return !slices.ContainsFunc(f, func(l labels.Label) bool {
+		return slices.ContainsFunc(s.written, func(m *labels.Matcher) bool {
+			return m.Name == l.Name && (m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual) && !m.Matches(l.Value)
+		})
+	})
+}
+
+// A recipe is what one recording rule reads and writes.
+type recipe struct {
+	fixed fixedLabels
+	reads []selector
+	// expr is a hash of the expression.
+	expr uint64
+}
+
+// Recipes say for each recording rule of a group what its Flow says only of the whole group.
+type Recipes map[rulestate.RuleKey]recipe
+
+// Recipes sums up the group's recording rules.
+func (g *Group) Recipes() Recipes {
+	recipes := Recipes{}
+	for _, r := range g.Rules {
+		if r.Recording {
+			recipes[r.Key] = recipe{fixed: r.fixedLabels(), reads: r.reads, expr: xxh3.HashString(r.Expr.String())}
+		}
+	}
+	return recipes
+}
