@@ -126,13 +126,17 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s selec
 		case slices.ContainsFunc(in.running, isSame):
 		case slices.ContainsFunc(in.ceased, isSame):
 			// The input is between two groups. What it lacked before it moved is really absent.
-			lacks, err = b.hasLapsed(ctx, store, s, p, r.window)
+			lacks, err = b.hasLapsed(ctx, store, s, p.fixed, p.changedAt, r.window)
 		case p.changedAt <= r.addedAt+firstWindowKnows:
 			// Both are new. The reader awaits each such input, unless a sender or an older rule has been writing its series.
 			lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
-		case len(in.running) == 0 && (p.changedAt <= r.changedAt+firstWindowKnows || len(in.ceased) > 0):
-			// The reader has been turned to a new input, or its input has been replaced.
+		case len(in.running) > 0:
+		case p.changedAt <= r.changedAt+firstWindowKnows:
+			// The reader may have been turned to a new input.
 			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
+		default:
+			// The input may be replacing another rule.
+			lacks, err = b.hasLapsed(ctx, store, s, nil, p.changedAt, r.window)
 		}
 		if lacks || err != nil {
 			return lacks, err
@@ -188,12 +192,12 @@ func (p Past) addedAt(key rulestate.RuleKey) int64 {
 	return min(max(p.First, p.Added[key]), p.ChangedAt)
 }
 
-// hasLapsed reports whether a selector found series of an input as that was made, and finds none in a window.
-func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s selector, in input, window int64) (bool, error) {
-	if absent, err := b.isAbsent(ctx, store, s, in.fixed, window); !absent {
+// hasLapsed reports whether a selector found series with some labels before a change, and finds none in a window.
+func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s selector, fixed fixedLabels, changedAt, window int64) (bool, error) {
+	if absent, err := b.isAbsent(ctx, store, s, fixed, window); !absent {
 		return false, err
 	}
-	wasAbsent, err := b.isAbsent(ctx, store, s, in.fixed, min(in.changedAt-1, window))
+	wasAbsent, err := b.isAbsent(ctx, store, s, fixed, min(changedAt-1, window))
 	return !wasAbsent, err
 }
 
