@@ -47,6 +47,8 @@ func (s *step) beginnings(state *rulestate.Group, early bool) *rules.Beginnings 
 // changedAt is when the group was last made, edited or deleted.
 func (e *groupEntry) changedAt() int64 { return max(e.source.UpdatedAt, e.source.EndedAt) }
 
+func (b *tenantGroups) changedAt(id uint64) int64 { return b.entries[id].changedAt() }
+
 // past describes the group without the changes that were made to it after a time.
 func (e *groupEntry) past(at int64, p Processors) rules.Past {
 	if e.source.CreatedAt > at {

@@ -112,23 +112,23 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 	if g != nil {
 		latest = max(end, s.source.UpdatedAt)
 	}
-	latest += s.tenant.Settings.Lateness().Milliseconds()
+	lateness := s.tenant.Settings.Lateness().Milliseconds()
+	latest += lateness
 	parsed := map[*catalog.RuleGroup]*rules.Group{}
-	return rules.EndMoved(ctx, s, s.policy(state), gone, state.Last, func(metric string) (_ rules.Handover, moved bool) {
+	ending := rules.Ending{Evaluated: state.Last, Written: last, At: end, Lateness: lateness}
+	return rules.EndMoved(ctx, s, s.policy(state), gone, ending, func(metric string) (handovers []rules.Handover) {
 		if g != nil && len(g.RecordersOf(metric)) > 0 && s.source.Superseded() && s.source.EndedAt <= end {
-			return rules.Handover{}, false // This revision has no window in which to take over, so the next decides.
+			return nil // This revision has no window in which to take over, so the next decides.
 		}
-		var groups []rules.Handover
 		for _, id := range s.tenantGroups.graph().Recorders(metric) {
 			if id != s.id {
-				moved = true
-				groups = append(groups, s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed))
+				handovers = append(handovers, s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed))
 			}
 		}
-		if moved && g != nil {
-			groups = append(groups, rules.Handover{Rules: g.RecordersOf(metric), At: end})
+		if handovers != nil && g != nil {
+			handovers = append(handovers, rules.Handover{Rules: g.RecordersOf(metric), At: end})
 		}
-		return rules.HandoverAfter(last, end, groups), moved
+		return handovers
 	})
 }
 

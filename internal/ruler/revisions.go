@@ -150,7 +150,7 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 	case len(s.work.succession.Unrecorded) == 0:
 		return immediately, true
 	}
-	return end + s.tenantGroups.graph().LongestHandover(s.id, s.work.succession.Unrecorded).Milliseconds(), true
+	return s.tenantGroups.graph().HandedOverBy(s.id, s.work.succession.Unrecorded, end, s.tenantGroups.changedAt), true
 }
 
 func (s *step) mayGiveWay(state *rulestate.Group) bool {

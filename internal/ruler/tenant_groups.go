@@ -91,9 +91,7 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 		}
 		return rules.NewGraph(flows)
 	})
-	b.inputsBegin = sync.OnceValue(func() func(uint64) int64 {
-		return b.graph().InputsBegin(func(id uint64) int64 { return b.entries[id].changedAt() })
-	})
+	b.inputsBegin = sync.OnceValue(func() func(uint64) int64 { return b.graph().InputsBegin(b.changedAt) })
 	b.edits = sync.OnceValue(func() *rules.Edits {
 		var edits rules.Edits
 		for _, e := range b.entries {
@@ -198,7 +196,7 @@ func (e *groupEntry) progress() (first, next int64) {
 func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 	for _, f := range append(slices.Clone(b.graph().Dependencies(id)), rules.Dependency{ID: id}) {
 		if e := b.entries[f.ID]; e != nil {
-			latest = max(latest, max(e.source.UpdatedAt, e.source.EndedAt)+e.flow.Interval.Milliseconds())
+			latest = max(latest, e.changedAt()+e.flow.Interval.Milliseconds())
 		}
 	}
 	return latest

@@ -37,7 +37,7 @@ What doesn't exist gets 404. A node that can't reach the [catalog](../../docs/op
 ## When a window is evaluated
 
 - A rule that comes with a new recording rule and reads it is passed over until that has recorded, if its interval is at most 5 minutes. So are its own readers. Its alerts and series stay as they were, and the rest of its group runs.
-  It is evaluated all the same while a sender or an older rule supplies the series. A selector does not wait for a rule whose labels it rules out with `=` or `!=`.
+  It is evaluated all the same while a sender or an older rule supplies the series. A selector does not wait for a rule whose labels it rules out with `=`.
 - A negative `offset` makes the group wait that much longer. An `@` time is waited for too, and one in the future is refused with 400.
 
 ## Edits and deletions
@@ -46,6 +46,7 @@ What doesn't exist gets 404. A node that can't reach the [catalog](../../docs/op
 - An edit that shortens the group's `query_offset` or negative `offset` takes over the windows that were not yet due.
 - The firing alerts of a rule that you delete are resolved at once. A breach from before the deletion that has not paged yet still does, and is then resolved.
 - When a recording rule moves to another group, its old series go on until that group's first window. Those that the other does not give are then marked stale. Add the rule to the new group first.
+  Other rules of the same metric change nothing in that, whether they have a result or not.
   Up to one window can go unrecorded between the two, as in Prometheus.
 - Old definitions count towards the tenant's [room](../../docs/rules.md#limits). While they fill it, posting a group gets 503, and `tidemark rules apply` waits for up to 15 minutes.
 

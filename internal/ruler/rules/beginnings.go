@@ -59,7 +59,7 @@ type selectorWindow struct {
 // A reader is a rule in one of its windows.
 type reader struct {
 	ruleWindow
-	reads []selector
+	reads []lookup
 	// addedAt is when the rule was made, and changedAt the latest that it may have been edited.
 	addedAt, changedAt int64
 }
@@ -86,7 +86,7 @@ func (b *Beginnings) precedesInput(ctx context.Context, store Querier, state *ru
 		return false, err
 	}
 	at := ruleWindow{state.GroupID(), r.Key, state.Next}
-	return b.passesOver(ctx, store, reader{ruleWindow: at, reads: r.reads, addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt})
+	return b.passesOver(ctx, store, reader{ruleWindow: at, reads: r.lookups(), addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt})
 }
 
 func (b *Beginnings) passesOver(ctx context.Context, store Querier, r reader) (bool, error) {
@@ -112,7 +112,7 @@ func (b *Beginnings) passesOver(ctx context.Context, store Querier, r reader) (b
 }
 
 // lacks reports whether a selector would miss series only because their rule has not begun.
-func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s selector) (bool, error) {
+func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s lookup) (bool, error) {
 	in, err := b.inputsOf(ctx, store, r, s)
 	if err != nil {
 		return false, err
@@ -145,7 +145,7 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s selec
 	return false, nil
 }
 
-func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s selector) (all inputs, _ error) {
+func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lookup) (all inputs, _ error) {
 	for _, id := range b.Graph.Recorders(s.name) {
 		if id != r.group && !b.Graph.awaitsBeginning(r.group, id) {
 			all.running = append(all.running, input{})
@@ -193,7 +193,7 @@ func (p Past) addedAt(key rulestate.RuleKey) int64 {
 }
 
 // hasLapsed reports whether a selector found series with some labels before a change, and finds none in a window.
-func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s selector, fixed fixedLabels, changedAt, window int64) (bool, error) {
+func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s lookup, fixed fixedLabels, changedAt, window int64) (bool, error) {
 	if absent, err := b.isAbsent(ctx, store, s, fixed, window); !absent {
 		return false, err
 	}
@@ -202,8 +202,8 @@ func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s selector, f
 }
 
 // isAbsent reports whether, at any of the given times, a selector finds no series that has some labels.
-func (b *Beginnings) isAbsent(ctx context.Context, store Querier, s selector, fixed fixedLabels, times ...int64) (bool, error) {
-	narrowed := parser.VectorSelector{LabelMatchers: slices.Clone(s.written)}
+func (b *Beginnings) isAbsent(ctx context.Context, store Querier, s lookup, fixed fixedLabels, times ...int64) (bool, error) {
+	narrowed := parser.VectorSelector{LabelMatchers: slices.Clone(s.equal)}
 	for _, l := range fixed {
 		narrowed.LabelMatchers = append(narrowed.LabelMatchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	}

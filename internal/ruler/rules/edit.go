@@ -1,14 +1,11 @@
 package rules
 
 import (
-	"cmp"
-	"context"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -101,92 +98,6 @@ func (f Flow) AddedTo(before Flow, group uint64, at int64) map[rulestate.RuleKey
 		delete(added, key)
 	}
 	return added
-}
-
-// A Handover says which rules record a metric after one has been taken out of its group, and from which window on.
-type Handover struct {
-	Rules []*Rule
-	At    int64
-}
-
-// HandoverAfter combines what several groups do with a metric after a window. Those that record it by then already go on. Of the others
-// only the first takes over, since a later one takes over from that. If nobody records it, it ends at the given time.
-func HandoverAfter(last, end int64, groups []Handover) Handover {
-	groups = slices.DeleteFunc(groups, func(h Handover) bool { return len(h.Rules) == 0 })
-	if len(groups) == 0 {
-		return Handover{At: max(last+1, end)}
-	}
-	slices.SortFunc(groups, func(a, b Handover) int { return cmp.Compare(a.At, b.At) })
-	all := Handover{At: last + 1}
-	for _, h := range groups {
-		all.Rules = append(all.Rules, h.Rules...)
-		if h.At > last {
-			all.At = h.At
-			break
-		}
-	}
-	return all
-}
-
-// EndMoved deals with the series of the rules that a group no longer has, if other groups record their metric too. Those that the
-// successors would not have given in the group's last window are marked stale at the handover. They would otherwise be
-// counted beside the new series for five minutes. If no other group records the metric, the group ends them as usual.
-// If a successor would owe that window, the error is an *OwedHandover.
-func EndMoved(
-	ctx context.Context, store Store, policy Policy, gone []rulestate.Rule, last int64,
-	handover func(metric string) (_ Handover, moved bool),
-) error {
-	byMetric := map[string][]model.Labels{}
-	for _, r := range gone {
-		for key := range r.Outputs {
-			ls := model.Labels(key)
-			metric := string(ls.Get(model.MetricName))
-			byMetric[metric] = append(byMetric[metric], ls)
-		}
-	}
-	for metric, series := range byMetric {
-		h, moved := handover(metric)
-		if !moved {
-			continue
-		}
-		continued, err := seriesOf(ctx, store, h.Rules, last)
-		if policy.owes(err, true) {
-			return &OwedHandover{metric: metric, cause: owedBy(metric, err)}
-		}
-		if err = policy.giveUp(err); err != nil && !isFault(err) {
-			return err
-		}
-		out := output{at: h.At}
-		for _, ls := range series {
-			if continued != nil && !continued[string(ls)] {
-				out.stale(ls)
-			}
-		}
-		if err := out.flush(ctx, store); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// seriesOf returns the series that recording rules would give in a window. It is nil if one fails or gives
-// nothing, since its own input may not have been recorded that early.
-func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (map[string]bool, error) {
-	series := map[string]bool{}
-	for _, r := range rules {
-		vector, err := instant(ctx, store, r.Expr, window)
-		if err != nil || len(vector) == 0 {
-			return nil, err
-		}
-		change, err := r.record(vector, rulestate.Rule{}, &output{at: window})
-		if err != nil {
-			return nil, err
-		}
-		for _, ls := range change.Appeared {
-			series[string(ls)] = true
-		}
-	}
-	return series, nil
 }
 
 // Recorders returns the groups that record a metric.

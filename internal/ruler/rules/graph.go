@@ -26,8 +26,8 @@ type selector struct {
 	name string
 	// matchers are those on the metric's name, unless name is set, and on the alert's. If it is not set, so are all those of equality.
 	matchers []*labels.Matcher
-	// written are all its matchers. A Flow lacks them.
-	written []*labels.Matcher
+	// position is where it starts in the expression.
+	position int
 	// back and ahead are how far its range and offsets reach from the evaluation time.
 	// Each range counts for longestHold at most.
 	back, ahead time.Duration
@@ -79,7 +79,7 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 			whole = min(whole+min(length, longestReach), longestReach)
 		}
 		anchored := anchoredOffset(v, path)
-		s := selector{written: v.LabelMatchers, back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
+		s := selector{position: int(v.PosRange.Start), back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
 		s.reach = min(max(offset, anchored), longestReach) + whole
 		s.fixed, s.fixedRange = fixedTime(v, path), whole
 		ahead = max(ahead, s.ahead)

@@ -2,10 +2,12 @@ package rules
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -31,19 +33,45 @@ func (r *Rule) fixedLabels() (fixed fixedLabels) {
 	return fixed
 }
 
-// mayMatch reports whether a selector could select a series that has the labels. A regular expression is taken to match, since it may be slow.
-func (f fixedLabels) mayMatch(s selector) bool {
+// A lookup is a selector that names its metric.
+type lookup struct {
+	name string
+	// equal are its matchers of equality, and back is as in a selector.
+	equal []*labels.Matcher
+	back  time.Duration
+}
+
+func (r *Rule) lookups() (all []lookup) {
+	for _, in := range r.analysis.influences {
+		i := slices.IndexFunc(r.reads, func(s selector) bool { return s.position == in.position })
+		if i >= 0 && r.reads[i].name != "" {
+			all = append(all, lookup{name: r.reads[i].name, equal: in.equal, back: r.reads[i].back})
+		}
+	}
+	return all
+}
+
+// mayMatch reports whether a lookup could find a series that has the labels.
+func (f fixedLabels) mayMatch(s lookup) bool {
 	return !slices.ContainsFunc(f, func(l labels.Label) bool {
-		return slices.ContainsFunc(s.written, func(m *labels.Matcher) bool {
-			return m.Name == l.Name && (m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual) && !m.Matches(l.Value)
-		})
+		return slices.ContainsFunc(s.equal, func(m *labels.Matcher) bool { return m.Name == l.Name && m.Value != l.Value })
 	})
+}
+
+// conflicts counts the fixed labels that none of some series agrees with.
+func (f fixedLabels) conflicts(series []model.Labels) (n int) {
+	for _, l := range f {
+		if !slices.ContainsFunc(series, func(ls model.Labels) bool { return string(ls.Get(l.Name)) == l.Value }) {
+			n++
+		}
+	}
+	return n
 }
 
 // A recipe is what one recording rule reads and writes.
 type recipe struct {
 	fixed fixedLabels
-	reads []selector
+	reads []lookup
 	// expr is a hash of the expression.
 	expr uint64
 }
@@ -56,7 +84,7 @@ func (g *Group) Recipes() Recipes {
 	recipes := Recipes{}
 	for _, r := range g.Rules {
 		if r.Recording {
-			recipes[r.Key] = recipe{fixed: r.fixedLabels(), reads: r.reads, expr: xxh3.HashString(r.Expr.String())}
+			recipes[r.Key] = recipe{fixed: r.fixedLabels(), reads: r.lookups(), expr: xxh3.HashString(r.Expr.String())}
 		}
 	}
 	return recipes

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
@@ -113,17 +112,19 @@ func (g *Group) recordsLike(other *Group) bool {
 	return maps.EqualFunc(g.recorders(), other.recorders(), func(a, b []*Rule) bool { return slices.EqualFunc(a, b, recordsTheSame) })
 }
 
-// LongestHandover returns how long after a group has stopped recording some metrics another may have its first window of them.
-// A slow group is not waited for, since its series are absent most of the time anyway.
-func (g *Graph) LongestHandover(from uint64, metrics []string) (longest time.Duration) {
+// HandedOverBy returns a time by which any group that takes over some metrics, which another stops recording at the given
+// end, has had its first window of them. changedAt says when a group was last made or edited, so a neighbour that has long
+// been running adds no wait. Nor does a slow group, since its series are absent most of the time anyway.
+func (g *Graph) HandedOverBy(from uint64, metrics []string, end int64, changedAt func(group uint64) int64) int64 {
+	latest := end
 	for _, metric := range metrics {
 		for _, id := range g.records[metric] {
 			if interval := g.flows[id].Interval; id != from && interval <= lookback {
-				longest = max(longest, interval)
+				latest = max(latest, min(changedAt(id), end)+interval.Milliseconds())
 			}
 		}
 	}
-	return longest
+	return latest
 }
 
 // changesHands reports whether a selector could read a metric that goes from one group to another after a window.
