@@ -173,6 +173,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		return nil, query.ErrTooCostly
 	case w.fails("kernels") && strings.Contains(r.Expr.String(), "costly"):
 		return nil, budget.Exceeded("max_query_seconds", "too long")
+	case w.fails("series") && strings.Contains(r.Expr.String(), "costly"):
+		return nil, budget.Exceeded("max_query_series", "too many")
 	case (w.fails("block") || w.fails("bucket")) && strings.Contains(r.Expr.String(), "[1w]"):
 		return &query.Answer{Coverage: query.Coverage{Missing: []model.Partition{1}, Unreadable: []model.Partition{1}, Lost: w.fails("block")}}, nil
 	case w.fails("answers"):

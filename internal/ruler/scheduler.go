@@ -58,6 +58,7 @@ type Scheduler struct {
 	time           clusterTime
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // lane ID → *leaderStatus
+	excesses       recentExcesses
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
@@ -84,7 +85,8 @@ func NewScheduler(cfg Config) *Scheduler {
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
-	s.tasks.Go(func() { s.watchSetAside(ctx) })
+	s.tasks.Go(func() { s.watchGroups(ctx, setAsideAlert, setAsideAlertOf) })
+	s.tasks.Go(func() { s.watchGroups(ctx, overLimitAlert, s.overLimitAlertOf) })
 	s.tasks.Go(func() { s.sendNotices(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)

@@ -116,8 +116,8 @@ func (s *step) noteTooCostly(text string, cause error, certain bool) error {
 	return costly.err
 }
 
-// watchSetAside raises TidemarkRuleSetAside for each group that has a rule set aside, until ctx ends.
-func (s *Scheduler) watchSetAside(ctx context.Context) {
+// watchGroups raises the notice of the given name for each group for which alertOf returns one, until ctx ends.
+func (s *Scheduler) watchGroups(ctx context.Context, name string, alertOf func(*catalog.RuleGroup, *rulestate.Group) (notify.Alert, bool)) {
 	var held map[model.Partition]Replica
 	announcer := announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
 		if r := held[n.Partition]; r != nil {
@@ -125,7 +125,7 @@ func (s *Scheduler) watchSetAside(ctx context.Context) {
 		}
 		return announce.Blind
 	})
-	announce.KeepInLogs(announcer, setAsideAlert, func() []Replica { return slices.Collect(maps.Values(held)) })
+	announce.KeepInLogs(announcer, name, func() []Replica { return slices.Collect(maps.Values(held)) })
 	for clock.Sleep(ctx, announce.Every) {
 		held = *s.replicas.Load()
 		now := s.time.now()
@@ -133,7 +133,10 @@ func (s *Scheduler) watchSetAside(ctx context.Context) {
 		for owner, r := range held {
 			for _, source := range s.cfg.Catalog.RuleGroupsAt(owner) {
 				state := rulestate.Whole(r.Rules().Lanes(source.Created))
-				if alert, ok := setAsideAlertOf(source, state); ok {
+				if state == nil {
+					continue
+				}
+				if alert, ok := alertOf(source, state); ok {
 					alert.StartsAt = now
 					notices = append(notices, announce.Notice{Tenant: source.Tenant, Partition: owner, Alert: alert})
 				}
@@ -144,19 +147,18 @@ func (s *Scheduler) watchSetAside(ctx context.Context) {
 }
 
 func setAsideAlertOf(source *catalog.RuleGroup, state *rulestate.Group) (_ notify.Alert, ok bool) {
-	if state == nil {
-		return notify.Alert{}, false
-	}
 	for _, r := range state.Rules {
 		if cause, ok := strings.CutPrefix(r.Error, setAsidePrefix); ok && !r.Retired {
-			return notify.Alert{
-				Labels: model.FromStrings("alertname", setAsideAlert, "severity", "critical", "rule_namespace", source.Namespace, "rule_group", source.Name),
-				Annotations: model.FromStrings(
-					"summary", fmt.Sprintf("A rule of %s/%s is too costly or has met a bug, and is not being evaluated. /api/v1/rules shows which.", source.Namespace, source.Name),
-					"cause", cause,
-				),
-			}, true
+			summary := fmt.Sprintf("A rule of %s/%s is too costly or has met a bug, and is not being evaluated. /api/v1/rules shows which.", source.Namespace, source.Name)
+			return groupNotice(setAsideAlert, source, summary, cause), true
 		}
 	}
 	return notify.Alert{}, false
+}
+
+func groupNotice(name string, source *catalog.RuleGroup, summary, cause string) notify.Alert {
+	return notify.Alert{
+		Labels:      model.FromStrings("alertname", name, "severity", "critical", "rule_namespace", source.Namespace, "rule_group", source.Name),
+		Annotations: model.FromStrings("summary", summary, "cause", cause),
+	}
 }

@@ -350,6 +350,7 @@ func (s *step) noteEvaluated(state *rulestate.Group, took time.Duration) {
 	s.metrics.delay.Observe(float64(now-state.Next-state.Delay) / 1000)
 	s.metrics.evaluations.Add(float64(min(len(s.work.group.Rules), len(state.Rules))))
 	if after := s.state(); after != nil {
+		s.noteOverLimit(after)
 		for _, r := range after.Rules {
 			if r.Error != "" {
 				s.metrics.failures.Inc()

@@ -61,7 +61,7 @@ What doesn't exist gets 404. A node that can't reach the [catalog](../../docs/op
   A rule goes on if no other series could give the same alert. That is so if the series is recorded as an aggregate `by` some labels, and the rule neither drops one of those, as a join `on (service)` may, nor overwrites one with its own `labels`.
 - After an [edit](../../docs/rules.md#edits-and-deletions), only the rules that stay as they were are evaluated early, and alerts on recorded series do not resolve early.
 - `/api/v1/alerts` shows early alerts as firing. Pending alerts, `ALERTS`, new values of annotations and unread recorded series come with the group's own windows.
-- A rule whose early evaluation hits a query limit waits for its group.
+- A rule whose early evaluation hits a limit waits for its group.
 - A rule that finds series awaited is evaluated again every 3 s while its tenant is being written or the wait is changing, and otherwise only for each new window.
 - After the hold, groups catch up [as the node has time](../../docs/sharing.md#when-the-processors-are-short). One that is still behind when its next window comes due counts as current for up to 20 windows.
 
@@ -117,7 +117,7 @@ It sends one `TidemarkAlertsDelayed` to the cluster's `--alertmanager`, with the
 
 ## Owed windows
 
-Mend the cause, and the rule catches up. If it costs too much or needs a lost block, you can also correct its expression. A minute later the new expression makes up the owed windows.
+Mend the cause, and the rule catches up. If it costs too much, is over a query limit or needs a lost block, you can also correct its expression. A minute later the new expression makes up the owed windows.
 For that the rule must keep its name and labels and read no other metrics than before, and no rule that depends on it may have been changed or deleted meanwhile.
 
 ## Rules that cost too much
@@ -170,7 +170,7 @@ The tenant setting `external_labels` is added to each alert that lacks those lab
 | Requests of a tenant at one node | 4 posts and 4 lists at a time. Others wait up to 20 s, and then get 503 |
 | The labels and annotations of a group, written out for each rule | 8 MiB |
 | The expressions of a group, together | 1 MiB, and five times the `regex_size` of [one query](../../docs/querying.md) |
-| Labels and annotations of one rule's result | 8 MiB |
+| Labels and annotations of one rule's result | 8 MiB. [What fits is sent](../../docs/rules.md#rules-over-a-limit) |
 | `query` in templates | 1,000 calls for one rule in one window |
 
 A group that would take its tenant over a limit gets 400, with the name of the largest group. `GET /api/v1/status/tenant` shows the total as `usage.rule_bytes`.

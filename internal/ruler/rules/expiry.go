@@ -44,7 +44,8 @@ func (w *Window) SetExpiry(x Expiry) { w.expiry = x }
 func (r *Rule) passOver(before rulestate.Rule, out *output) rulestate.Change {
 	change := rulestate.Change{Rule: r.Key}
 	if !r.Recording {
-		change = r.transition(stillFiring(before.Alerts), before, out)
+		change = r.changeOf(stillFiring(before.Alerts), before, out.at)
+		out.alerts(before, change)
 	}
 	change.Error = "the window waited for so long that its points have expired, and is passed over"
 	return change

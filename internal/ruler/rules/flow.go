@@ -69,6 +69,14 @@ func (f Flow) RecordedMetrics() []string { return f.records }
 // HasAlert reports whether the group has an alerting rule of a name.
 func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
 
+// NameOf returns the name of one of the group's rules, for a message.
+func (f Flow) NameOf(key rulestate.RuleKey) string {
+	if i := slices.Index(f.keys, key); i >= 0 {
+		return slices.Concat(f.records, f.alerts)[i]
+	}
+	return "a rule that has since been changed"
+}
+
 // recordedLabels returns the names of the labels that the series of a recording rule may have.
 func recordedLabels(r *Rule, expr parser.Expr) []string {
 	names := appendResultLabels(nil, expr)

@@ -155,7 +155,7 @@ func (r *Rule) stateError(n int) string {
 	case r.Recording:
 		return fmt.Sprintf("max_alert_state_bytes: %d series of this rule are recorded, but will not be marked stale when they end; aggregate it", n)
 	}
-	return fmt.Sprintf("max_alert_state_bytes: this rule has used its share, so %d new alerts were not started; its others go on. %s", n, r.advice())
+	return overLimitf("max_alert_state_bytes: this rule has used its share, so %d new alerts were not started; its others go on. %s", n, r.advice()).Error()
 }
 
 // seriesError adds to a rule's error, which may be empty, that some of its series were left out.

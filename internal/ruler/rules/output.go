@@ -70,6 +70,27 @@ func (o *output) ended(a rulestate.Alert) {
 	o.stale(forStateSeries(a))
 }
 
+// alerts writes the series of a rule's alerts as a change leaves them, and ends the others.
+func (o *output) alerts(before rulestate.Rule, c rulestate.Change) {
+	changed := make(map[string]bool, len(c.Put)+len(c.Drop))
+	for _, ls := range c.Drop {
+		changed[string(ls)] = true
+		o.ended(before.Alerts[string(ls)])
+	}
+	for _, a := range c.Put {
+		changed[string(a.Labels)] = true
+		if old, known := before.Alerts[string(a.Labels)]; known && old.Firing() != a.Firing() {
+			o.stale(stateSeries(old))
+		}
+		o.alert(a)
+	}
+	for key, a := range before.Alerts {
+		if !changed[key] {
+			o.alert(a)
+		}
+	}
+}
+
 func (o *output) merge(r *Rule, other output) {
 	o.points = append(o.points, other.points...)
 	for _, p := range other.points {

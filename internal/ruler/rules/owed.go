@@ -39,13 +39,13 @@ const (
 	LeaveGaps
 )
 
-// owes reports whether an error leaves a window owed. An alerting rule that is set aside only fails: its alerts and its
+// owes reports whether an error leaves a window owed. An alerting rule that is set aside or over a limit only fails: its alerts and its
 // ALERTS stay as they were, so it leaves no hole.
 func (p Policy) owes(err error, recording bool) bool {
 	if errors.Is(err, ErrUnreadable) {
 		return p != LeaveGaps
 	}
-	return p == Owe && (errors.Is(err, ErrLost) || (recording && errors.Is(err, ErrSetAside)))
+	return p == Owe && (errors.Is(err, ErrLost) || (recording && (errors.Is(err, ErrSetAside) || isOverLimit(err))))
 }
 
 // giveUp makes a lost block the rule's own fault in a window that is skipped. Being set aside is that already.

@@ -369,7 +369,7 @@ func (e *replay) breaches(ctx context.Context, vector promql.Vector, window int6
 
 // advance moves the alerts on by one window, and returns those that start or stop firing, or being held.
 func (e *replay) advance(alerts, breaches map[string]rulestate.Alert, window int64) []rulestate.Transition {
-	change := e.rule.transition(breaches, rulestate.Rule{Alerts: alerts}, &output{at: window})
+	change := e.rule.changeOf(breaches, rulestate.Rule{Alerts: alerts}, window)
 	var found []rulestate.Transition
 	for _, ls := range change.Drop {
 		if alerts[string(ls)].Firing() {

@@ -65,7 +65,7 @@ func (t *Trial) Alert(
 	if err != nil {
 		return nil, nil, err
 	}
-	change := t.rule.transition(breaches, t.state, &output{at: at})
+	change := t.rule.changeOf(breaches, t.state, at)
 	for _, a := range change.Put {
 		t.state.Alerts[string(a.Labels)] = a
 		if a.FiredAt == at {

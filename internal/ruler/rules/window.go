@@ -21,7 +21,7 @@ import (
 
 const (
 	// maxResultBytes bounds the labels and annotations of one rule's result, and
-	// maxChangeBytes what a window adds to the log. A rule beyond either fails.
+	// maxChangeBytes what a window adds to the log. See overlimit.go.
 	maxResultBytes = 8 << 20
 	maxChangeBytes = 16 << 20
 	// itemBytes is charged for each alert or series beside its labels.
@@ -62,7 +62,7 @@ func faultf(format string, args ...any) error { return fault{fmt.Errorf(format, 
 
 func isFault(err error) bool {
 	return errors.As(err, new(fault)) ||
-		errors.Is(err, query.ErrBadQuery) || errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrLimit)
+		errors.Is(err, query.ErrBadQuery) || errors.Is(err, query.ErrExecution) || isOverLimit(err)
 }
 
 func clip(err error) string { return clipTo(err.Error(), maxErrorBytes) }
@@ -236,9 +236,6 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		change, err = w.apply(ctx, store, r, before, &out)
 		return err
 	})
-	if err == nil && w.logged+size(change) > maxChangeBytes {
-		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
-	}
 	if errors.Is(err, query.ErrLimit) && before.Error == "" {
 		w.strikes++
 		if w.strikes < limitStrikes {
@@ -246,7 +243,7 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		}
 	}
 	skipped := w.policy == Skip && Owe.owes(err, r.Recording)
-	err = w.judge(r, err)
+	err = w.judge(r, markQueryLimit(err))
 	if w.policy.owes(err, r.Recording) {
 		w.arrears.owe(r, err)
 		return nil
@@ -353,10 +350,11 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
 		}
 		change, err := r.record(vector, before, out)
+		fitChange(&change, before, w.roomForChange())
 		change.Error = cmp.Or(doubts.text, r.stateError(fitOutputs(&change, reserve)))
 		return change, err
 	}
-	breaches, err := w.breaches(ctx, store, r, before, doubts)
+	breaches, over, err := w.breaches(ctx, store, r, before, doubts)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -365,30 +363,31 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	}
 	w.noteGivenUp(r, breaches, before)
 	leftOut := fitAlerts(breaches, before, reserve)
-	change := r.transition(breaches, before, out)
-	change.Error = cmp.Or(doubts.text, r.stateError(leftOut))
+	if leftOut > 0 {
+		leftOut += over.count
+	}
+	change := r.changeOf(breaches, before, out.at)
+	change.Error = cmp.Or(doubts.text, r.stateError(leftOut), over.text(), fitChange(&change, before, w.roomForChange()))
+	out.alerts(before, change)
 	return change, nil
 }
 
 // breaches evaluates an alerting rule.
 func (w *Window) breaches(
 	ctx context.Context, store Store, r *Rule, before rulestate.Rule, doubts gapDoubts,
-) (map[string]rulestate.Alert, error) {
+) (map[string]rulestate.Alert, overflow, error) {
 	if doubts.changeQuery() {
-		return w.breachesBesideGaps(ctx, store, r, before, doubts)
+		breaches, err := w.breachesBesideGaps(ctx, store, r, before, doubts)
+		return breaches, overflow{}, err
 	}
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
-		return nil, err
+		return nil, overflow{}, err
 	}
-	return w.breachesIn(ctx, store, r, vector)
-}
-
-func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector promql.Vector) (map[string]rulestate.Alert, error) {
 	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
-		return nil, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
+		return nil, overflow{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
 	}
-	return r.breaches(ctx, vector, &expander{store: store, external: w.external, at: w.state.Next})
+	return r.breachesThatFit(ctx, vector, before.Current(), &expander{store: store, external: w.external, at: w.state.Next})
 }
 
 // query returns a rule's result. The first rule that has none in the batch fills that for the rest of the group. It
@@ -443,10 +442,6 @@ func instant(ctx context.Context, store Querier, expr *query.Prepared, at int64)
 	default:
 		return nil, faultf("rule result is not a vector or scalar")
 	}
-}
-
-func tooLarge() error {
-	return faultf("the rule's result has more than %d bytes of labels and annotations: aggregate it", maxResultBytes)
 }
 
 func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) (rulestate.Change, error) {

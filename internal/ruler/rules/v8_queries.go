@@ -3,6 +3,8 @@ package rules
 import (
 	"context"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -24,4 +26,11 @@ func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (ma
 		}
 	}
 	return series, nil
+}
+
+func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector promql.Vector) (map[string]rulestate.Alert, error) {
+	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+		return nil, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
+	}
+	return r.breaches(ctx, vector, &expander{store: store, external: w.external, at: w.state.Next})
 }
