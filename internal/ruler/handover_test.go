@@ -74,3 +74,28 @@ func TestGroupsThatShareAMetricHandItOverWithoutAGapOrAnOverlap(t *testing.T) {
 		})
 	}
 }
+
+// The old group's last point is over five minutes before the new group's first.
+func TestARecorderThatMovesToASlowerGroupPagesNobody(t *testing.T) {
+	for _, edit := range []string{"", ", labels: {team: ops}"} {
+		for _, held := range []bool{false, true} {
+			bubble.Test(t, func(t *testing.T) {
+				slow := `{name: slow, interval: 5m, rules: [{record: mean, expr: avg(up)` + edit + `}]}`
+				w := newWorld(t, "http://a")
+				w.send(`up 0-1500=1`)
+				w.load(`{name: old, interval: 2m, rules: [{record: mean, expr: avg(up)}]}`, 0)
+				w.load(`{name: reader, interval: 10s, rules: [
+					{record: copy, expr: mean}, {alert: NoMean, expr: absent(mean) or absent(copy)}]}`, 1)
+				at := w.runPastWindowOfNextGroup(slow, 150)
+				w.load(slow, 0)
+				w.delete("old")
+				if held {
+					w.elect(1, 9, false) // The catalog forgets the old group before the reader goes on.
+				}
+				pages := w.runTo(at + 330)
+				w.elect(1, 1, false)
+				assert.NotContains(t, pages+w.runTo(at+360), "NoMean", "%q, held: %t", edit, held)
+			})
+		}
+	}
+}
