@@ -96,7 +96,7 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 					source.Owner)
 			case !p.Leading:
 				g.Wait = waitf(WaitLog, "partition %d has no leader that this node can reach", source.Owner)
-			case watermark <= p.Next+p.Delay:
+			case watermark <= p.Next+delayOf(source, p):
 				g.Wait = cause
 			default:
 				g.Wait = waitf(WaitTurn, "the group is catching up")
@@ -108,7 +108,7 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 }
 
 func behind(source *catalog.RuleGroup, p progress, now int64) time.Duration {
-	return time.Duration(max(0, now-cmp.Or(p.Next, source.UpdatedAt)-p.Delay)) * time.Millisecond
+	return time.Duration(max(0, now-cmp.Or(p.Next, source.UpdatedAt)-delayOf(source, p))) * time.Millisecond
 }
 
 func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait) {

@@ -13,6 +13,7 @@ import (
 
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/query/plan"
 )
 
 const (
@@ -79,7 +80,7 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 			whole = min(whole+min(length, longestReach), longestReach)
 		}
 		anchored := anchoredOffset(v, path)
-		s := selector{position: int(v.PosRange.Start), back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
+		s := selector{position: int(v.PosRange.Start), back: max(offset, anchored) + ranges, ahead: marginAfter(v) - min(offset, anchored)}
 		s.reach = min(max(offset, anchored), longestReach) + whole
 		s.fixed, s.fixedRange = fixedTime(v, path), whole
 		ahead = max(ahead, s.ahead)
@@ -100,6 +101,12 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 		return nil
 	})
 	return reads, ahead
+}
+
+// marginAfter returns how far a selector reads past its own times. Whoever asks how far back a rule reads allows for the lookback anyway.
+func marginAfter(v *parser.VectorSelector) time.Duration {
+	_, after := plan.Margins(v, false, lookback)
+	return after
 }
 
 // anchoredOffset adds up a selector's offsets as far out as the first "@ start()" or "@ end()".
@@ -140,7 +147,7 @@ func fixedTime(v *parser.VectorSelector, path []parser.Node) int64 {
 	if at == nil {
 		return 0
 	}
-	return *at - offset.Milliseconds()
+	return *at + (marginAfter(v) - offset).Milliseconds()
 }
 
 // A readSet is the selectors of some rules. The zero value is empty.

@@ -48,7 +48,7 @@ type Group struct {
 	Interval, QueryOffset time.Duration
 	Limit                 int
 	Rules                 []*Rule
-	// Ahead is how far past a window the rules read, by negative offsets.
+	// Ahead is how far past a window the rules read, by negative offsets and smoothed.
 	Ahead time.Duration
 	// Pinned is the latest fixed time that they read, by @, or 0.
 	Pinned int64
