@@ -216,7 +216,7 @@ func TestASeriesThatAnotherRuleTakesOverDoesNotEnd(t *testing.T) {
 }
 
 func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
-	for failures, want := range map[int]string{limitStrikes - 1: "", limitStrikes: query.ErrLimit.Error()} {
+	for failures, want := range map[int]string{limitStrikes - 1: "", limitStrikes: "over a limit: " + query.ErrLimit.Error()} {
 		w, store := firstWindow(mustParse(t, "{alert: A, expr: load}")), &cannedStore{vector: hosts(1)}
 		for range failures {
 			store.errs = append(store.errs, query.ErrLimit)
@@ -229,13 +229,28 @@ func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
 	}
 }
 
-func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
+func TestAResultThatIsTooLargeIsCutShortOrOwed(t *testing.T) {
 	long := strings.Repeat("x", 10_000)
+	op, err := firstWindow(mustParse(t, "{alert: A, expr: load, annotations: {s: "+long+"}}")).Run(t.Context(), &cannedStore{vector: hosts(1000)}, NewBatch(1000))
+	require.NoError(t, err)
+	change := changesOf(op)[0]
+	require.Contains(t, change.Error, fmt.Sprintf("%d new ones were not started", 1000-len(change.Put)))
+	require.LessOrEqual(t, size(change), maxResultBytes)
+	require.Greater(t, size(change), maxResultBytes-2*len(long))
+
+	store := &cannedStore{vector: hosts(1000)}
+	w := firstWindow(mustParse(t, "{record: a, expr: load, labels: {s: "+long+"}}"))
+	w.state.Rules = []rulestate.Rule{{Key: w.group.Rules[0].Key}}
+	op, err = w.Run(t.Context(), store, NewBatch(1000))
+	require.NoError(t, err)
+	require.Contains(t, op.Ops[0].(rulestate.Owe).Debts[0].Error, "aggregate it")
+	require.Empty(t, store.written)
+}
+
+func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
 	for rules, want := range map[string]string{
-		"{alert: A, expr: load, labels: {host: one}}":            "same labelset",
-		"{record: a, expr: load, labels: {host: one}}":           "same labelset",
-		"{alert: A, expr: load, annotations: {s: " + long + "}}": "aggregate it",
-		"{record: a, expr: load, labels: {s: " + long + "}}":     "aggregate it",
+		"{alert: A, expr: load, labels: {host: one}}":  "same labelset",
+		"{record: a, expr: load, labels: {host: one}}": "same labelset",
 	} {
 		store := &cannedStore{vector: hosts(1000)}
 		op, err := firstWindow(mustParse(t, rules)).Run(t.Context(), store, NewBatch(1000))

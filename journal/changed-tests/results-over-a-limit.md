@@ -1,0 +1,8 @@
+# The tests of a rule's result that is over a limit
+
+Two tests in `internal/ruler/rules` demanded the behaviour that was [T293](../bugs/t293-a-large-incident-paged-nobody.md).
+
+| Test | Change | Why |
+|---|---|---|
+| Two cases of `TestAResultThatCannotBeKeptFailsItsRule` | Became `TestAResultThatIsTooLargeIsCutShortOrOwed`, with the same rules and data | They demanded that a result of over 8 MiB fails its rule. The new test still demands an error, that no more than 8 MiB is kept, and that the recording rule writes nothing. |
+| `TestALimitIsTheRulesFaultOnlyIfItLasts` | Expects `over a limit: ` before the same error | The notice goes by that prefix. |
