@@ -314,7 +314,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	s.running[j.tier]++
 	st := &step{
 		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier, hasTurn: j.hasTurn,
-		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
+		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(&s.cfg),
 	}
 	st.outages = l.outages
 	if previous != nil && previous.tenantGroups == st.tenantGroups {

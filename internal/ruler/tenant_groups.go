@@ -19,6 +19,9 @@ type tenantGroups struct {
 	entries      map[uint64]*groupEntry
 	graph        func() *rules.Graph
 	edits        func() *rules.Edits
+	// byLabels says that the graph tells apart the groups that record one metric. The builds of version 9 do not, and
+	// two groups could wait for each other if their nodes disagreed on whether they are in a cycle.
+	byLabels bool
 	// inputsBegin is as in rules.Graph.InputsBegin.
 	inputsBegin func() func(reader uint64) int64
 
@@ -37,6 +40,9 @@ type groupEntry struct {
 
 	flowKnown sync.Once
 	flow      rules.Flow
+
+	sharesKnown sync.Once
+	shares      *rules.Shares
 
 	// parsedForLanes has, by revision, a function that returns the parsed group.
 	parsedForLanes sync.Map
@@ -60,13 +66,16 @@ type groupEntry struct {
 }
 
 // groupsAt returns the tenant's groups as the catalog has them now.
-func (l *tenantQueue) groupsAt(c Catalog, p Processors) *tenantGroups {
+func (l *tenantQueue) groupsAt(cfg *Config) *tenantGroups {
+	c, byLabels := cfg.Catalog, cfg.ClusterVersion == nil || !cfg.ClusterVersion().WritesV9()
+	fits := l.groups != nil && l.groups.byLabels == byLabels
 	version := c.RulesVersion()
-	if l.groups != nil && l.groups.rulesVersion == version {
+	if fits && l.groups.rulesVersion == version {
 		return l.groups
 	}
-	if sources := c.RuleRevisions(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
-		l.groups = newTenantGroups(sources, l.groups, p)
+	if sources := c.RuleRevisions(l.tenant); !fits || !slices.Equal(sources, l.groups.sources) {
+		l.groups = newTenantGroups(sources, l.groups, cfg.Processors)
+		l.groups.byLabels = byLabels
 	}
 	l.groups.rulesVersion = version
 	return l.groups
@@ -84,13 +93,7 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 		}
 		b.entries[id] = e
 	}
-	b.graph = sync.OnceValue(func() *rules.Graph {
-		flows := make(map[uint64]rules.Flow, len(b.entries))
-		for id, e := range b.entries {
-			flows[id] = e.knownFlow(p)
-		}
-		return rules.NewGraph(flows)
-	})
+	b.graph = sync.OnceValue(func() *rules.Graph { return b.newGraph(p) })
 	b.inputsBegin = sync.OnceValue(func() func(uint64) int64 { return b.graph().InputsBegin(b.changedAt) })
 	b.edits = sync.OnceValue(func() *rules.Edits {
 		var edits rules.Edits

@@ -146,7 +146,7 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 }
 
 func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lookup) (all inputs, _ error) {
-	for _, id := range b.Graph.Recorders(s.name) {
+	for _, id := range b.Graph.suppliers(r.group, s.name) {
 		if id != r.group && !b.Graph.awaitsBeginning(r.group, id) {
 			all.running = append(all.running, input{})
 			continue

@@ -198,6 +198,8 @@ type Graph struct {
 	recordedLabels map[metricLabel]bool
 	// ceases has, for each metric that a superseded revision records, the latest end of such a rule.
 	ceases map[string]int64
+	// shares are those of the groups that record or read a metric of several groups. See TellApart.
+	shares map[uint64]*Shares
 
 	mu           sync.Mutex
 	dependencies map[uint64][]Dependency
@@ -279,7 +281,7 @@ func (g *Graph) findDependencies(reader uint64) (dependencies []Dependency) {
 		if s.name == "" {
 			scan(g.records, s, model.MetricNameLabel)
 		}
-		for _, id := range g.records[s.name] {
+		for _, id := range g.suppliers(reader, s.name) {
 			named[id] = true
 		}
 		if s.seesAlerts() {
