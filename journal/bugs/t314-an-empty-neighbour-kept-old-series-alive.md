@@ -21,6 +21,7 @@ Each old series finds its own heir, by the list at the top of `internal/ruler/ru
 A group waits only for the first windows of groups that have just changed.
 
 We first meant to mark every old series in its successor's first window, and let a value win. But the first point for a time stays, and the marker may come first.
+We also took a failing successor for an empty one at first. An old test then paged for the absence of a series that had only moved.
 
 ## The tests
 

@@ -22,7 +22,8 @@ import (
 //
 //   - A rule gives the very series. It goes on.
 //   - A rule that has yet to begin gives series that nobody records now. It ends as the most alike of those rules begins.
-//   - A rule that has yet to begin could give it, but gives nothing, perhaps because its own input is new. It ends just before that begins.
+//   - A rule that has yet to begin could give it, but fails. It goes on, as the series of a failing rule do.
+//   - Such a rule could give it, but gives nothing, perhaps because its own input is new. It ends just before that begins.
 //   - Otherwise it ends with its rule.
 
 // A Handover says by which rules a group records a metric after another has lost it, and from which window on.
@@ -81,6 +82,7 @@ type heir struct {
 	// gives are the series that it would have given in the last window, and novel the labels of those that were not stored.
 	gives map[string]bool
 	novel map[labels.Label]bool
+	fails bool
 }
 
 func (e *estate) end(ctx context.Context, series []model.Labels) error {
@@ -109,7 +111,7 @@ func (e *estate) end(ctx context.Context, series []model.Labels) error {
 // endOf returns the time of a series' stale marker, if it gets one. The heirs are in the order in which they begin.
 func (e *estate) endOf(ls model.Labels, heirs []*heir) (at int64, ends bool) {
 	var replacedAt, mayGoOnAt int64
-	mostAlike := 0
+	mostAlike, heirFails := 0, false
 	for _, h := range heirs {
 		switch alike := h.likeness(ls); {
 		case h.gives[string(ls)]:
@@ -119,10 +121,10 @@ func (e *estate) endOf(ls model.Labels, heirs []*heir) (at int64, ends bool) {
 			replacedAt, mostAlike = h.first, alike
 		case len(h.gives) == 0 && h.fixed.conflicts([]model.Labels{ls}) == 0:
 			// The first point for a time stays, so a marker in that window itself could take the place of a value.
-			mayGoOnAt = cmp.Or(mayGoOnAt, h.first-1)
+			mayGoOnAt, heirFails = cmp.Or(mayGoOnAt, h.first-1), heirFails || h.fails
 		}
 	}
-	return max(cmp.Or(replacedAt, mayGoOnAt, e.unclaimedAt()), e.Written+1), true
+	return max(cmp.Or(replacedAt, mayGoOnAt, e.unclaimedAt()), e.Written+1), replacedAt != 0 || !heirFails
 }
 
 // unclaimedAt is when a series ends that no rule is going to take over. A rule that has just begun may have replaced it
@@ -187,7 +189,7 @@ func (e *estate) try(ctx context.Context, r *Rule, first int64) (*heir, error) {
 	if err = e.policy.giveUp(err); err != nil && !isFault(err) {
 		return nil, err
 	}
-	h := &heir{first: first, fixed: r.fixedLabels(), gives: map[string]bool{}, novel: map[labels.Label]bool{}}
+	h := &heir{first: first, fails: err != nil, fixed: r.fixedLabels(), gives: map[string]bool{}, novel: map[labels.Label]bool{}}
 	change, _ := r.record(vector, rulestate.Rule{}, &output{at: e.Evaluated})
 	for _, ls := range change.Appeared {
 		if h.gives[string(ls)] = true; first > e.Written && !e.stored[string(ls)] {
