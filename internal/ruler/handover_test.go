@@ -83,9 +83,9 @@ func TestARecorderThatMovesToASlowerGroupPagesNobody(t *testing.T) {
 				slow := `{name: slow, interval: 5m, rules: [{record: mean, expr: avg(up)` + edit + `}]}`
 				w := newWorld(t, "http://a")
 				w.send(`up 0-1500=1`)
-				w.load(`{name: old, interval: 2m, rules: [{record: mean, expr: avg(up)}]}`, 0)
+				w.load(`{name: old, interval: 140s, rules: [{record: mean, expr: avg(up)}]}`, 0)
 				w.load(`{name: reader, interval: 10s, rules: [
-					{record: copy, expr: mean}, {alert: NoMean, expr: absent(mean) or absent(copy)}]}`, 1)
+					{record: copy, expr: mean}, {alert: NoMean, expr: absent(mean)}, {alert: NoCopy, expr: absent(copy)}]}`, 1)
 				at := w.runPastWindowOfNextGroup(slow, 150)
 				w.load(slow, 0)
 				w.delete("old")
@@ -94,7 +94,7 @@ func TestARecorderThatMovesToASlowerGroupPagesNobody(t *testing.T) {
 				}
 				pages := w.runTo(at + 330)
 				w.elect(1, 1, false)
-				assert.NotContains(t, pages+w.runTo(at+360), "NoMean", "%q, held: %t", edit, held)
+				assert.NotContains(t, pages+w.runTo(at+360), "a: No", "%q, held: %t", edit, held)
 			})
 		}
 	}
