@@ -72,10 +72,10 @@ func (r Request) From(a Addressing) {
 	if r.sender == nil {
 		return
 	}
-	route := r.sender.routeOf(a)
+	route, channel := r.sender.routeOf(a), r.sender.channelOf(a)
 	r.sender.mu.Lock()
 	defer r.sender.mu.Unlock()
-	r.active.route = route
+	r.active.route, r.active.channel = route, channel
 	if route.relayed {
 		r.sender.probes.relayedAt = r.sender.mono()
 	}
@@ -103,6 +103,7 @@ func (s *Sender) hear(f *activeRequest, now int64) {
 	if f.source == "" || f.partitions == nil {
 		return
 	}
+	s.tracker.noteChannel(f, now)
 	h := watermark.Heard{At: now, Target: f.machine}
 	if f.covered {
 		h.Age = max(f.began-f.oldest, 0) / second * second

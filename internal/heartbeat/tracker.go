@@ -45,7 +45,9 @@ type activeRequest struct {
 	partitions []model.Partition // none while its tenant is looked up
 	sender     string
 	route
-	began int64
+	// channel is as channelOf gives it.
+	channel watermark.Kind
+	began   int64
 	// arrived is earlier if heartbeats are late: it may have lain unread since the last.
 	arrived int64
 
@@ -167,6 +169,7 @@ type tracker struct {
 	retries      retries
 	repeats      repeats
 	queues       queues
+	channels     channelNews
 }
 
 func newTracker(partitions int) *tracker {

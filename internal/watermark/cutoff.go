@@ -61,11 +61,16 @@ func (s *State) noteAway(in *Intake, cause roughCause, shard Shard) {
 func (s *State) doubtDirectSenders() {
 	for _, t := range s.teams {
 		if slices.ContainsFunc(t.sources, s.writesStraight) {
-			d := &doubt{lost: &cutoff{}, quietFrom: never}
-			s.beginDoubt(t, d)
-			s.closeDoubt(t, d, s.now)
+			s.awaitRetries(t)
 		}
 	}
+}
+
+// awaitRetries holds one tenant as a rough span that ends now would.
+func (s *State) awaitRetries(t *team) {
+	d := &doubt{lost: &cutoff{}, quietFrom: never}
+	s.beginDoubt(t, d)
+	s.closeDoubt(t, d, s.now)
 }
 
 // writesStraight reports whether a source has lately written to a node without a load balancer.
@@ -88,7 +93,7 @@ func (s *State) noteEnded(gone []rpc.NodeID) {
 }
 
 // doubtUnsteered begins a doubt for each tenant that writes straight to a node which this tick has lost, and to others.
-// If it knew no other, its source would be blocked.
+// If it knew no other, its source would be blocked. A channel to the node counts too, since no load balancer can move it.
 func (s *State) doubtUnsteered() {
 	for _, in := range s.intakes {
 		if !in.Away || in.LostAt != s.now || in.Ended {
@@ -98,7 +103,8 @@ func (s *State) doubtUnsteered() {
 		mayUseIt := func(c *source) bool { return s.isUnsteered(c) && cmp.Or(c.onlyNode(), address) == address }
 		usesOthers := func(c *source) bool { return s.isUnsteered(c) && c.onlyNode() != address }
 		for _, t := range s.teams {
-			if slices.ContainsFunc(t.sources, mayUseIt) && slices.ContainsFunc(t.sources, usesOthers) {
+			choosesNodes := slices.ContainsFunc(t.sources, mayUseIt) && slices.ContainsFunc(t.sources, usesOthers)
+			if choosesNodes || t.hasChannelTo(in.ID) {
 				s.doubtLost(t, lost)
 			}
 		}

@@ -153,7 +153,7 @@ func (s *State) noteHeard(c *source, h Heard) {
 		}
 	}
 	// Late points show that a silence was an outage, however brief. The first accounts for them.
-	if len(c.doubts) > 0 && h.Age > t.Lateness {
+	if len(c.doubts) > 0 && h.Age > t.Lateness && !t.awaitsRedials(c.doubts[0]) {
 		c.doubts[0].horizon = t.Horizon
 	}
 	c.hear(h)
@@ -183,9 +183,15 @@ func (s *State) noteExpiredToken(c *source, h Heard) {
 	}
 }
 
-// closeDoubt starts a doubt's timer. A silence in which a failure was recorded is put down to that, and awaited no
-// longer.
+// closeDoubt is for senders that can get through again, though some may not have tried yet.
 func (s *State) closeDoubt(t *team, d *doubt, silentSince int64) (explained bool) {
+	explained = s.startTimer(t, d, silentSince)
+	s.awaitRedials(t, d)
+	return explained
+}
+
+// startTimer closes a doubt. A silence in which a failure was recorded is put down to that, and awaited no longer.
+func (s *State) startTimer(t *team, d *doubt, silentSince int64) (explained bool) {
 	d.closed, d.lastFailure, d.quietTo = true, s.thisMoment(), s.now+second
 	if explained = !d.unexplained && s.isHindered(t, silentSince); explained {
 		d.lastFailure = latest(s.hindered, t.failed)
@@ -290,7 +296,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 		case d.began == s.now:
 			t.dropDoubts(func(other *doubt) bool { return other == d })
 		default:
-			s.closeDoubt(t, d, d.began-recountEvery)
+			s.startTimer(t, d, d.began-recountEvery)
 		}
 	}
 }
@@ -330,7 +336,8 @@ func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
 	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
 	partial := !d.closed && d.quietTo != never
-	own := d.closed && d.source != nil && d.quietFrom == 0 // Its way in was known to be broken.
+	own := d.closed && d.source != nil && d.quietFrom == 0            // Its way in was known to be broken.
+	own = own || (d.closed && d.lost != nil && d.horizon > t.Horizon) // So was that of a channel whose nodes were lost.
 	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: own}
 }
 

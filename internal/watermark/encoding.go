@@ -166,7 +166,7 @@ func TermsFromProto(m *watermarkpb.Terms) Terms {
 }
 
 func (d *decoder) kind(kind uint32) Kind {
-	if kind > uint32(Failed) {
+	if kind > uint32(ProxiedChannel) {
 		d.fail("a hold of unknown kind %d", kind)
 	}
 	return Kind(kind)

@@ -96,10 +96,16 @@ const (
 	InFlight             // a request has no answer yet
 	Backlog              // a request was accepted late, so more may follow
 	Failed               // a request will be sent again for a reason of its own: its sender went away, or it had series beyond a limit
+
+	// These hold nothing, and need cluster version 10. They say that the tenant writes over gRPC: see channel.go.
+	Channel        // the sender's connection ends at the intake
+	ProxiedChannel // it ends at a proxy, which picks an intake for each call
 )
 
 // isFailure reports whether the sender has been left to try again.
 func (k Kind) isFailure() bool { return k == Refused || k == Failed }
+
+func (k Kind) isChannel() bool { return k == Channel || k == ProxiedChannel }
 
 // HoldQueue is the Reason of a backlog that no request of the tenant's has shown: its writes may be waiting in front of
 // the intake, as those of others do.

@@ -155,6 +155,9 @@ func (t *team) toProto() *watermarkpb.Team {
 	return &watermarkpb.Team{
 		Terms: t.ToProto(), Failed: t.failed.toProto(), GivenUp: codec.Convert(t.givenUp, Wait.ToProto),
 		Sources: codec.Convert(t.sources, (*source).toProto), Doubts: codec.Convert(t.doubts, (*doubt).toProto),
+		Channels: codec.ConvertMap(t.channels, func(intake rpc.NodeID, seen int64) *watermarkpb.Channel {
+			return &watermarkpb.Channel{Intake: uint64(intake), Seen: seen}
+		}),
 	}
 }
 
@@ -169,6 +172,9 @@ func (d *decoder) team(m *watermarkpb.Team, bySerial map[uint64]*source) *team {
 	}
 	if len(t.sources) == 0 || t.whole().name != "" {
 		d.fail("a tenant lacks the source that stands for all")
+	}
+	for _, saved := range m.Channels {
+		t.putChannel(rpc.NodeID(saved.Intake), saved.Seen)
 	}
 	for _, saved := range m.Doubts {
 		t.addDoubt(doubtFromProto(saved, bySerial[saved.Source]))

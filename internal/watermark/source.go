@@ -7,6 +7,7 @@ import (
 	"unique"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // This file follows when each source is heard, and says when one is overdue.
@@ -40,6 +41,8 @@ type team struct {
 	givenUp      []Wait
 	// failed is when one of its requests was last seen to fail.
 	failed moment
+	// channels has the open clock's reading when each intake last told of its calls over gRPC.
+	channels map[rpc.NodeID]int64
 	// place is that of its appointment.
 	place int
 	// These hold the lists while they are as short as most are, which spares a reader their cache misses.

@@ -37,6 +37,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.noteCutoff()
 	s.doubtUnsteered()
 	next, _ := s.nextClock(t.Now)
+	s.doubtChannels(next - s.Clock())
 	recount := s.now/recountEvery != before/recountEvery
 	s.judgeSources(t, next, recount)
 	s.noteRemoved(t.Removed)
@@ -129,7 +130,7 @@ func (s *State) expireTeams() {
 	longestHorizon := int64(reachBack)
 	for id, t := range s.teams {
 		longestHorizon = max(longestHorizon, t.Horizon)
-		if !s.expireSources(t) {
+		if s.expireChannels(t); !s.expireSources(t) {
 			s.deleteTeam(id)
 		}
 	}

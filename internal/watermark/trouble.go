@@ -48,6 +48,9 @@ type origin struct {
 
 // Needs reports whether a hold would change anything. A leader leaves the others out of the log.
 func (s *State) Needs(h Hold) bool {
+	if h.Kind.isChannel() {
+		return true
+	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if t, ok := s.troubleFor(h); ok {
@@ -157,6 +160,10 @@ func (t *trouble) passedOn(clock int64) ceiling {
 
 // addHold remembers a hold, unless a trouble already stands for it, and drops the troubles that it stands for.
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
+	if h.Kind.isChannel() {
+		s.noteChannel(&h, intake)
+		return
+	}
 	if len(h.Streams) > 0 {
 		s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	}

@@ -1368,10 +1368,12 @@ type Team struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The first has no name, and stands for all.
-	Sources       []*Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	Doubts        []*Doubt  `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	GivenUp       []*Wait   `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Failed        *Moment   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	Sources []*Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Doubts  []*Doubt  `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	GivenUp []*Wait   `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Failed  *Moment   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	// By intake. They need cluster version 10.
+	Channels      []*Channel `protobuf:"bytes,6,rep,name=channels,proto3" json:"channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1443,68 @@ func (x *Team) GetFailed() *Moment {
 	return nil
 }
 
+func (x *Team) GetChannels() []*Channel {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+// A Channel says that a tenant has written to an intake over gRPC.
+type Channel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if a proxy picked the intake for each call.
+	Intake uint64 `protobuf:"fixed64,1,opt,name=intake,proto3" json:"intake,omitempty"`
+	// When, on the clock that stands still in shut time.
+	Seen          int64 `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Channel) Reset() {
+	*x = Channel{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Channel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Channel) ProtoMessage() {}
+
+func (x *Channel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Channel.ProtoReflect.Descriptor instead.
+func (*Channel) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Channel) GetIntake() uint64 {
+	if x != nil {
+		return x.Intake
+	}
+	return 0
+}
+
+func (x *Channel) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 type Source struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1465,7 +1529,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1541,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1554,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Source) GetSerial() uint64 {
@@ -1612,7 +1676,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1688,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1701,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pause) GetAgo() int64 {
@@ -1695,7 +1759,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1771,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1784,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Doubt) GetSource() uint64 {
@@ -1856,7 +1920,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1932,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1945,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Wait) GetReason() string {
@@ -1988,7 +2052,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2064,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2077,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -2104,7 +2168,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2180,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2193,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -2174,7 +2238,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2250,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2263,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -2364,7 +2428,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2440,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2453,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -2550,7 +2614,7 @@ type Inherited struct {
 
 func (x *Inherited) Reset() {
 	*x = Inherited{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2626,7 @@ func (x *Inherited) String() string {
 func (*Inherited) ProtoMessage() {}
 
 func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2639,7 @@ func (x *Inherited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
 func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inherited) GetTenant() []byte {
@@ -2611,7 +2675,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2687,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2700,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -2716,7 +2780,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2792,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2805,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -2909,13 +2973,17 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12,\n" +
 	"\x03end\x18\a \x01(\v2\x1a.tidemark.watermark.MomentR\x03end\x12;\n" +
 	"\tinherited\x18\b \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\x12\x18\n" +
-	"\ahanging\x18\t \x01(\bR\ahanging\"\x89\x02\n" +
+	"\ahanging\x18\t \x01(\bR\ahanging\"\xc2\x02\n" +
 	"\x04Team\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x124\n" +
 	"\asources\x18\x02 \x03(\v2\x1a.tidemark.watermark.SourceR\asources\x121\n" +
 	"\x06doubts\x18\x03 \x03(\v2\x19.tidemark.watermark.DoubtR\x06doubts\x123\n" +
 	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x122\n" +
-	"\x06failed\x18\x05 \x01(\v2\x1a.tidemark.watermark.MomentR\x06failed\"\x88\x03\n" +
+	"\x06failed\x18\x05 \x01(\v2\x1a.tidemark.watermark.MomentR\x06failed\x127\n" +
+	"\bchannels\x18\x06 \x03(\v2\x1b.tidemark.watermark.ChannelR\bchannels\"5\n" +
+	"\aChannel\x12\x16\n" +
+	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\x03R\x04seen\"\x88\x03\n" +
 	"\x06Source\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -3069,7 +3137,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: tidemark.watermark.Entry
 	(*Tick)(nil),        // 1: tidemark.watermark.Tick
@@ -3087,17 +3155,18 @@ var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Moment)(nil),      // 13: tidemark.watermark.Moment
 	(*RoughSpan)(nil),   // 14: tidemark.watermark.RoughSpan
 	(*Team)(nil),        // 15: tidemark.watermark.Team
-	(*Source)(nil),      // 16: tidemark.watermark.Source
-	(*Pause)(nil),       // 17: tidemark.watermark.Pause
-	(*Doubt)(nil),       // 18: tidemark.watermark.Doubt
-	(*Wait)(nil),        // 19: tidemark.watermark.Wait
-	(*Intake)(nil),      // 20: tidemark.watermark.Intake
-	(*Ceiling)(nil),     // 21: tidemark.watermark.Ceiling
-	(*Trouble)(nil),     // 22: tidemark.watermark.Trouble
-	(*Loss)(nil),        // 23: tidemark.watermark.Loss
-	(*Inherited)(nil),   // 24: tidemark.watermark.Inherited
-	(*Roll)(nil),        // 25: tidemark.watermark.Roll
-	(*LateStream)(nil),  // 26: tidemark.watermark.LateStream
+	(*Channel)(nil),     // 16: tidemark.watermark.Channel
+	(*Source)(nil),      // 17: tidemark.watermark.Source
+	(*Pause)(nil),       // 18: tidemark.watermark.Pause
+	(*Doubt)(nil),       // 19: tidemark.watermark.Doubt
+	(*Wait)(nil),        // 20: tidemark.watermark.Wait
+	(*Intake)(nil),      // 21: tidemark.watermark.Intake
+	(*Ceiling)(nil),     // 22: tidemark.watermark.Ceiling
+	(*Trouble)(nil),     // 23: tidemark.watermark.Trouble
+	(*Loss)(nil),        // 24: tidemark.watermark.Loss
+	(*Inherited)(nil),   // 25: tidemark.watermark.Inherited
+	(*Roll)(nil),        // 26: tidemark.watermark.Roll
+	(*LateStream)(nil),  // 27: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
@@ -3109,39 +3178,40 @@ var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	7,  // 6: tidemark.watermark.Report.terms:type_name -> tidemark.watermark.Terms
 	9,  // 7: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
 	8,  // 8: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
-	20, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	22, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	23, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	21, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	23, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	24, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
 	5,  // 12: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	26, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	27, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
 	12, // 14: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
 	14, // 15: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
 	13, // 16: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
 	15, // 17: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
 	13, // 18: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
-	24, // 19: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	25, // 19: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
 	7,  // 20: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
-	16, // 21: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
-	18, // 22: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
-	19, // 23: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	17, // 21: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	19, // 22: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	20, // 23: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
 	13, // 24: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
-	17, // 25: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
-	21, // 26: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
-	21, // 27: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
-	13, // 28: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
-	21, // 29: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	21, // 30: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	8,  // 31: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	10, // 32: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	24, // 33: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	25, // 34: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	4,  // 35: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	21, // 36: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 25: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
+	18, // 26: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	22, // 27: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	22, // 28: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	13, // 29: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	22, // 30: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	22, // 31: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	8,  // 32: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	10, // 33: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	25, // 34: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	26, // 35: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	4,  // 36: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	22, // 37: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -3162,7 +3232,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

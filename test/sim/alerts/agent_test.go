@@ -40,6 +40,8 @@ type agent struct {
 	breaker *breaker
 	// gateway, unless nil, is where each of its requests waits for a connection.
 	gateway *gateway
+	// channel, unless nil, is its connection for gRPC.
+	channel *channel
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration
@@ -133,6 +135,14 @@ func (a *agent) unsent() []model.Point {
 
 // address is where the next attempt goes, or nil if the load balancer has nowhere to send it.
 func (a *agent) address() *life {
+	if a.channel != nil {
+		return a.channel.peer(a)
+	}
+	return a.dial()
+}
+
+// dial is where a new connection goes.
+func (a *agent) dial() *life {
 	w := a.w
 	if a.roams {
 		a.home = sim.Pick(w, w.nodes...)

@@ -86,6 +86,9 @@ func (a *agent) addressingOf(l *life) heartbeat.Addressing {
 	if a.w.pinned || (a.direct && !a.steered) {
 		headers = heartbeat.Addressing{Host: strings.TrimPrefix(l.name, "http://")}
 	}
+	if a.channel != nil {
+		headers.GRPCPort = "4317"
+	}
 	if headers.Name = a.source; a.namesSites {
 		headers.Name = a.zone()
 	}
