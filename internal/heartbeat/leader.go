@@ -72,6 +72,7 @@ type round struct {
 	// way is unknown until some intake writes version 9, which shows that the cluster has reached it.
 	way            watermark.Way
 	mostStopped    bool
+	moved          []watermark.Silence
 	patienceOf     func(tenant string) int64
 	isTokenDeleted func(token string) bool
 	gone           []rpc.NodeID // those of absent whose processes have ended
@@ -166,6 +167,7 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 		reports = append(reports, r.arrivals[id].reports[l.partition]...)
 	}
 	state.AddReports(tick, reports)
+	state.AddMoved(tick, r.moved)
 	// An end is never taken back, so a refusal counts only once no witness can know better.
 	tick.Gone = l.newsOfGone(r, tick.Lost, r.undisputed, func(id rpc.NodeID) bool {
 		in, _ := state.Intake(id)

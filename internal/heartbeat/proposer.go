@@ -42,6 +42,8 @@ type ProposerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
 	IsTokenDeleted func(token string) bool
+	// WritesV9 is the cluster version's. Nil means false.
+	WritesV9 func() bool
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -66,6 +68,7 @@ type Proposer struct {
 	fates    map[rpc.NodeID]*inquiry // of the absent intakes
 	leaders  map[model.Partition]*leaderState
 	next     *roundResult
+	census   census
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
 
 	voices    []voice // of the intakes, in the last round
@@ -96,6 +99,9 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
 	}
+	if cfg.WritesV9 == nil {
+		cfg.WritesV9 = func() bool { return false }
+	}
 	if cfg.IsTokenDeleted == nil {
 		cfg.IsTokenDeleted = func(string) bool { return false }
 	}
@@ -113,6 +119,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Network.Handle(methodPing, answerPing)
 	rpc.HandleJSON(cfg.Network, methodWitness, p.witness)
 	rpc.HandleJSON(cfg.Network, methodTime, p.tellTime)
+	rpc.HandleJSON(cfg.Network, methodCensus, p.answerCensus)
 	return p
 }
 
@@ -213,6 +220,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
 	p.findGone(ctx, round)
+	p.findMoved(ctx, round, result.led)
 
 	finished := make(chan struct{}, len(leaders))
 	proposed := 0

@@ -291,7 +291,11 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 		return
 	}
 	for i, running := range shard.CountRunning(selections) {
-		switch t, d := s.teams[selections[i].Tenant], doubts[i]; {
+		t, d := s.teams[selections[i].Tenant], doubts[i]
+		if d.source != nil {
+			d.source.silent, d.source.countedAt = running, s.now
+		}
+		switch {
 		case !s.hasMoved(d.source, running):
 		case d.began == s.now:
 			t.dropDoubts(func(other *doubt) bool { return other == d })
@@ -302,9 +306,8 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 }
 
 // hasMoved reports whether the senders get through, given how many of their series are still silent. c may be nil.
-// A source that has a new name or address leaves behind the series that had just ended without a stale marker.
 func (s *State) hasMoved(c *source, silent int) bool {
-	return silent == 0 || (c != nil && !s.isBlocked(c) && 4*silent <= max(c.series[0], c.series[1]))
+	return silent == 0 || (c != nil && !s.isBlocked(c) && c.tally(silent).HasMoved())
 }
 
 // sizeSources counts the series of each named source that is heard.

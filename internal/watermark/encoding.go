@@ -20,7 +20,7 @@ func (t *Tick) Encode() []byte {
 		Gone: idsToProto(t.Gone), PresumedGone: idsToProto(t.PresumedGone), Running: idsToProto(t.Running),
 		LongHorizons: horizonsToProto(t.LongHorizons), LongestHorizon: t.LongestHorizon,
 		Reports: reportsToProto(t.Reports, t.Now), SerialReports: serialReportsToProto(t.SerialReports, t.Now),
-		GivenUp: t.GivenUp, Way: uint32(t.Way), MostStopped: t.MostStopped,
+		GivenUp: t.GivenUp, Moved: t.Moved, Way: uint32(t.Way), MostStopped: t.MostStopped,
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -90,7 +90,7 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Gone: idsFromProto(m.Gone), PresumedGone: idsFromProto(m.PresumedGone), Running: idsFromProto(m.Running),
 		LongHorizons: horizonsFromProto(m.LongHorizons), LongestHorizon: m.LongestHorizon,
 		Reports: reportsFromProto(m.Reports, m.Now), SerialReports: d.serialReports(m.SerialReports, m.Now),
-		GivenUp: m.GivenUp, Way: d.way(m.Way), MostStopped: m.MostStopped,
+		GivenUp: m.GivenUp, Moved: m.Moved, Way: d.way(m.Way), MostStopped: m.MostStopped,
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin

@@ -24,6 +24,8 @@ type Tick struct {
 	SerialReports []SerialReport
 	GivenUp       []uint64
 	Way           Way
+	// Moved is what State.AddMoved gave. It needs cluster version 10.
+	Moved []uint64
 	// MostStopped says that most tenants have just stopped writing, which is a failure on the senders' way.
 	MostStopped bool
 

@@ -100,7 +100,10 @@ type source struct {
 	severalAt int64
 	// series is how many it had running at each of the last two full minutes.
 	series [2]int
-	doubts []*doubt // oldest first
+	// silent is how many of those were silent at countedAt. Only a census reads these, so no snapshot has them.
+	silent    int
+	countedAt int64
+	doubts    []*doubt // oldest first
 
 	// room holds the pauses. A node has 240,000 sources, and each object more is a miss for a tick and for the collector.
 	room [maxPauses + 1]pause

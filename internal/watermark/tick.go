@@ -16,6 +16,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.takeBackPauses(t, heartbeats)
 	s.applyReports(t)
 	s.applyGivenUp(t.GivenUp)
+	s.applyMoved(t.Moved)
 	s.applyHolds(t, heartbeats)
 	for _, id := range t.Lost {
 		s.noteAway(s.findOrAdd(id), intakeSilent, shard)

@@ -151,8 +151,10 @@ type Tick struct {
 	// The serial numbers of the sources that are awaited no longer.
 	GivenUp []uint64 `protobuf:"varint,15,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// 0 is no news, 1 no probes, 2 open, 3 slow, 4 rough, 5 shut, 6 closed and 7 mended.
-	Way           uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
-	MostStopped   bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
+	Way         uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
+	MostStopped bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
+	// From cluster version 10 on, the serial numbers of the silent sources that have moved, by the counts of all their partitions.
+	Moved         []uint64 `protobuf:"varint,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *Tick) GetMostStopped() bool {
 		return x.MostStopped
 	}
 	return false
+}
+
+func (x *Tick) GetMoved() []uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
 }
 
 // A Report says that a source has been heard.
@@ -2859,7 +2868,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\arelease\x12.\n" +
 	"\x04dead\x18\x03 \x01(\v2\x18.tidemark.watermark.DeadH\x00R\x04deadB\a\n" +
-	"\x05entry\"\xea\x04\n" +
+	"\x05entry\"\x80\x05\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -2881,7 +2890,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x0eserial_reports\x18\x0e \x03(\x04R\rserialReports\x12\x19\n" +
 	"\bgiven_up\x18\x0f \x03(\x04R\agivenUp\x12\x10\n" +
 	"\x03way\x18\x10 \x01(\rR\x03way\x12!\n" +
-	"\fmost_stopped\x18\x11 \x01(\bR\vmostStoppedB\r\n" +
+	"\fmost_stopped\x18\x11 \x01(\bR\vmostStopped\x12\x14\n" +
+	"\x05moved\x18\x12 \x03(\x04R\x05movedB\r\n" +
 	"\v_all_within\"\xd0\x01\n" +
 	"\x06Report\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x12\x17\n" +

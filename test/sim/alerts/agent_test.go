@@ -29,6 +29,8 @@ type agent struct {
 	direct bool
 	// roams says that it takes the nodes in turn by itself, and so has a new home for each request.
 	roams bool
+	// failsOver says that it goes to the next node after a failure, and stays there.
+	failsOver bool
 	// steered says that it is the load balancer which sends it there each time.
 	steered          bool
 	movedToFirstZone bool
@@ -263,6 +265,9 @@ func (r *request) succeed() {
 func (r *request) fail(why string) {
 	if r.over {
 		return
+	}
+	if r.failsOver {
+		r.home = r.w.nodes[(slices.Index(r.w.nodes, r.home)+1)%len(r.w.nodes)]
 	}
 	r.leaveGateway()
 	r.over, r.backoff = true, min(max(2*r.backoff, r.minBackoff), r.maxBackoff)
