@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,6 +25,11 @@ const (
 	providerTimeout = 5 * time.Second
 	// Strangers can make a node call the provider, for keys or for tokens. It makes so many of each call a second.
 	providerCallsPerSecond = 10
+	// keysLast bounds how long a node trusts a key that the provider has withdrawn. After it a node asks again, and
+	// signs nobody in until it has an answer.
+	keysLast = 2 * time.Minute
+	// keysUnavailable is how go-oidc says that it could not ask for the keys. Its verifier does not wrap errors.
+	keysUnavailable = "failed to verify signature: fetching keys"
 )
 
 // OIDCConfig names an OpenID Connect provider, and this cluster as its client. A public client has no secret.
@@ -40,7 +46,9 @@ type Provider struct {
 	discovered  atomic.Pointer[discovery]
 }
 
+// A discovery is what the provider has said of itself. Its verifier fetches the keys at its first use, and keeps them.
 type discovery struct {
+	askedAt  time.Duration // monotonic
 	verifier *oidc.IDTokenVerifier
 	oauth    oauth2.Config
 }
@@ -66,10 +74,11 @@ func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (p *Provider) discover() (*discovery, error) {
-	if d := p.discovered.Load(); d != nil {
+	if d := p.discovered.Load(); d != nil && p.clock.Mono()-d.askedAt < keysLast {
 		return d, nil
 	}
 	_, err, _ := p.discovering.Do("", func() (any, error) {
+		askedAt := p.clock.Mono()
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.forKeys), p.cfg.Issuer)
 		var offers struct {
 			Scopes []string `json:"scopes_supported"`
@@ -83,6 +92,7 @@ func (p *Provider) discover() (*discovery, error) {
 		// Some providers give groups only for a scope of that name, and others refuse a scope that they do not know.
 		optional := slices.DeleteFunc([]string{"email", "groups"}, func(scope string) bool { return !slices.Contains(offers.Scopes, scope) })
 		p.discovered.Store(&discovery{
+			askedAt:  askedAt,
 			verifier: found.Verifier(&oidc.Config{ClientID: p.cfg.ClientID, Now: p.clock.Now}),
 			oauth: oauth2.Config{
 				ClientID: p.cfg.ClientID, ClientSecret: p.cfg.ClientSecret, Endpoint: found.Endpoint(),
@@ -107,13 +117,41 @@ func (p *Provider) identify(ctx context.Context, jwt string) (person, *Denial) {
 	}
 	var who person
 	token, err := d.verifier.Verify(ctx, jwt)
+	if err != nil && strings.HasPrefix(err.Error(), keysUnavailable) {
+		return person{}, deny(http.StatusServiceUnavailable, "the provider of --oidc-issuer does not give its keys; try again")
+	}
 	if err == nil {
-		err = token.Claims(&who)
+		err = errors.Join(p.checkOwnIDToken(token), token.Claims(&who))
 	}
 	if err != nil {
 		return person{}, deny(http.StatusUnauthorized, "sign in again: %.300v", err)
 	}
 	return who, nil
+}
+
+// checkOwnIDToken refuses the provider's other tokens. The verifier takes any that lists this client among its
+// audiences, though another application may hold such a token.
+func (p *Provider) checkOwnIDToken(token *oidc.IDToken) error {
+	var claims struct {
+		IssuedTo string `json:"azp"`
+		// Keycloak and Cognito name the kind of a token in these. Most providers have neither.
+		Type string `json:"typ"`
+		Use  string `json:"token_use"`
+	}
+	if err := token.Claims(&claims); err != nil {
+		return err
+	}
+	switch kind := cmp.Or(claims.Use, claims.Type); {
+	case claims.IssuedTo != "" && claims.IssuedTo != p.cfg.ClientID:
+		return fmt.Errorf("the token was issued to another client, %q", claims.IssuedTo)
+	case claims.IssuedTo == "" && len(token.Audience) > 1:
+		return errors.New("the token has several audiences, and no azp to say which client it was issued to")
+	case !slices.Contains([]string{"", "id", "jwt"}, strings.ToLower(kind)):
+		return fmt.Errorf("the token is of the kind %q, and not an ID token", kind)
+	case token.Subject == "":
+		return errors.New("the token has no subject")
+	}
+	return nil
 }
 
 // Routes returns the two steps by which the UI signs in. The browser keeps all the state between them, so each may

@@ -1,0 +1,112 @@
+package access
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/oauth2-proxy/mockoidc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+)
+
+// An issuer is a provider that publishes one key. It is also the clock of the node that uses it.
+type issuer struct {
+	t       *testing.T
+	url     string
+	node    *Provider
+	key     atomic.Pointer[mockoidc.Keypair]
+	failing atomic.Value // the path that answers 500
+	elapsed atomic.Int64
+}
+
+func (i *issuer) Now() time.Time      { return time.Now() }
+func (i *issuer) Mono() time.Duration { return time.Duration(i.elapsed.Load()) }
+
+const discoveryPath, keysPath = "/.well-known/openid-configuration", "/keys"
+
+func newIssuer(t *testing.T) *issuer {
+	i := &issuer{t: t}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch self := "http://" + r.Host; r.URL.Path {
+		case i.failing.Load():
+			w.WriteHeader(http.StatusInternalServerError)
+		case discoveryPath:
+			rest.JSON(w, http.StatusOK, map[string]string{"issuer": self, "jwks_uri": self + keysPath})
+		case keysPath:
+			keys, _ := i.key.Load().JWKS()
+			_, _ = w.Write(keys)
+		}
+	}))
+	t.Cleanup(server.Close)
+	i.url, i.node = server.URL, NewProvider(OIDCConfig{Issuer: server.URL, ClientID: "tidemark"}, i)
+	return i
+}
+
+func (i *issuer) replaceKey() *mockoidc.Keypair {
+	key, err := mockoidc.RandomKeypair(2048)
+	require.NoError(i.t, err)
+	_, err = key.KeyID() // It is cached at its first use.
+	require.NoError(i.t, err)
+	i.key.Store(key)
+	return key
+}
+
+// status returns the node's answer to a good ID token with some claims changed.
+func (i *issuer) status(key *mockoidc.Keypair, changed jwt.MapClaims) int {
+	claims := jwt.MapClaims{"iss": i.url, "aud": "tidemark", "sub": "ada", "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(claims, changed)
+	token, err := key.SignJWT(claims)
+	require.NoError(i.t, err)
+	if _, denial := i.node.identify(i.t.Context(), token); denial != nil {
+		return denial.Status
+	}
+	return http.StatusOK
+}
+
+func TestAWithdrawnKeyStopsWorkingThoughNobodyUsesTheNewOne(t *testing.T) {
+	i := newIssuer(t)
+	old := i.replaceKey()
+	require.Equal(t, http.StatusOK, i.status(old, nil))
+	current := i.replaceKey()
+	i.elapsed.Add(int64(2 * time.Minute))
+	require.Equal(t, http.StatusUnauthorized, i.status(old, nil))
+	require.Equal(t, http.StatusOK, i.status(current, nil))
+	require.Equal(t, http.StatusOK, i.status(i.replaceKey(), nil), "a new key works at once")
+}
+
+func TestANodeThatCannotRenewTheKeysRefusesRetryably(t *testing.T) {
+	for _, path := range []string{discoveryPath, keysPath} {
+		i := newIssuer(t)
+		key := i.replaceKey()
+		require.Equal(t, http.StatusOK, i.status(key, nil), path)
+		i.failing.Store(path)
+		i.elapsed.Add(int64(time.Minute))
+		require.Equal(t, http.StatusOK, i.status(key, nil), path)
+		i.elapsed.Add(int64(time.Minute))
+		require.Equal(t, http.StatusServiceUnavailable, i.status(key, nil), path)
+		i.failing.Store("")
+		require.Equal(t, http.StatusOK, i.status(key, nil), path)
+	}
+}
+
+func TestOnlyThisClientsIDTokensSignIn(t *testing.T) {
+	i := newIssuer(t)
+	key, both := i.replaceKey(), []string{"wiki", "tidemark"}
+	for want, tokens := range map[int][]jwt.MapClaims{
+		http.StatusOK: {{}, {"azp": "tidemark"}, {"aud": both, "azp": "tidemark"}, {"typ": "ID"}, {"token_use": "id"}},
+		http.StatusUnauthorized: {
+			{"aud": both, "azp": "wiki"}, {"azp": "wiki"}, {"aud": both}, {"aud": "wiki", "azp": "tidemark"},
+			{"azp": both}, {"typ": "Bearer"}, {"token_use": "access"}, {"sub": nil},
+		},
+	} {
+		for _, claims := range tokens {
+			require.Equal(t, want, i.status(key, claims), claims)
+		}
+	}
+}
