@@ -28,6 +28,8 @@ type pairs struct {
 	halves [len(histories)]Set
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
+	// witnesses makes its cache when that is first needed.
+	witnesses func() *witnessCache
 }
 
 // pairing is a finder's buffers for joining pairs.
@@ -127,7 +129,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		slices.SortFunc(own, func(a, b int32) int { return cmp.Compare(f.incarnations[a].id.Rank(), f.incarnations[b].id.Rank()) })
 		f.series[n] = own[0]
 	}
-	set.pairs = &pairs{starts: starts}
+	set.pairs = &pairs{starts: starts, witnesses: sync.OnceValue(newWitnessCache)}
 	for i, history := range histories {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withHistory(halves, history)}
 	}
@@ -220,7 +222,7 @@ func (set *Set) IsPair(i int) bool {
 	return to-from > 1
 }
 
-// ReadPair returns the halves of series i, which IsPair, with the history that they need before the span. It overwrites
+// ReadPair returns the halves of series i, of a set that HasPairs, with the history that they need before the span. It overwrites
 // the buffer, whose Disputed it sets. The result lasts until the buffer is next given a pair, or trimmed.
 func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pair, error) {
 	if buffer.pair == nil {
@@ -232,7 +234,7 @@ func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pai
 	defer set.store.putReader(readers[0])
 
 	minT := set.f.shards[set.latest(i).part].minT
-	_, from, to := set.Halves(i)
+	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[i+1])
 	for n := range set.pairs.halves {
 		readers[0].labels = set.NeededLabels(i, readers[0].labels)
 		buffer.pair.Reset(readers[0].labels)
@@ -273,6 +275,7 @@ func (set *Set) readHalves(ctx context.Context, readers []*reader, from, to int,
 			half.T, half.V, buffer.T, buffer.V = buffer.T, buffer.V, half.T, half.V
 		}
 		buffer.pair.SetLate(set.Late(n))
+		buffer.pair.SetSender(set.ID(n).Rank())
 	}
 	return nil
 }

@@ -148,17 +148,25 @@ func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
 	return &c.samples, err
 }
 
-// series is points, but leaves the choice between the halves of a pair to its caller. The task begins at minT.
-func (c *cursor) series(ctx context.Context, minT int64) (raw.Series, error) {
-	if !c.set.IsPair(c.index) {
-		samples, err := c.points(ctx)
-		return raw.Series{Samples: samples}, err
+// series is points, but leaves the choice between the halves of a pair to its caller.
+func (c *cursor) series(ctx context.Context, t *Task) (s raw.Series, err error) {
+	s.Samples = &c.samples
+	switch {
+	case c.set.HasPairs() && t.takesInstants() && c.set.FollowsTarget(c.index):
+		s.Pair, err = c.set.ReadInstants(ctx, c.index, &c.samples)
+	case c.set.IsPair(c.index):
+		s.Pair, err = c.set.ReadPair(ctx, c.index, &c.samples)
+	default:
+		_, err = c.points(ctx)
 	}
-	p, err := c.set.ReadPair(ctx, c.index, &c.samples)
-	if err == nil {
-		c.read += (p.Count(minT) + 1) / 2 // A pair counts once towards max_query_points.
+	if s.Pair != nil {
+		read := s.Pair.Count(t.MinT)
+		if c.set.IsPair(c.index) {
+			read = (read + 1) / 2 // A pair counts once towards max_query_points.
+		}
+		c.read += read
 	}
-	return raw.Series{Pair: p, Samples: &c.samples}, err
+	return s, err
 }
 
 // A seriesBuffer is the memory for one series at a time, which grows to that of the largest.
@@ -232,6 +240,9 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 // selectSeries returns a task's series, once they have been counted against the limits.
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
+	if len(x.layout.Spans) > 0 {
+		selection.TenantPartitions = x.layout.Partitions()
+	}
 	if t.Kind == Pipeline {
 		selection.NeededLabels = t.Pipeline.NeededLabels()
 	} else {

@@ -38,13 +38,17 @@ func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model
 	return raw.Append(dst, l, s.Samples), nil
 }
 
+// takesInstants reports whether the task is that of an instant selector.
+func (t *Task) takesInstants() bool {
+	return t.Kind == Instants || (t.Kind == Pipeline && t.Pipeline.Window.LooksBack())
+}
+
 // History is how far before its range a task needs the halves of pairs.
 func (t *Task) History() int64 {
-	takesInstants := t.Kind == Instants || (t.Kind == Pipeline && t.Pipeline.Window.LooksBack())
 	excludesUp := slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool {
 		return m.Name == model.MetricName && m.Type == labels.MatchEqual && m.Value != pair.UpMetric
 	})
-	if takesInstants && excludesUp {
+	if t.takesInstants() && excludesUp {
 		return pair.History
 	}
 	return pair.LongHistory

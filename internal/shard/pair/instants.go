@@ -73,31 +73,56 @@ func putFirst(newest []place, at place) []place {
 func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	into.Reset()
 	defer into.Clip(minT, maxT)
-	if len(p.halves) == 2 && p.survey().isAllLive {
+	if len(p.halves) == 2 && p.survey().isAllLive && len(p.target.spoken) == 0 {
 		p.instantsOfTwo(minT, into)
 		return
 	}
-	// An excused stale marker ends the series at endAt, if the half that excused it is not heard from again.
-	const never = math.MaxInt64
-	endAt := int64(never)
+	end := noEnd()
 	p.sweep(func(at place, newest []place) {
-		if endAt < at.t {
-			into.AddFloat(endAt, staleMarker())
+		if end.at < at.t {
+			into.AddFloat(end.at, staleMarker())
+			end = noEnd()
 		}
-		endAt = never
-		outcome := p.outcome(at)
-		if outcome == live && p.repeatsPreferred(at, newest) {
-			return
-		}
-		if overdueAt, excused := p.excuse(at, outcome, newest); !excused && !endsAt(into, at.t) {
+		var isShown bool
+		if isShown, end = p.judge(at, newest, end); isShown && !endsAt(into, at.t) {
 			copyPoint(into, &p.halves[at.half].stored, int(at.at))
-		} else if excused && outcome == ended {
-			endAt = overdueAt
 		}
 	})
-	if endAt != never {
-		into.AddFloat(endAt, staleMarker())
+	if end != noEnd() {
+		into.AddFloat(end.at, staleMarker())
 	}
+}
+
+// A pendingEnd is a stale marker that has been put off. It ends the series unless some half has a live point first.
+type pendingEnd struct {
+	at int64
+	// isTrue says that it came with a successful scrape, so that another series may begin at the same time.
+	isTrue bool
+}
+
+func noEnd() pendingEnd { return pendingEnd{at: math.MaxInt64} }
+
+// judge says whether an instant selector sees a stored point, and which end is pending after it.
+func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool, _ pendingEnd) {
+	outcome := p.outcome(at)
+	if outcome == live {
+		return !p.repeatsPreferred(at, newest) && !p.isPremature(at, newest), noEnd()
+	}
+	overdueAt, isExcused := p.excuse(at, outcome, newest)
+	if outcome == failed {
+		return !isExcused, noEnd()
+	}
+	switch endAt, isTrue := p.trueEnd(at); {
+	case isTrue && endAt == at.t:
+		return true, noEnd()
+	case isTrue:
+		return false, pendingEnd{endAt, true}
+	case pending.isTrue:
+		return false, pending
+	case isExcused:
+		return false, pendingEnd{at: overdueAt}
+	}
+	return true, noEnd()
 }
 
 // excuse reports whether another half had a better outcome at a point's time, and when its next scrape is overdue.
@@ -154,7 +179,7 @@ func (p *Pair) lastGap(at place, since int64) int64 {
 func (p *Pair) repeatsPreferred(at place, newest []place) bool {
 	for _, other := range newest {
 		if other.half < at.half && p.outcome(other) == live && p.isSameScrape(at, other) {
-			return true
+			return !p.isUnsettled(other)
 		}
 	}
 	return false

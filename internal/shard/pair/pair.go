@@ -15,6 +15,7 @@
 //     That holds too if the earlier window lacked some points, as long as [Pair.SetLate] has told of them.
 //   - The window of an anchored or smoothed range includes its anchors. See anchors.go.
 //   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
+//   - For an instant selector, a target's series begin and end when one half says so. See target.go.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph, and in a rule unless it begins at a late point.
 package pair
@@ -51,6 +52,7 @@ func Before(t, history int64) int64 { return max(t, math.MinInt64+history) - his
 type Pair struct {
 	isUp   bool
 	halves []half
+	target target
 
 	// These are worked out when they are first needed. A healthy pair's windows need only surveyed and prepared.
 	order, spare []place
@@ -65,6 +67,8 @@ type Pair struct {
 type half struct {
 	// rank is its place among the halves. The preferred one has 0.
 	rank int
+	// sender is as in Sighting.
+	sender uint64
 	// stored has its points and stale markers.
 	stored chunk.Points
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
@@ -88,6 +92,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.isUp = string(l.Get(model.MetricName)) == UpMetric
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
+	p.target.spoken = p.target.spoken[:0]
 	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }
 

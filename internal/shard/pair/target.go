@@ -1,0 +1,236 @@
+package pair
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// When a label changes, one series ends and another begins, in the same scrape of each half. An instant selector must
+// show both changes at one moment, or a join meets two series and a count doubles. But a series' own points cannot say
+// when. Its stale marker looks like a failed scrape, and its first point does not show that another half is running.
+//
+// So a series that begins or ends is told when each half has reached its target. From those times follows the half
+// that *speaks* for the target at each moment, which is the most preferred one that is reaching it.
+//   - What the speaking half reports takes effect at once. Its stale marker ends the series.
+//   - What another half reports waits for the speaking half. If that stays silent about the series, the change takes
+//     effect when it has *settled*: at the reporter's first scrape that speaks, or by which the speaker has had its turn.
+//
+// See journal/one-half-speaks-for-a-target.md.
+
+// slowestFollowed is the longest interval at which a change settles within the History that a step may look at.
+const slowestFollowed = History * 9 / 20
+
+// A Sighting is a stored point of one of a target's series.
+type Sighting struct {
+	// Sender is what SetSender was told of the half.
+	Sender uint64
+	T      int64
+	// Begins marks the first point of the series in that half, and Ends a stale marker.
+	Begins, Ends bool
+}
+
+// target is what a Pair knows of the scrapes of its series' target.
+type target struct {
+	// scrapes has a point for each successful scrape.
+	scrapes *Pair
+	// spoken has the scrapes that speak for the target. It is empty if nothing is known.
+	spoken []place
+}
+
+// SetSender names the half that was added last, in the same way for all series.
+func (p *Pair) SetSender(sender uint64) { p.halves[len(p.halves)-1].sender = sender }
+
+// sightings yields the stored points between two times, both included, but for the zeros of UpMetric.
+func (p *Pair) sightings(minT, maxT int64) iter.Seq[Sighting] {
+	return func(yield func(Sighting) bool) {
+		for rank := range p.halves {
+			h := &p.halves[rank]
+			for i := countBefore(h.stored.T, minT); i < h.stored.Len() && h.stored.T[i] <= maxT; i++ {
+				at := place{h.stored.T[i], int32(rank), int32(i)}
+				if outcome := p.outcome(at); outcome != failed && !yield(Sighting{h.sender, at.t, p.begins(at), outcome == ended}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Sightings returns what the series shows of its target's scrapes between two times, both included.
+func (p *Pair) Sightings(minT, maxT int64) []Sighting { return slices.Collect(p.sightings(minT, maxT)) }
+
+// begins reports whether a point is the first of the series in its half, or the first since that ended.
+func (p *Pair) begins(at place) bool {
+	return p.outcome(at) == live && (p.lastGap(at, Before(at.t, History)) == unknown || p.outcome(p.before(at)) == ended)
+}
+
+func (p *Pair) before(at place) place {
+	return place{p.halves[at.half].stored.T[at.at-1], at.half, at.at - 1}
+}
+
+// Changes lists the times at which the series begins or ends in some half, as far as that bears on Instants from minT on.
+// Instants needs SetScrapes for a History around each.
+func (p *Pair) Changes(minT int64) (times []int64) {
+	s := p.survey()
+	if p.isUp || (s.shortest > slowestFollowed && s.shortest != unknown) {
+		return nil
+	}
+	// The first point of the history that has been read is not the series' first.
+	from := Before(minT, History-slowestFollowed)
+	beginsLater := func(h half) bool { return h.stored.Len() > 0 && h.stored.T[0] >= from }
+	if s.isAllLive && s.longest <= History && !slices.ContainsFunc(p.halves, beginsLater) {
+		return nil
+	}
+	for seen := range p.sightings(from, math.MaxInt64) {
+		if seen.Begins || seen.Ends {
+			times = append(times, seen.T)
+		}
+	}
+	return times
+}
+
+// SetScrapes tells of the target's scrapes, by the Sightings of some of its series. It reorders them.
+func (p *Pair) SetScrapes(seen []Sighting) {
+	t := &p.target
+	if t.scrapes == nil {
+		t.scrapes = new(Pair)
+	}
+	t.scrapes.Reset(nil)
+	slices.SortFunc(seen, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.T, b.T)) })
+	var scrapes *chunk.Points
+	for i, s := range seen {
+		if i == 0 || s.Sender != seen[i-1].Sender {
+			scrapes = t.scrapes.Add()
+			t.scrapes.SetSender(s.Sender)
+		}
+		if !s.Ends && !endsAt(scrapes, s.T) {
+			scrapes.AddFloat(s.T, 1)
+		}
+	}
+	t.spoken = t.spoken[:0]
+	if len(seen) == 0 {
+		return
+	}
+	for i, at := range t.scrapes.inOrder() {
+		if i == 0 || t.follows(t.spoken[len(t.spoken)-1], at) {
+			t.spoken = append(t.spoken, at)
+		}
+	}
+}
+
+// follows reports whether a scrape speaks next. A more preferred half that has just come does so only from its second
+// scrape. At its first it has no stale markers for the series that have ended since the speaker's.
+func (t *target) follows(speaker, at place) bool {
+	if at.half == speaker.half {
+		return true
+	}
+	s := t.scrapeAt(at)
+	mayBeOverdue := at.t-speaker.t >= s.interval || s.interval > slowestFollowed
+	return mayBeOverdue || (at.half < speaker.half && t.wasRunning(s))
+}
+
+// A scrape is a successful one of a target, with the interval that its half had then.
+type scrape struct {
+	place
+	interval int64
+}
+
+// scrapeOf returns the scrape that brought a stored point. There is none if it failed, or if no witness has shown it.
+func (p *Pair) scrapeOf(at place) (_ scrape, ok bool) {
+	if len(p.target.spoken) == 0 {
+		return scrape{}, false
+	}
+	all := p.target.scrapes
+	rank, ok := slices.BinarySearchFunc(all.halves, p.halves[at.half].sender, func(h half, sender uint64) int { return cmp.Compare(h.sender, sender) })
+	if !ok {
+		return scrape{}, false
+	}
+	i, ok := slices.BinarySearch(all.halves[rank].stored.T, at.t)
+	if !ok {
+		return scrape{}, false
+	}
+	s := p.target.scrapeAt(place{at.t, int32(rank), int32(i)})
+	return s, s.interval <= slowestFollowed
+}
+
+// scrapeAt gives a half that has yet to show its interval the speaker's.
+func (t *target) scrapeAt(at place) scrape {
+	since := Before(at.t, History)
+	if own := t.scrapes.usualGap(at, since); own <= slowestFollowed {
+		return scrape{at, own}
+	}
+	return scrape{at, t.scrapes.usualGap(t.lastSpoken(at), since)}
+}
+
+// wasRunning reports whether a scrape's half has also made the one before.
+func (t *target) wasRunning(s scrape) bool {
+	return s.at > 0 && s.t-t.scrapes.before(s.place).t <= s.interval*3/2
+}
+
+// lastSpoken returns the newest scrape that speaks for the target at some scrape's time.
+func (t *target) lastSpoken(at place) place {
+	return t.spoken[sort.Search(len(t.spoken), func(i int) bool { return t.spoken[i].t > at.t })-1]
+}
+
+func (t *target) speaks(at place) bool { return t.lastSpoken(at) == at }
+
+// hasSettled reports whether a change that a half has reported at some time takes effect with one of its scrapes. The
+// speaker has had its turn only half an interval after the change, since their clocks may differ by that much.
+func (t *target) hasSettled(s scrape, changedAt int64) bool {
+	return t.speaks(s.place) || t.lastSpoken(s.place).t >= changedAt+s.interval/2
+}
+
+// waits reports whether the changes that a scrape reports wait for another half. They do not if its half spoke until
+// just now, since the new speaker never had the series that end, and will send no marker for them.
+func (t *target) waits(s scrape) bool {
+	spokeLast := t.wasRunning(s) && t.speaks(t.scrapes.before(s.place))
+	return !t.speaks(s.place) && !spokeLast
+}
+
+// trueEnd returns when a stale marker ends the series, if it came with a successful scrape.
+func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
+	s, ok := p.scrapeOf(marker)
+	if !ok || !p.target.waits(s) {
+		return marker.t, ok
+	}
+	overdueAt := marker.t + 2*s.interval + deliveryTime
+	times := p.target.scrapes.halves[s.half].stored.T
+	for s.at++; int(s.at) < len(times) && times[s.at] < overdueAt; s.at++ {
+		if s.t = times[s.at]; p.target.hasSettled(s, marker.t) {
+			return s.t, true
+		}
+	}
+	return overdueAt, true
+}
+
+// isPremature reports whether a live point would show a series that the speaking half has yet to begin, or has just ended.
+func (p *Pair) isPremature(at place, newest []place) bool {
+	s, ok := p.scrapeOf(at)
+	if !ok {
+		return false
+	}
+	for _, other := range newest {
+		if p.outcome(other) == ended && !p.target.hasSettled(s, other.t) {
+			if endAt, ok := p.trueEnd(other); ok && endAt == other.t {
+				return true
+			}
+		}
+	}
+	return p.isUnsettled(at)
+}
+
+// isUnsettled reports whether a live point is one of a series whose beginning is waiting for the speaking half.
+func (p *Pair) isUnsettled(at place) bool {
+	s, ok := p.scrapeOf(at)
+	for first := at; ok && !p.target.hasSettled(s, first.t); first = p.before(first) {
+		if p.begins(first) {
+			reported, ok := p.scrapeOf(first)
+			return ok && p.target.waits(reported)
+		}
+	}
+	return false
+}
