@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
@@ -27,6 +30,8 @@ type batched struct {
 	span span
 	// place is that of the request, and of its answer.
 	place int
+	// searches counts the tasks that follow those of its plan, and look for deltas that it would record.
+	searches int
 }
 
 // EvaluateBatch evaluates the small ones among some queries as if they were one. A typical rule reads a few series,
@@ -70,14 +75,19 @@ func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()
 		steps := int64(grid.Count)
-		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.hasCounterSubquery && points < room/steps {
+		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && points < room/steps {
 			room -= points * steps
-			queries = append(queries, batched{expr: q.Expr, span: s, place: i})
+			searches := q.Expr.recording.searches(s, labels.MatchEqual)
+			queries = append(queries, batched{expr: q.Expr, span: s, place: i, searches: len(searches)})
 			tasks = append(tasks, tasksOf(q.Expr.plan, grid, s.lookback)...)
+			tasks = append(tasks, searches...)
 		}
 	}
 	return queries, tasks
 }
+
+// mayBeRewritten reports whether the expression is likely to need another plan because of deltas.
+func (p *Prepared) mayBeRewritten() bool { return p.hasCounterSubquery || p.metDeltas.Load() }
 
 // isSmall reports whether the coordinator's part of the query can share a turn with others.
 func (p *Prepared) isSmall(g kernel.Grid) bool {
@@ -89,6 +99,10 @@ func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagg
 	from := 0
 	for _, q := range queries {
 		to := from + q.expr.plan.Leaves()
+		if slices.ContainsFunc(results[to:to+q.searches], isFound) {
+			from = to + q.searches
+			continue
+		}
 		// A join may call the nodes again, which adds to the lagging series.
 		r.coverage.Lagging = nil
 		if r.laggingByTask {
@@ -110,7 +124,7 @@ func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagg
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		from = to
+		from = to + q.searches
 	}
 	return nil
 }

@@ -233,6 +233,9 @@ type Prepared struct {
 	plan *plan.Plan // nil if the expression needs the engine
 	// hasCounterSubquery says that it must be rewritten if it meets deltas.
 	hasCounterSubquery bool
+	// recording is nil unless a rule records samples of some selector, and metDeltas says that it last found deltas there.
+	recording *recording
+	metDeltas atomic.Bool
 	// isAtStartOrEnd says that it can be planned only once the query's times are known.
 	isAtStartOrEnd bool
 	// points is how many it read when it was last evaluated by itself.

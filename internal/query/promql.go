@@ -44,6 +44,16 @@ func (e *Engine) Instant(ctx context.Context, tenant, expr string, at time.Time,
 }
 
 func (e *Engine) prepare(ctx context.Context, tenant, expr string, o *Options) (p *Prepared, err error) {
+	if o.RecordInterval > 0 {
+		err = e.Parsing(ctx, tenant, o, []string{expr}, func() error {
+			parsed, err := Parse(expr)
+			if err == nil {
+				p = PrepareRecorded(expr, parsed, o.RecordInterval)
+			}
+			return err
+		})
+		return p, err
+	}
 	if o.Background {
 		return Prepare(expr)
 	}
@@ -104,6 +114,11 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
 		p := p
+		if p.recording != nil {
+			if p, err = r.recordingDeltas(ctx, p, s); err != nil {
+				return err
+			}
+		}
 		if p.hasCounterSubquery {
 			if p, err = r.addingUpDeltas(ctx, p, s); err != nil {
 				return err

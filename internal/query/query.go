@@ -73,6 +73,8 @@ type Options struct {
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration
+	// RecordInterval, if set, has Instant and Range take deltas as a recording rule of that interval does.
+	RecordInterval time.Duration
 	// Filter narrows every selection.
 	Filter Filter
 	// Raw forbids reading downsampled points. Background work never reads them.

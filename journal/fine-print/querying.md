@@ -4,8 +4,8 @@ The constants and rare cases behind [the manual's page](../../docs/querying.md),
 
 | Endpoint | Parameters |
 |---|---|
-| `query` | `query`, `time`, `lookback_delta`, `limit`, `stats` |
-| `query_range` | `query`, `start`, `end`, `step`, `resolution`, `lookback_delta`, `limit`, `stats` |
+| `query` | `query`, `time`, `lookback_delta`, `record_interval`, `limit`, `stats` |
+| `query_range` | `query`, `start`, `end`, `step`, `resolution`, `lookback_delta`, `record_interval`, `limit`, `stats` |
 | `series`, `labels`, `label/{name}/values` | `match[]`, `start`, `end`, `limit` |
 | `status/tsdb` | `match[]`, `limit`. The metrics and labels with the most series, and those growing fastest. |
 | `format_query`, `parse_query` | `query` |

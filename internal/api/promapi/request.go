@@ -144,7 +144,8 @@ func (q *request) options() query.Options {
 	}
 	return query.Options{
 		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true, Filter: q.filter,
-		Raw: resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
+		RecordInterval: q.duration("record_interval"),
+		Raw:            resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
 	}
 }
 

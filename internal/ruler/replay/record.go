@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -120,7 +121,7 @@ func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(valu
 		whole.last = min(whole.last, rec.Group.Live) // The live rule will write the later windows itself.
 	}
 	return inParts(whole, rec.Rule, func(part grid) error {
-		results, err := r.evaluate(ctx, rec.Rule.Expr.String(), part)
+		results, err := r.evaluateWith(ctx, rec.Rule.Expr.String(), part, url.Values{"record_interval": {fmt.Sprint(rec.Group.Interval.Seconds())}})
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,11 +30,17 @@ var errNotCarriedOut = errors.New("the query failed")
 // evaluate returns an expression's complete results. A native histogram stands there as an empty one, since the API
 // does not give it as it is stored.
 func (r *Replay) evaluate(ctx context.Context, expr string, g grid) (results, error) {
+	return r.evaluateWith(ctx, expr, g, nil)
+}
+
+// evaluateWith is evaluate with more of the API's parameters.
+func (r *Replay) evaluateWith(ctx context.Context, expr string, g grid, more url.Values) (results, error) {
 	seconds := func(ms int64) []string { return []string{common.Time(ms).String()} }
 	path, form := "/api/v1/query", url.Values{"time": seconds(g.first)}
 	if g.first < g.last {
 		path, form = "/api/v1/query_range", url.Values{"start": seconds(g.first), "end": seconds(g.last), "step": seconds(g.step)}
 	}
+	maps.Copy(form, more)
 	form.Set("query", expr)
 	form.Set("partial_response", "false")
 	form.Set("resolution", "raw")

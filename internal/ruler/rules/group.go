@@ -217,11 +217,12 @@ func (g *Group) add(
 		r.Labels, r.labels = shared.shareFields(r.Labels, r.labels)
 		r.Annotations, r.annotations = shared.shareFields(r.Annotations, r.annotations)
 	}
-	r.Expr = query.PrepareParsed(written.Expr, expr)
-	r.analysis = analyse(r, expr)
 	if r.Recording {
-		r.recordedLabels = recordedLabels(r, expr)
+		r.Expr, r.recordedLabels = query.PrepareRecorded(written.Expr, expr, g.Interval), recordedLabels(r, expr)
+	} else {
+		r.Expr = query.PrepareParsed(written.Expr, expr)
 	}
+	r.analysis = analyse(r, expr)
 	patternBytes := patternCharge(expr)
 	resolveDurations(expr)
 	var ahead time.Duration

@@ -160,6 +160,9 @@ func (a *analysis) keepsSeriesApart() bool {
 func (r *Rule) replacedLabels() []string {
 	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
+	if r.Expr.MayMarkDeltas() {
+		replaced = append(replaced, model.TemporalityLabel)
+	}
 	return replaced
 }
 
