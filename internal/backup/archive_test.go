@@ -46,7 +46,7 @@ func FuzzManifest(f *testing.F) {
 		store := Store{bucket: bucket.InFolder(dir)}
 		require.NoError(t, vfs.WriteFile(dir, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
 		if m, err := loadManifest(t.Context(), store); err == nil {
-			_ = (&restore{Manifest: m}).plan(nil)
+			_ = (&restore{Manifest: m}).plan()
 		}
 	})
 }

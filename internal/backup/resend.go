@@ -33,10 +33,15 @@ type sender struct {
 	request timeseries.List
 }
 
+func (r *restore) newSender(id string, expired int64) *sender {
+	s := &sender{to: r.to.As(id), reach: r.reaches[id], expired: expired}
+	s.moveOldest()
+	return s
+}
+
 // resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
-	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], expired: expired}
-	s.moveOldest()
+	s := r.newSender(t.ID, expired)
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	if !isOutage(err) {
 		err = errors.Join(err, s.flush(ctx))

@@ -62,6 +62,9 @@ type restore struct {
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
 	configured map[string]bool
+	// inForce has the settings that the restore has left each tenant, and namings how those differ in naming series.
+	inForce map[string]tenant.Settings
+	namings map[string]naming
 	// reaches are those of the tenants that the cluster has taken.
 	reaches map[string]reach
 	// tooOld counts each tenant's points that are beyond that.
@@ -91,7 +94,10 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 }
 
 func (r *restore) run(ctx context.Context, partitions int, progress Progress) (Restored, error) {
-	if err := r.plan(ctx); err != nil {
+	if err := r.plan(); err != nil {
+		return Restored{}, err
+	}
+	if err := r.traceLineages(ctx); err != nil {
 		return Restored{}, err
 	}
 	if !r.namesTenants() {
@@ -125,6 +131,9 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 		return err
 	}
 	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.configured[t.ID] })
+	if err := r.goOn(r.mendNames(ctx), "the renaming of the series that senders wrote before the restore"); err != nil {
+		return err
+	}
 	replays, replaying := errgroup.WithContext(ctx)
 	replays.SetLimit(2 * copyConcurrency)
 	for i := range partitions {
@@ -148,8 +157,9 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 	return r.eachTenant(ctx, r.finish)
 }
 
-func (r *restore) plan(ctx context.Context) (err error) {
+func (r *restore) plan() (err error) {
 	r.baselines = map[string]catalog.Sums{}
+	r.inForce, r.namings = map[string]tenant.Settings{}, map[string]naming{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
@@ -169,6 +179,11 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if len(r.how.Only) == 0 {
 		r.tenants = slices.Clone(r.catalog.Tenants())
 	}
+	return nil
+}
+
+// traceLineages must precede any change of the cluster.
+func (r *restore) traceLineages(ctx context.Context) error {
 	if err := r.readTarget(ctx); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
@@ -123,11 +122,6 @@ func (r *restore) pinInherited(t *tenant.Tenant, changes tenant.Overrides) error
 	return nil
 }
 
-// namesSeries reports whether a setting decides under which labels a sender's series are stored.
-func namesSeries(name string) bool {
-	return strings.HasPrefix(name, "otlp_") || name == "ha_replica_label" || name == "influx_bucket_label"
-}
-
 // restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
 func (r *restore) restoreTemplate(ctx context.Context) error {
 	tenants := r.here.Tenants
@@ -194,6 +188,10 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	now, err := r.change(ctx, t.ID, o)
 	if err != nil && !isOutage(err) {
 		r.note(func() { delete(r.configured, t.ID) })
+	}
+	r.note(func() { r.inForce[t.ID] = now })
+	if err == nil {
+		r.noteNaming(t.ID, now)
 	}
 	return now.Retention(), err
 }

@@ -158,6 +158,15 @@ func (s source) openArchive(ctx context.Context, p model.Partition, omit ...stri
 	return body, strings.Fields(header.Get(LostHeader)), nil
 }
 
+func (s source) openReplica(ctx context.Context, p model.Partition) (*tempReplica, error) {
+	body, _, err := s.openArchive(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return unpackReplica(p, body, nil, nil)
+}
+
 // checkCluster takes what the node has said with an archive. One of an earlier release says nothing, and is asked for its catalog.
 func (s source) checkCluster(ctx context.Context, said string) error {
 	if known, ok := s.clusters.Load(s.node.URL); ok {

@@ -48,12 +48,7 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 
 // copyExtract stores one tenant's series in a partition.
 func copyExtract(ctx context.Context, from source, p model.Partition, tag string, t *tenant.Tenant, to Store) (Archive, error) {
-	body, _, err := from.openArchive(ctx, p)
-	if err != nil {
-		return Archive{}, err
-	}
-	defer body.Close()
-	replica, err := unpackReplica(p, body, nil, nil)
+	replica, err := from.openReplica(ctx, p)
 	if err != nil {
 		return Archive{}, err
 	}

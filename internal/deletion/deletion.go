@@ -11,6 +11,7 @@
 package deletion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (s *Service) deleteTenant(ctx context.Context, replica *partition.Replica, 
 }
 
 // DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID, and binds the selectors to
-// the tenant by d.ReplicaLabel.
+// the tenant by d.ReplicaLabel, unless that is set.
 func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := d.Check(); err != nil {
 		return err
@@ -172,9 +173,9 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := tenant.CheckCaller(ctx); err != nil || !ok {
 		return err
 	}
-	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
+	d.ID, d.ReplicaLabel = rand.Uint64(), cmp.Or(d.ReplicaLabel, &t.Settings.HAReplicaLabel)
 	if s.cfg.ClusterVersion().WritesV9() {
-		if err := asV9(&d); err != nil {
+		if err := asV9(&d, t.Settings.HAReplicaLabel); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,6 @@ A restore used to replace whatever had been edited since its backup, which was [
 | `TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints` | The retention rules |
 | The test of the pager's commands and backup, in `pager_test.go` | The pager of a later tenant of the name |
 
-`restore_edits_test.go` asserts what happens without the flag.
+`restore_edits_slow_test.go` asserts what happens without the flag.
 
 `TestARestoreGoesOnPastWhatTheClusterRefuses` has its two restores in the other order, with the same assertions. A group that the cluster has already is no longer sent, since that could undo an edit of that moment, and so it could not be refused.

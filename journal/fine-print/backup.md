@@ -40,6 +40,9 @@ In another cluster, a tenant gets as its own each setting that it had from `_def
 Such a tenant, and the defaults of a cluster that has any tenant, get only the `retention_rules` whose `match` they have already, with the greater `hours`. The restore names the others, and exits with 3.
 The rules delete nothing while the setting `restoring` is on, so after an interrupted restore they wait until it has been run again.
 
+To find misnamed series, the restore reads the tenant's partitions as a backup does: ten seconds after the change of settings, and again after a scrape interval and the lateness. It deletes points under a wrong name only once all of the tenant's are stored under the right one.
+It finds the right name by a like series that goes on in that time. If there is none, as when a sender has stopped or sends less often than once a minute, the points keep their names, and a series that looks misnamed gets a stale marker.
+
 A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers) is restored with both its halves, and the new cluster may prefer the other one.
 
 It exits with 1 if the cluster or the store stops answering. A read that stalls for a minute is taken up again where it stopped.

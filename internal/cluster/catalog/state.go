@@ -245,6 +245,13 @@ func (s *state) settings(r TenantRecord) (tenant.Settings, error) {
 	return s.defaults(r).With(s.Template.Merge(r.Overrides))
 }
 
+// SettingsOf returns a tenant's settings, or false if there is no such tenant or this build does not know them all.
+func (s Snapshot) SettingsOf(id string) (tenant.Settings, bool) {
+	record, exists := s.Tenants[id]
+	settings, err := (&state{Snapshot: s}).settings(record)
+	return settings, exists && err == nil
+}
+
 func (s *state) setTenant(id string, r TenantRecord) error {
 	settings, err := s.settings(r)
 	if err != nil {

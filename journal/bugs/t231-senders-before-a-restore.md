@@ -1,0 +1,33 @@
+# T231: a restore in the manual's order stored live series under two names
+
+Area: Storage, backups and imports
+
+## How it showed
+
+An outside test of the operator's tools started a cluster, pointed the senders at it, and restored five seconds later. A pair's sum was then 120 for 40, an older tenant's OTLP sum was 80, and both were paged.
+
+## The cause
+
+*A restored tenant's series keep their names.* The first write creates the tenant with the new cluster's defaults. The restore then changed the settings that name series, and the series that had begun meanwhile went on counting for five minutes, and for good in ranges over that time.
+
+## The fix
+
+Before it loads any history or rule, the restore reads such a tenant's series twice (`backup/misnamed.go`). It copies the points of each misnamed series to the right name, and only then deletes them.
+
+The replica label gives the right name by the intake's own code. For the other settings the labels do not say which format a series came in, so a witness is needed: a series that stopped just as the same one began without the label, with an escaped one, or with fewer attributes. A metric of which any series goes on with the label is left alone.
+A series that stopped and has no such successor gets a stale marker.
+
+## What else was considered
+
+A step for the settings alone, before the senders, mends nothing for whoever follows the manual that they have. Stale markers alone mend `sum(x)`, and leave `sum(rate(x[5m]))` of a pair doubled.
+To move every series with `otel_scope_name` would rename those of a scraped exporter. To judge by timestamps whether a series went on after the change fails for a sender with a backlog, which all have after a disaster.
+
+The first version only ended series under the two settings of OTLP's translation. Its test showed them beside the restored series' last point, 50 for 40. The second missed that a resource gets an `instance` for the attributes that it loses, which is now read from `target_info`.
+
+## What it cost
+
+A restore waits for 10 s, and if it finds suspects for a scrape interval and the lateness more. It reads the partitions of such tenants three times. Queries in that time see both names. Exemplars of the misnamed series are deleted. A target whose upgrade is not finalized refuses the deletion for a pair, and the restore exits with 3.
+
+## The tests
+
+`TestSendersThatComeBeforeARestoreAreCountedOnce` sends a pair, OTLP's gauges and deltas, line protocol and a scraped scope to both clusters, under all five settings, and compares every step. It fails with the program of 1a1dfa2e.

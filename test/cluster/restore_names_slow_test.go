@@ -1,0 +1,90 @@
+//go:build slow
+
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+// sendEachKind writes one time's points of a pair, of OTLP's gauges and deltas, of line protocol, and of a scraped
+// exporter that gives its series a scope itself.
+func sendEachKind(t *testing.T, base, id string, at time.Time) {
+	header := []string{"X-Scope-OrgID", id}
+	check := func(a answer) { assert.Equal(t, 2, a.status/100, a.body) }
+	for _, ls := range [][3]string{{"paired", "half", "a"}, {"paired", "half", "b"}, {"scraped", "otel_scope_name", "own"}} {
+		check(post(base, remoteWrite(prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: ls[0]}, {Name: ls[1], Value: ls[2]}},
+			Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 10}},
+		}), header...))
+	}
+	check(call("POST", base+"/api/v2/write?bucket=b", fmt.Sprint("disk used=10 ", at.UnixNano()), header...))
+	check(call("POST", base+"/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "os.type", "value": {"stringValue": "linux"}}]},
+		"scopeMetrics": [{"scope": {"name": "lib"}, "metrics": [{"name": "queue.size", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": 10}]}},
+		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()),
+		append(header, "Content-Type", "application/json")...))
+}
+
+// The oracle is the source, which gets the same points and has had its settings all along.
+func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
+	t.Parallel()
+	// A metric that gets another name keeps its first points under the old one, and target_info has none for that time.
+	const sameNames = `{__name__=~".+", __name__!~"queue.size|target_info"}`
+	cases := map[string]struct{ settings, query string }{
+		"labels":     {`{"ha_replica_label": "half", "otlp_scope_labels": false, "influx_bucket_label": false}`, `{__name__=~".+"}`},
+		"translated": {`{"ha_replica_label": "half", "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes"}`, sameNames},
+		"promoted":   {`{"otlp_scope_labels": false, "otlp_promote_resource_attributes": ["host"]}`, `{__name__=~".+", __name__!="target_info"}`},
+	}
+	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	for id, c := range cases {
+		team{t, source.URL, id}.must("PUT", "/admin/tenants/"+id, c.settings)
+	}
+	// The senders have a backlog, and their times are even however slow the machine is.
+	first := time.Now().Add(-time.Minute).Truncate(time.Second)
+	at := first
+	send := func(bases ...string) {
+		at = at.Add(time.Second)
+		for _, base := range bases {
+			for id := range cases {
+				sendEachKind(t, base, id, at)
+			}
+		}
+	}
+	send(source.URL)
+	shell{node: source}.run(t, "backup "+place, 0)
+	for range 3 {
+		send(source.URL, target.URL)
+	}
+	writeHosts(t, target, "translated", "slow", 1, at)
+	writeHosts(t, source, "translated", "slow", 1, at)
+	ctx, stop := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	t.Cleanup(senders.Wait)
+	senders.Go(func() {
+		for clock.Sleep(ctx, time.Second) {
+			send(source.URL, target.URL)
+		}
+	})
+	shell{node: target}.run(t, "restore "+place, 0)
+	stop()
+	senders.Wait()
+
+	assert.Contains(t, team{t, target.URL, "translated"}.instant(fmt.Sprint("slow @ ", first.Unix()+200)), `"1"]`, "a slow sender's series")
+	for id, c := range cases {
+		path := fmt.Sprintf("/api/v1/query_range?step=1&start=%d&end=%d&query=%s", first.Unix(), at.Unix(), url.QueryEscape(c.query))
+		data := func(base string) any {
+			return decode[map[string]any](t, team{t, base, id}.must("GET", path, ""))["data"]
+		}
+		assert.Equal(t, data(source.URL), data(target.URL), id)
+		assert.Contains(t, team{t, target.URL, id}.instant(`sum({__name__=~"queue.size"})`), `"10"]`, id)
+	}
+}
