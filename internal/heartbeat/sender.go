@@ -28,6 +28,8 @@ const (
 	// shortPause is the longest such gap that is no failure if probes show none. Requests lie in their sockets
 	// meanwhile, and the intake reports those whose senders have left.
 	shortPause = 6500
+	// leastPause is the gap from which a client that hangs up is taken to have given up on the intake.
+	leastPause = 2 * second
 	// unheardTimeout is how long an intake stays ready when no partition commits its heartbeats.
 	unheardTimeout = 6 * second
 	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
@@ -89,13 +91,16 @@ type Sender struct {
 	startedAt             int64 // monotonic
 	// awake is when Run last ran, in monotonic time, and stoodStill its longest gap since the last heartbeat.
 	awake, stoodStill atomic.Int64
-	lookalikes        lookalikes
+	// hungUpAt is when HungUp was last called, in monotonic time.
+	hungUpAt   atomic.Int64
+	lookalikes lookalikes
 
 	mu                 sync.Mutex
 	time               steadyClock
 	tracker            *tracker
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
 	resumes            int64 // the epoch before, if only a short pause has ended it
+	pausedSince        int64 // when a pause began that no heartbeat has followed yet, in monotonic time, or zero
 	probes             probeLog
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
 	repeated           int64 // when the intake last repeated a heartbeat
@@ -258,6 +263,10 @@ func (s *Sender) Deserted() {
 	}
 }
 
+// HungUp reports that a client went away before its first request, as in a TLS handshake. Strangers do that at any time.
+// But after a pause it may have been a sender that gave up, and watermarks then freeze.
+func (s *Sender) HungUp() { s.hungUpAt.Store(s.mono()) }
+
 // MarkLeaving reports that load balancers are being told to stay away. If that goes for every intake, watermarks stand still.
 func (s *Sender) MarkLeaving() {
 	s.mu.Lock()
@@ -352,7 +361,11 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		s.startEpoch(s.missed) // Not before now, as it may have been a request for which this heartbeat has waited.
 		s.missed, hb.Epoch, hb.Resumes = "", s.epoch, 0
 	}
-	s.lastSent = hb.At
+	if s.pausedSince != 0 && s.hungUpAt.Load() > s.pausedSince {
+		s.startEpoch("a client hung up while it was paused")
+		hb.Epoch, hb.Resumes = s.epoch, 0
+	}
+	s.lastSent, s.pausedSince = hb.At, 0
 	probes := s.countProbes()
 	s.tracker.queues.update(hb.At, probes.bypassed && s.probes.answeredAt != 0)
 	holds := s.tracker.holds(hb.At)
@@ -399,6 +412,9 @@ func (s *Sender) checkContinuity() {
 	gap := mono - s.time.followed
 	if stoodStill := s.stoodStill.Swap(0); s.awake.Load() != 0 {
 		gap = min(gap, max(stoodStill, mono-s.awake.Load()))
+	}
+	if gap > leastPause && s.epoch != 0 {
+		s.pausedSince = cmp.Or(s.pausedSince, mono-gap)
 	}
 	if longPause < gap && gap <= shortPause {
 		s.lastHeard += second // Or it would refuse the very requests that have waited for it.

@@ -30,7 +30,7 @@ func (p *process) serveGRPC() error {
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --grpc-listen", err)
 	}
-	port.Missed = p.missed
+	port.Missed, port.HungUp = p.missed, p.hungUp
 	p.ports = append(p.ports, port)
 	go func() { _ = port.ServeHTTP2(p.grpc, p.credentials.TLSConfig()) }() // Returns only when closed.
 	return nil

@@ -29,6 +29,13 @@ func (p *process) missed(how string) {
 	}
 }
 
+// hungUp reports a client that went away before its first request.
+func (p *process) hungUp() {
+	if sender := p.currentSender.Load(); sender != nil {
+		sender.HungUp()
+	}
+}
+
 // holdFor holds the watermark of a tenant whose write was turned away before it reached the intake.
 func (n *node) holdFor(id, sender, why string) {
 	if n.sender == nil {

@@ -40,6 +40,8 @@ type conn struct {
 	oversized atomic.Bool  // its headers are too large to be a write's
 	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
 	written   atomic.Bool  // something has been sent on it
+	// spoke says that its client has sent something, and asked that a request has begun or never will.
+	spoke, asked atomic.Bool
 	// filled is when its request had filled the socket, by the Listener's time, or 0 if it had not.
 	filled atomic.Int64
 	// handshaking says that it is secure and has not yet made a request. hasTurn says that it is working on that.
@@ -91,6 +93,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	case c.n == 0 && len(p) > 0:
 		return 0, io.EOF
 	}
+	c.spoke.Store(true)
 	if factor := c.factor.Load(); factor > 0 {
 		c.charge(factor * int64(c.n))
 		c.oversized.Store(factor == headerFactor && c.charged.Load() > c.largestWriteCharge())
@@ -195,6 +198,7 @@ func (c *conn) awaitRequest() {
 
 // beginRequest replaces the estimate for the headers with what they do take.
 func (c *conn) beginRequest(headerBytes int64) {
+	c.asked.Store(true)
 	c.handshaking.Store(false)
 	c.endTurn()
 	c.resetCharge(headerBytes, 0)
@@ -274,6 +278,9 @@ func (c *conn) evict() {
 }
 
 func (c *conn) Close() error {
+	if c.spoke.Load() && !c.asked.Swap(true) && c.listener.HungUp != nil {
+		c.listener.HungUp()
+	}
 	c.endTurn()
 	c.readDone.Store(true)
 	c.closing.Store(true)

@@ -52,6 +52,9 @@ type Listener struct {
 	// Missed, if it is set before the first Accept, is told when senders may be failing unseen: the system has no
 	// room for a connection, the accept queue stays full, or TLS handshakes wait too long or are turned away.
 	Missed func(how string)
+	// HungUp, if it is set before the first Accept, is told of each connection that ends after its client has sent something,
+	// such as the start of a handshake, and before its first request. CatchUp waits for that.
+	HungUp func()
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
 
