@@ -24,7 +24,7 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		op.Paces = s.paces(state, op.Next)
 	}
 	if state != nil {
-		op.Expect = state.Next
+		op.Expect, op.PagesEnd = state.Next, s.pagesEnd(op.At)
 		if finishing := s.rulesInForce(); finishing != s.work.group {
 			op.Rules = append(op.Rules, finishing.Lane(members).Keys()...)
 		}

@@ -171,7 +171,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 		}
 		return s.commit(ctx, rulestate.Define{
 			Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end,
-			Expect: state.Next, Next: never,
+			Expect: state.Next, Next: never, PagesEnd: s.pagesEnd(end),
 			Members: state.Members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 		})
 	}
@@ -192,14 +192,17 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 // withdraw resolves the firing alerts of the rules that have been deleted, without waiting for the windows that those have left.
 // Whoever deletes a rule wants its pages to stop. A breach in those windows that has not paged yet still does.
 func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
-	// The windows before the deletion must not open these pages again.
-	deleted := max(s.listed.newest().UpdatedAt, s.listed.newest().EndedAt, state.Next)
+	deleted := max(s.listed.newest().UpdatedAt, s.listed.newest().EndedAt)
 	for _, key := range s.work.succession.DeletedAlerts {
 		op := rulestate.Early{Group: s.lane, Revision: state.Revision, Expect: state.Next, Rule: key, Withdraws: true}
-		for _, a := range state.Rule(key).Current() {
-			if a.Firing() {
-				op.Transitions = append(op.Transitions, rulestate.Transition{Alert: rulestate.Alert{Labels: a.Labels}, Window: deleted})
+		op.PagesEnd = s.pagesEnd(deleted)
+		for _, page := range s.owner.Rules().OpenPages(state, key) {
+			// One that was first sent after the deletion is such a breach, which an earlier leader has found. Its windows end it.
+			if len(page.Deliveries) > 0 && page.Deliveries[0].At > deleted {
+				continue
 			}
+			// The windows before the deletion must not open the page again.
+			op.Transitions = append(op.Transitions, rulestate.Transition{Alert: rulestate.Alert{Labels: page.Labels}, Window: max(deleted, state.Next)})
 		}
 		if len(op.Transitions) == 0 {
 			continue
@@ -210,6 +213,15 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 	}
 	s.work.withdrawn = s.listed.changed()
 	return nil
+}
+
+// pagesEnd returns when the pages of a rule end that was removed at a time: as far as its windows would have come by then without
+// a hold. A page is left firing for as long as it lasted, so one that ended at the last window of a held group would reach nobody.
+func (s *step) pagesEnd(removed int64) int64 {
+	if s.cfg.writesV9() {
+		return 0
+	}
+	return min(removed, s.Now()) - s.tenant.Settings.Lateness().Milliseconds() - s.wait()
 }
 
 // finishRevisions has the catalog forget the superseded revisions that this node's groups have finished, and the

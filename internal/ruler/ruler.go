@@ -206,3 +206,5 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		}, []string{"tenant"}),
 	}
 }
+
+func (c *Config) writesV9() bool { return c.ClusterVersion != nil && c.ClusterVersion().WritesV9() }

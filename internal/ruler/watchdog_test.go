@@ -22,6 +22,8 @@ type tenantPager struct {
 	// until has the end that each alert was last given.
 	until map[string]int64
 	down  bool
+	// real, if it is set, takes the alerts.
+	real *realPager
 }
 
 func (p *tenantPager) Epoch(string) uint64 {
@@ -32,10 +34,13 @@ func (p *tenantPager) Epoch(string) uint64 {
 
 func (p *tenantPager) Put(_ context.Context, _ string, alerts []*pagerstate.Alert, _ []*pagerstate.Silence) (*pagerstate.Result, error) {
 	p.mu.Lock()
-	down := p.down
+	down, real := p.down, p.real
 	p.mu.Unlock()
 	if down {
 		return nil, errors.New("no majority")
+	}
+	if real != nil {
+		return real.apply(&pagerstate.Change{Alerts: alerts, JoinsSpells: true}), nil
 	}
 	for _, a := range alerts {
 		p.note(a, "in the log")

@@ -141,7 +141,7 @@ func (w *world) clusterVersion() release.Version {
 	if w.unfinalized.Load() {
 		return release.V8
 	}
-	return release.V9
+	return release.V10
 }
 
 func (w *world) start(i int) {

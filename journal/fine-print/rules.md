@@ -44,7 +44,7 @@ What doesn't exist gets 404. A node that can't reach the [catalog](../../docs/op
 
 - An edit shows in a group's results only once the group has got that far. One that only adds alerts or changes annotations applies at once.
 - An edit that shortens the group's `query_offset` or negative `offset` takes over the windows that were not yet due.
-- The firing alerts of a rule that you delete are resolved at once. A breach from before the deletion that has not paged yet still does, and is then resolved.
+- The firing alerts of a rule that you delete are resolved at once. A breach from before the deletion that has not paged yet still does, and is then resolved. The pages of a removed rule end at the time of its removal, less the time for which its windows wait.
 - When a recording rule moves to another group, its old series go on until that group's first window. Those that the other does not give are then marked stale. Add the rule to the new group first.
   Other rules of the same metric change nothing in that, whether they have a result or not.
   Up to one window can go unrecorded between the two, as in Prometheus.

@@ -34,8 +34,10 @@ type Early struct {
 	Rule   RuleKey
 	// Transitions are in the order of their windows. Those that are already recorded are ignored.
 	Transitions []Transition
-	// Withdraws says that the transitions are ends because the rule has been deleted. Their pages end at the group's last window.
+	// Withdraws says that the transitions are ends because the rule has been deleted. Their pages end at PagesEnd, or
+	// at the group's last window if that is later.
 	Withdraws bool
+	PagesEnd  int64
 }
 
 func (e Early) apply(s *State) bool {
@@ -56,7 +58,7 @@ func (e Early) apply(s *State) bool {
 		if t.Window >= g.Next && r.IsNews(t) {
 			at := t.Window
 			if e.Withdraws {
-				at = g.Last
+				at = max(g.Last, e.PagesEnd)
 			}
 			s.recordEarly(&g, r, t, at)
 		}

@@ -42,7 +42,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		m := op.Define
 		return Define{
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
-			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names,
+			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names, PagesEnd: m.PagesEnd,
 			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
 			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members,
 		}
@@ -68,7 +68,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		m := op.Early
 		return Early{
 			Group: m.Group, Revision: m.Revision, Expect: m.Expect, Rule: RuleKey(m.Rule), Transitions: codec.Convert(m.Transitions, d.transition),
-			Withdraws: m.Withdraws,
+			Withdraws: m.Withdraws, PagesEnd: m.PagesEnd,
 		}
 	case *rulestatepb.Op_RecordAhead:
 		m := op.RecordAhead
@@ -98,7 +98,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 func (d Define) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Define{Define: &rulestatepb.Define{
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
-		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names,
+		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names, PagesEnd: d.PagesEnd,
 		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
 		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members,
 	}}}
@@ -114,7 +114,7 @@ func (a Advance) toProto() *rulestatepb.Op {
 func (e Early) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Early{Early: &rulestatepb.Early{
 		Group: e.Group, Revision: e.Revision, Expect: e.Expect, Rule: uint64(e.Rule), Transitions: codec.Convert(e.Transitions, Transition.toProto),
-		Withdraws: e.Withdraws,
+		Withdraws: e.Withdraws, PagesEnd: e.PagesEnd,
 	}}}
 }
 

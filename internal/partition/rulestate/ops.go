@@ -26,6 +26,8 @@ type Define struct {
 	Revision uint64
 	// At is when the revision was made.
 	At int64
+	// PagesEnd is when the pages of the dropped rules end, if that is after the group's last window.
+	PagesEnd int64
 	// Expect is the group's Next before the change, and 0 for a new group.
 	Expect      int64
 	Next, Delay int64
@@ -60,7 +62,7 @@ func (d Define) apply(s *State) bool {
 		if _, kept := slices.BinarySearch(keys, r.Key); kept {
 			continue
 		}
-		s.resolveAll(&g, r)
+		s.resolveAll(&g, r, max(g.Last, d.PagesEnd))
 		if r.Name != 0 {
 			droppedSince[r.Name] = max(droppedSince[r.Name], r.Since)
 		}
@@ -276,7 +278,7 @@ func (r Remove) apply(s *State) bool {
 	}
 	for _, lane := range s.lanes(g.ID) {
 		for _, rule := range lane.Rules {
-			s.resolveAll(lane, rule)
+			s.resolveAll(lane, rule, lane.Last)
 		}
 		if r.FormerGaps {
 			s.rememberGaps(lane, &Group{}, r.Catalog)
@@ -287,11 +289,11 @@ func (r Remove) apply(s *State) bool {
 	return true
 }
 
-func (s *State) resolveAll(g *Group, r Rule) {
+func (s *State) resolveAll(g *Group, r Rule, at int64) {
 	for _, a := range r.Alerts {
-		s.outbox.resolve(g.Tenant, a.page, g.Last)
+		s.outbox.resolve(g.Tenant, a.page, at)
 	}
 	for _, t := range r.Early {
-		s.outbox.resolve(g.Tenant, t.page, g.Last)
+		s.outbox.resolve(g.Tenant, t.page, at)
 	}
 }

@@ -68,6 +68,27 @@ func (s *State) Pages(tenant string) []*Page {
 	return pages
 }
 
+// OpenPages returns the pages of the firing alerts of one of a lane's rules, oldest first.
+func (s *State) OpenPages(g *Group, key RuleKey) (pages []*Page) {
+	rule := g.Rule(key)
+	var ids []uint64
+	for _, a := range rule.Alerts {
+		ids = append(ids, a.page)
+	}
+	for _, t := range rule.Early {
+		ids = append(ids, t.page)
+	}
+	slices.Sort(ids)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range ids {
+		if page := s.outbox.pages[g.Tenant][id]; page != nil {
+			pages = append(pages, page)
+		}
+	}
+	return pages
+}
+
 // Paging returns the tenants that have pages, in order.
 func (s *State) Paging() []string {
 	s.mu.RLock()

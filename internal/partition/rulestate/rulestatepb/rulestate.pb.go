@@ -410,7 +410,9 @@ type Define struct {
 	// From cluster version 8.
 	Paces []*Pace `protobuf:"bytes,13,rep,name=paces,proto3" json:"paces,omitempty"`
 	// From cluster version 9.
-	Members       uint64 `protobuf:"fixed64,14,opt,name=members,proto3" json:"members,omitempty"`
+	Members uint64 `protobuf:"fixed64,14,opt,name=members,proto3" json:"members,omitempty"`
+	// From cluster version 10.
+	PagesEnd      int64 `protobuf:"varint,40,opt,name=pages_end,json=pagesEnd,proto3" json:"pages_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *Define) GetPaces() []*Pace {
 func (x *Define) GetMembers() uint64 {
 	if x != nil {
 		return x.Members
+	}
+	return 0
+}
+
+func (x *Define) GetPagesEnd() int64 {
+	if x != nil {
+		return x.PagesEnd
 	}
 	return 0
 }
@@ -1399,7 +1408,9 @@ type Early struct {
 	Rule        uint64                 `protobuf:"fixed64,4,opt,name=rule,proto3" json:"rule,omitempty"`
 	Transitions []*Transition          `protobuf:"bytes,5,rep,name=transitions,proto3" json:"transitions,omitempty"`
 	// From cluster version 3.
-	Withdraws     bool `protobuf:"varint,6,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	Withdraws bool `protobuf:"varint,6,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	// From cluster version 10.
+	PagesEnd      int64 `protobuf:"varint,40,opt,name=pages_end,json=pagesEnd,proto3" json:"pages_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1485,13 @@ func (x *Early) GetWithdraws() bool {
 		return x.Withdraws
 	}
 	return false
+}
+
+func (x *Early) GetPagesEnd() int64 {
+	if x != nil {
+		return x.PagesEnd
+	}
+	return 0
 }
 
 type Transition struct {
@@ -3339,7 +3357,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06report\x12.\n" +
 	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turn\x127\n" +
 	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutagesB\x04\n" +
-	"\x02op\"\xf2\x02\n" +
+	"\x02op\"\x8f\x03\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -3356,7 +3374,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\vformer_gaps\x18\f \x01(\bR\n" +
 	"formerGaps\x12.\n" +
 	"\x05paces\x18\r \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x18\n" +
-	"\amembers\x18\x0e \x01(\x06R\amembers\"N\n" +
+	"\amembers\x18\x0e \x01(\x06R\amembers\x12\x1b\n" +
+	"\tpages_end\x18( \x01(\x03R\bpagesEnd\"N\n" +
 	"\x04Pace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x1a\n" +
@@ -3422,14 +3441,15 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc5\x01\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\x01\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x12\n" +
 	"\x04rule\x18\x04 \x01(\x06R\x04rule\x12@\n" +
 	"\vtransitions\x18\x05 \x03(\v2\x1e.tidemark.rulestate.TransitionR\vtransitions\x12\x1c\n" +
-	"\twithdraws\x18\x06 \x01(\bR\twithdraws\"\x85\x01\n" +
+	"\twithdraws\x18\x06 \x01(\bR\twithdraws\x12\x1b\n" +
+	"\tpages_end\x18( \x01(\x03R\bpagesEnd\"\x85\x01\n" +
 	"\n" +
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +
