@@ -73,6 +73,8 @@ type Config struct {
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
 	Guard       *crashguard.Guard
+	// FiresUntil asks the rules until what time of the data each of some spells is known to fire.
+	FiresUntil func(ctx context.Context, tenant string, spells []*pagerstate.Spell) []int64
 	// History, if set, is told of silences, of muted alerts and of notifications.
 	History *history.Recorder
 

@@ -144,7 +144,6 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 			return 0, err
 		}
 	}
-	var p plan.Plan
 	now := r.Now()
 	room := r.room(r.tenant)
 	r.planner.AlertBytes = room
@@ -153,10 +152,13 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	}
 	const kept = plan.KeepExpiredFor
 	r.planner.Unproven = max(now-kept.Milliseconds()-max(r.cfg.Clock.Ago(kept), 0), 0)
-	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
-		p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
-		return err
-	})
+	p, err := r.planner.Checked(func() (p plan.Plan, err error) {
+		err = r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
+			p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
+			return err
+		})
+		return p, err
+	}, func(spells []*pagerstate.Spell) []int64 { return r.cfg.FiresUntil(ctx, r.tenant, spells) })
 	if err != nil {
 		return 0, err
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
-// While a rule moves between groups, a resolution must spare the other group's page of the same alert, and a page must not overtake
-// the other's resolution. This file finds them, and package notify decides. A tenant that is not being edited costs no call.
+// A resolution must spare another group's page of the same alert, and a page must not overtake the other's resolution.
+// This file finds them, and package notify decides. An alert whose name no other group has costs no call.
 
 const methodNamesakes rpc.Method = "alert.namesakes"
 
@@ -38,7 +38,7 @@ type namesakesRequest struct {
 // namesakes implements notify.DispatcherConfig.Namesakes.
 func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 	question := namesakesRequest{Tenant: tenant, To: to, From: new(r.ID())}
-	places := s.placesOfNamesakes(r.Rules(), tenant, ending)
+	places := s.placesOfNamesakes(tenant, ending)
 	if t, ok := s.cfg.Catalog.Tenant(tenant); ok {
 		// Where the catalog no longer leads a successor to this partition, one that is yet to be made must have heard from it.
 		for _, page := range ending {
@@ -52,7 +52,7 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 
 // resolutions implements notify.DispatcherConfig.Resolutions.
 func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
-	places := s.placesOfNamesakes(r.Rules(), tenant, opening)
+	places := s.placesOfNamesakes(tenant, opening)
 	s.askers.addPlaces(places, r.ID(), tenant, opening, s.cfg.Clock.Mono())
 	if s.cfg.Clock.Mono()-r.ledSince < notify.LongestOnItsWay {
 		// These have asked an earlier leader.
@@ -66,9 +66,9 @@ func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant s
 }
 
 // repeatNamesakes implements notify.DispatcherConfig.RepeatNamesakes.
-func (s *Scheduler) repeatNamesakes(ctx context.Context, r Replica, tenant string, to uint64, pages []*rulestate.Page) {
+func (s *Scheduler) repeatNamesakes(ctx context.Context, tenant string, to uint64, pages []*rulestate.Page) {
 	request := namesakesRequest{Tenant: tenant, To: to, Repeat: true}
-	s.askForNamesakes(ctx, request, s.placesOfNamesakes(r.Rules(), tenant, pages))
+	s.askForNamesakes(ctx, request, s.placesOfNamesakes(tenant, pages))
 }
 
 // addPlaces has each of some partitions asked about some pages too.
@@ -108,41 +108,31 @@ func (s *Scheduler) askForNamesakes(ctx context.Context, question namesakesReque
 }
 
 // placesOfNamesakes returns the pages' labels by the partitions that may have a namesake. Those own another group with a rule of
-// the same name, where one of the two groups has been edited or deleted.
-func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, pages []*rulestate.Page) map[model.Partition][]model.Labels {
+// the same name, in any revision that the catalog still has.
+func (s *Scheduler) placesOfNamesakes(tenant string, pages []*rulestate.Page) map[model.Partition][]model.Labels {
 	sources := s.cfg.Catalog.RuleRevisions(tenant)
-	edited := map[uint64]bool{}
-	for _, source := range sources {
-		if !source.Superseded() {
-			break
-		}
-		edited[source.Created] = true
-	}
-	byName := map[string][]*catalog.RuleGroup{}
+	byRule := map[rulestate.RuleID][]model.Partition{}
 	places := map[model.Partition][]model.Labels{}
 	for _, page := range pages {
-		moved := edited[page.Rule.Group] || !state.HasRule(page.Rule)
-		if !moved && len(edited) == 0 {
-			continue
-		}
-		name := page.Labels.Get("alertname")
-		if _, known := byName[string(name)]; !known {
-			byName[string(name)] = slices.DeleteFunc(slices.Clone(sources), func(g *catalog.RuleGroup) bool { return !s.hasAlert(g, name) })
-		}
-		asked := map[model.Partition]bool{}
-		for _, other := range byName[string(name)] {
-			if other.Created != page.Rule.Group && (moved || other.Superseded()) && !asked[other.Owner] {
-				asked[other.Owner] = true
-				places[other.Owner] = append(places[other.Owner], page.Labels)
+		owners, known := byRule[page.Rule]
+		if !known {
+			name := page.Labels.Get("alertname")
+			for _, other := range sources {
+				if other.Created != page.Rule.Group && !slices.Contains(owners, other.Owner) && s.hasAlert(other, name) {
+					owners = append(owners, other.Owner)
+				}
 			}
+			byRule[page.Rule] = owners
 		}
+		addPlaces(places, owners, page)
 	}
 	return places
 }
 
-// hasAlert decodes only the flows whose bytes have the name, since a tenant may have thousands.
+// hasAlert decodes only the flows whose bytes have the name, since a tenant may have thousands. A group from
+// before there were flows is taken to have it, because asking costs less than parsing.
 func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
-	return (len(source.Flow) == 0 || bytes.Contains(source.Flow, name)) && flowOf(s.cfg.Processors, source).HasAlert(string(name))
+	return len(source.Flow) == 0 || (bytes.Contains(source.Flow, name) && flowOf(s.cfg.Processors, source).HasAlert(string(name)))
 }
 
 // serveNamesakes answers only once the log has confirmed that this node leads. An old answer could name as firing a page

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -228,6 +229,8 @@ type alertmanagers struct {
 	destinations []string
 	// routes is what they answer when they are asked for their routes, or empty if they do not show those.
 	routes string
+	// muting, if it is set, takes the place of the Alertmanager a.
+	muting atomic.Pointer[realPager]
 
 	heardMu sync.Mutex
 	remedy  string // of the latest TidemarkAlertsDelayed
@@ -243,6 +246,9 @@ const slowResolution = 9 * time.Second
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if p := w.muting.Load(); p != nil && r.URL.Host == "a" {
+		return p.RoundTrip(r)
+	}
 	if r.Method != http.MethodPost && w.routes == "" {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}

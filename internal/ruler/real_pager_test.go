@@ -1,12 +1,18 @@
 package ruler
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -21,8 +27,9 @@ import (
 
 // A realPager is a pager's real state and planner, with the receivers a and b, which take everything.
 type realPager struct {
-	w     *world
-	state pagerstate.State
+	w      *world
+	config string
+	state  pagerstate.State
 
 	mu    sync.Mutex
 	heard []string
@@ -30,13 +37,51 @@ type realPager struct {
 
 // startPager gives the tenant a pager. The configuration is YAML's flow style without the braces and the receivers.
 func (w *world) startPager(text string) *realPager {
-	const receivers = `receivers: [{name: a, webhook_configs: [{url: "http://a"}]}, {name: b, webhook_configs: [{url: "http://b"}]}]`
-	config, err := amconfig.Parse(amconfig.Document{Config: "{" + text + ", " + receivers + "}"})
-	require.NoError(w.t, err)
-	p, configuredAt := &realPager{w: w}, time.Now().UnixMilli()
+	p := w.runPager(text)
 	w.pager.mu.Lock()
 	defer w.pager.mu.Unlock()
 	w.pager.epoch, w.pager.real, w.pager.puts, w.pager.until = 1, p, map[string]bool{}, map[string]int64{}
+	return p
+}
+
+// startAlertmanager has such a pager serve Alertmanager's API at http://a. It hears of no spells, and so mutes by the present.
+func (w *world) startAlertmanager(text string) *realPager {
+	w.muting.Store(w.runPager(text))
+	return w.muting.Load()
+}
+
+func (p *realPager) RoundTrip(r *http.Request) (*http.Response, error) {
+	type object = map[string]any
+	var answer any
+	switch path.Base(r.URL.Path) {
+	case "status":
+		answer = object{"config": object{"original": p.config}}
+	case "silences":
+		answer = codec.Convert(p.state.Tenant(p.w.tenant.ID).GetSilences(), func(s *pagerstate.Silence) object {
+			return object{"id": s.Id, "startsAt": time.UnixMilli(s.StartsAt), "endsAt": time.UnixMilli(s.EndsAt), "matchers": s.Matchers}
+		})
+	case "alerts":
+		var posted []struct {
+			Labels           map[string]string
+			StartsAt, EndsAt time.Time
+		}
+		assert.NoError(p.w.t, json.NewDecoder(r.Body).Decode(&posted))
+		var c pagerstate.Change
+		for _, a := range posted {
+			ls := model.FromPrometheus(labels.FromMap(a.Labels))
+			c.Alerts = append(c.Alerts, &pagerstate.Alert{Labels: ls, StartsAt: a.StartsAt.UnixMilli(), EndsAt: a.EndsAt.UnixMilli()})
+		}
+		p.apply(&c)
+	}
+	body, err := json.Marshal(answer)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func (w *world) runPager(text string) *realPager {
+	const receivers = `receivers: [{name: a, webhook_configs: [{url: "http://a"}]}, {name: b, webhook_configs: [{url: "http://b"}]}]`
+	p, configuredAt := &realPager{w: w, config: "{" + text + ", " + receivers + "}"}, time.Now().UnixMilli()
+	config, err := amconfig.Parse(amconfig.Document{Config: p.config})
+	require.NoError(w.t, err)
 	go func() {
 		for clock.Sleep(w.t.Context(), time.Second) {
 			if state := p.state.Tenant(w.tenant.ID); state != nil {
@@ -48,7 +93,12 @@ func (w *world) startPager(text string) *realPager {
 }
 
 func (p *realPager) carryOut(planner *plan.Planner, state *pagerstate.Tenant) {
-	made, _ := planner.Plan(p.w.t.Context(), state, time.Now().UnixMilli(), 8<<20, func(uint64) bool { return false })
+	ctx, now := p.w.t.Context(), time.Now().UnixMilli()
+	made, _ := planner.Checked(func() (plan.Plan, error) {
+		return planner.Plan(ctx, state, now, 8<<20, func(uint64) bool { return false })
+	}, func(spells []*pagerstate.Spell) []int64 {
+		return SpellAsker{p.w.nodes[0].network, p.w.Replicas}.FiresUntil(ctx, p.w.tenant.ID, spells)
+	})
 	if made.Change != nil {
 		p.apply(made.Change)
 	}
@@ -88,4 +138,11 @@ func (p *realPager) told() []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(p.heard), func(line string) bool { return strings.Contains(line, "Tidemark") })
+}
+
+// setDown has the pager take no alerts.
+func (p *realPager) setDown(down bool) {
+	p.w.pager.mu.Lock()
+	defer p.w.pager.mu.Unlock()
+	p.w.pager.down = down
 }

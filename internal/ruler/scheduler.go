@@ -76,6 +76,8 @@ func NewScheduler(cfg Config) *Scheduler {
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	rpc.HandleJSON(cfg.Network, methodUnpaged, s.serveUnpaged)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
+	rpc.HandleJSON(cfg.Network, methodFiresUntil, s.serveFiresUntil)
+	rpc.HandleJSON(cfg.Network, methodShowings, s.serveShowings)
 	rpc.HandleJSON(cfg.Network, methodRecordings, s.serveRecordings)
 	rpc.HandleJSON(cfg.Network, methodGaps, s.serveGaps)
 	return s
@@ -178,14 +180,18 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
-		Partition: r.ID(),
-		Expr:      func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
-		Route:     func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
+		Partition: r.ID(), Lateness: s.latenessOf,
+		Expr:       func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Route:      func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
+		FiresUntil: func(page *rulestate.Page) int64 { return s.firesUntil(r.Rules(), page) },
+		OtherShowings: func(ctx context.Context, tenant string, to uint64) ([]notify.Showing, error) {
+			return s.otherShowings(ctx, r.ID(), tenant, to)
+		},
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},
 		RepeatNamesakes: func(ctx context.Context, tenant string, to uint64, resolved []*rulestate.Page) {
-			s.repeatNamesakes(ctx, r, tenant, to, resolved)
+			s.repeatNamesakes(ctx, tenant, to, resolved)
 		},
 		Resolutions: func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
 			return s.resolutions(ctx, h, tenant, to, opening)

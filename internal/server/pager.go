@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/ruler"
 )
 
 // memoryPerTemplateChild is the node's memory for each process in which it expands the templates of notifications.
@@ -25,6 +26,7 @@ func (n *node) assemblePagers() *pager.Service {
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
 		History:     n.history,
 		CatchUp:     n.catchUpWith,
+		FiresUntil:  ruler.SpellAsker{Network: n.network, Replicas: n.catalog.Replicas}.FiresUntil,
 	})
 	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)

@@ -141,6 +141,8 @@ of its own becomes `exported_tenant`, except in the tenant's own pager. If an Al
   next turn, so a late alert is left firing, from when that Alertmanager took it, for as long as it really fired, up to a little over the default `group_interval` of 5 minutes.
   If an outside Alertmanager's `GET /api/v2/status` shows a longer `group_wait` or `group_interval` on any route, that is the bound. The last answer is kept. If the nodes cannot read that path, put the longest of those into the tenant setting `alertmanager_wait_seconds`, or the page may be missed.
   It is repeated meanwhile, in case the Alertmanager restarts, and gets a whole turn again if that status shows a restart. Its resolution, which carries the true time, comes that much later, and so does its next spell. Of an alert that flapped for long, only the last 5 to 10 minutes of firing are replayed so.
+- While pages or rules are late, and for five minutes more, an outside Alertmanager's configuration and silences are read every 12 seconds. A node reads them for five tenants a second, and 4 MiB of each at most.
+  They are held against the tenant's newest 2,000 pages in each partition, and not against other programs' alerts. A late resolution waits up to 4 seconds for that, and 12 more if its alert may inhibit others.
 - An Alertmanager that was down is not told of alerts that came and went if another took them over an hour ago.
   If none takes them, a tenant's 50,000 newest in each partition are kept.
 
@@ -149,7 +151,7 @@ alert fire again. So for 10 minutes after a change of leader or a timeout, the r
 Only a request that arrives later than that leaves its alert firing until its `endsAt`.
 Likewise, a resolution that timed out can end a later page of its alert. So for 10 minutes that page is repeated within 5 seconds. A new leader does that for every alert that has lately ended.
 
-An Alertmanager knows an alert only by its labels. So while a rule moves to another group, or its group is renamed, neither group's resolution ends the other's page.
+An Alertmanager knows an alert only by its labels. So where two rules give the same alert, or one moves to another group, neither's resolution ends the other's page.
 If the other still fires, the alert is resolved when that one ends. Such a resolution waits while the other group's partition has no leader.
 A new page also waits, for 15 seconds at most, while the other group's resolution may be on its way.
 

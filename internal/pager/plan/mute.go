@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -72,16 +73,17 @@ func (v *View) InhibitedBy(ctx context.Context, a *Alert, at int64) *Alert {
 			return nil
 		}
 		for _, source := range v.sources[v.sourceKey(ctx, rule, a)] {
-			// Alerts that match both sides of a rule do not inhibit each other, nor themselves.
-			if a.sourceOf.has(rule) && source.targetOf.has(rule) {
-				continue
-			}
-			if min(source.ReceivedAt, v.now) <= at && source.FiresAt(at) {
+			if source.mayInhibit(a, rule) && min(source.ReceivedAt, v.now) <= at && source.FiresAt(at) && (v.byArrival || !source.isLeftOver(at)) {
 				return source
 			}
 		}
 	}
 	return nil
+}
+
+// mayInhibit is false for alerts that match both sides of a rule. Those do not inhibit each other, nor themselves.
+func (a *Alert) mayInhibit(target *Alert, rule int) bool {
+	return !target.sourceOf.has(rule) || !a.targetOf.has(rule)
 }
 
 func (v *View) sourceKey(ctx context.Context, rule int, a *Alert) sourceKey {
@@ -119,8 +121,15 @@ func (w *planning) noteMuted(ctx context.Context, g *Group, a *Alert) {
 	w.muted, w.Muted[reason] = append(w.muted, a), append(w.Muted[reason], a.Labels)
 }
 
-// maxMissedFlushes bounds the moments at which wasUnmuted looks.
-const maxMissedFlushes = 64
+// flushes yields the times in a span that are whole intervals from a beat, or 64 that are spread over it.
+func flushes(beat, interval int64, in span) iter.Seq[int64] {
+	const most = 64
+	step := interval * (1 + max(0, in.to-in.from)/interval/most)
+	return func(yield func(int64) bool) {
+		for at := in.from + (interval-(in.from-beat)%interval)%interval; at < in.to && yield(at); at += step {
+		}
+	}
+}
 
 // wasUnmuted reports whether an alert that has ended would have been notified by a flush that was due at a time, or by one of
 // those that would have followed. One that lay between two of them counts if it was muted neither at its start nor at its end.
@@ -129,9 +138,7 @@ func (v *View) wasUnmuted(ctx context.Context, g *Group, a *Alert, due int64) bo
 	if !v.isMuted(ctx, g, a, first) && !v.isMuted(ctx, g, a, a.until-1) {
 		return true
 	}
-	interval := g.Route.GroupInterval.Milliseconds()
-	step := interval * (1 + max(0, a.until-first)/interval/maxMissedFlushes)
-	for at := first + (interval-(first-due)%interval)%interval; at < a.until; at += step {
+	for at := range flushes(due, g.Route.GroupInterval.Milliseconds(), span{first, a.until}) {
 		if !v.isMuted(ctx, g, a, at) {
 			return true
 		}

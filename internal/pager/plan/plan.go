@@ -55,6 +55,8 @@ type Plan struct {
 	Next int64
 	// Muted has the firing alerts that the plan's flushes left out, by the reason.
 	Muted map[string][]model.Labels
+	// questions are the spells that would page after a mute, unless their ends are only late.
+	questions []*pagerstate.Spell
 }
 
 // A Notification is one message about a group, for one integration.
@@ -71,6 +73,8 @@ type Notification struct {
 	before, after *pagerstate.Record
 	// untoldEnd says that an alert has ended of which the integration would be told, if it took resolutions.
 	untoldEnd bool
+	// leftOut is for the next record.
+	leftOut []*pagerstate.LeftOut
 }
 
 // Unconfirmed notes that the notification goes by a revision of the configuration that may not be the latest.
@@ -118,6 +122,10 @@ type planning struct {
 	unused map[uint64]*pagerstate.Record
 	// needed has the ended alerts that some integration has yet to deal with.
 	needed map[*Alert]bool
+	// unsettled has the ended alerts that will be owed a page if what inhibited them turns out to have ended sooner.
+	unsettled map[*Alert]bool
+	// crowded says that the alerts take over half of their room.
+	crowded bool
 	// muted has the alerts that are in Plan.Muted.
 	muted []*Alert
 	// busy reports whether the notification with a key is under way.
@@ -142,6 +150,11 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 	if err != nil {
 		return Plan{}, err
 	}
+	var alertBytes int64
+	for _, a := range state.Alerts {
+		alertBytes += pagerstate.Memory(a)
+	}
+	w.unsettled, w.crowded = map[*Alert]bool{}, p.AlertBytes != 0 && alertBytes > p.AlertBytes/2
 	for _, g := range w.Groups {
 		for in, key := range g.recordKeys {
 			w.consider(ctx, g, in, key)
@@ -212,10 +225,11 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	}
 	told := toldOf(r)
 	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
+	review := w.review(g, r)
 	var members []*Alert
 	for _, a := range g.Alerts {
 		givenUp := failedForLong && w.now-a.until > giveUpAfter.Milliseconds()
-		if a.FiresAt(w.now) || (!givenUp && (told[a.id] || a.FiresAt(r.FlushedAt))) {
+		if a.FiresAt(w.now) || (!givenUp && (told[a.id] || a.FiresAt(r.FlushedAt) || review.recalls(ctx, a))) {
 			members = append(members, a)
 			w.needed[a] = true
 		}
@@ -237,8 +251,10 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 		return
 	}
 	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
-	w.sort(ctx, n, members, told, due)
-	w.flush(n, members, told)
+	review.sort(ctx, n, members, told, due)
+	if !review.putOff(n, told, due) {
+		w.flush(n, review, members, told)
+	}
 }
 
 // begin returns a record that says when its group began to wait, and stores it unless the flush is due already. The alert that
@@ -263,28 +279,63 @@ func toldOf(r *pagerstate.Record) map[uint64]bool {
 }
 
 // sort picks the alerts that a flush which was due at a time has to report as firing and as resolved.
-func (w *planning) sort(ctx context.Context, n *Notification, members []*Alert, told map[uint64]bool, due int64) {
+func (v review) sort(ctx context.Context, n *Notification, members []*Alert, told map[uint64]bool, due int64) {
 	for _, a := range members {
+		muted := v.isMuted(ctx, n.Group, a, v.now)
+		if muted {
+			v.noteMuted(ctx, n.Group, a)
+		}
 		switch {
-		case w.isMuted(ctx, n.Group, a, w.now):
-			w.noteMuted(ctx, n.Group, a)
-		case !told[a.id] && w.wasMutedThroughout(ctx, n.Group, a):
-		case a.FiresAt(w.now):
+		case !told[a.id]:
+			v.sortUntold(ctx, n, a, muted, due)
+		case muted && !v.endedUnmuted(ctx, a):
+		case a.FiresAt(v.now):
 			n.Firing = append(n.Firing, a)
-		case told[a.id] && n.Integration.SendResolved:
+		case n.Integration.SendResolved:
 			n.Resolved = append(n.Resolved, a)
-		case told[a.id]:
+		default:
 			n.untoldEnd = true
-		case !a.wouldFireAt(due):
-		case w.wasUnmuted(ctx, n.Group, a, due):
-			// It would have paged if the flush had been on time. The next flush resolves it.
-			n.Firing = append(n.Firing, a)
+		}
+	}
+}
+
+// sortUntold decides whether an alert pages. If it has ended, the next flush resolves it.
+func (v review) sortUntold(ctx context.Context, n *Notification, a *Alert, muted bool, due int64) {
+	d := v.judge(ctx, a)
+	var pages bool
+	switch {
+	case d.owed:
+		pages = v.mayPay(ctx, a)
+	case muted || d.void || d.awaited || v.wasMutedThroughout(ctx, n.Group, a):
+	default:
+		pages = a.FiresAt(v.now) || (a.wouldFireAt(due) && v.wasUnmuted(ctx, n.Group, a, due))
+	}
+	if pages || d.owed {
+		v.questions = append(v.questions, d.assumed...)
+	}
+	if pages {
+		n.Firing = append(n.Firing, a)
+	} else if d.leftOut != nil {
+		n.leftOut = append(n.leftOut, d.leftOut)
+	}
+}
+
+// remember adds to a record what later flushes need to know of the group's spells.
+func (v review) remember(r *pagerstate.Record, members []*Alert) {
+	for _, a := range v.group.Alerts {
+		for _, s := range a.Spells {
+			r.SeenThrough = max(r.SeenThrough, s.ReceivedAt)
+		}
+		if len(members) > 0 && members[0] == a {
+			members = members[1:]
+		} else if l := v.leftOut[a.id]; l != nil && (l.Owed || v.unsettled[a]) {
+			r.LeftOut = append(r.LeftOut, l)
 		}
 	}
 }
 
 // flush adds the notification to the plan if there is a reason to send it, and otherwise only its record.
-func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool) {
+func (w *planning) flush(n *Notification, review review, members []*Alert, told map[uint64]bool) {
 	r := proto.CloneOf(n.before)
 	r.Revision++
 	r.FlushedAt = w.now
@@ -293,6 +344,8 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 	r.BegunAt = 0
 	r.Guests = n.Group.guests
 	r.Open = len(n.Firing) > 0 || slices.ContainsFunc(members, func(a *Alert) bool { return a.FiresAt(w.now) })
+	r.SeenThrough, r.LeftOut = 0, n.leftOut
+	review.remember(r, members)
 	n.after = r
 	n.Reason = w.reason(n, told)
 	if n.Reason == notify.ReasonDoNotNotify {
@@ -375,14 +428,23 @@ func (w *planning) forgetRecords() {
 	slices.Sort(w.change.ForgetRecords)
 }
 
+// forgetAlerts keeps for longer, and in room of their own, the ended alerts by which late news is judged.
 func (w *planning) forgetAlerts(room int64) {
-	var keptBytes int64
+	var plainBytes, sourceBytes, unsettledBytes int64
 	for _, a := range slices.Backward(w.Alerts) {
 		if !w.reached(pagerstate.Until(a.Alert)) || w.needed[a] {
 			continue
 		}
-		keptBytes += pagerstate.Size(a.Alert)
-		if keptBytes > room || w.reached(a.until+keepEndedFor.Milliseconds()) {
+		kept, limit, keepFor := &plainBytes, room, keepEndedFor
+		switch {
+		case w.crowded:
+		case w.unsettled[a]:
+			kept, limit, keepFor = &unsettledBytes, max(room, w.planner.AlertBytes/4), pagerstate.KeepSpellsFor
+		case len(a.Spells) > 0 && a.sourceOf != ruleSet{}:
+			kept, keepFor = &sourceBytes, pagerstate.KeepSpellsFor
+		}
+		*kept += pagerstate.Memory(a.Alert)
+		if *kept > limit || w.reached(a.until+keepFor.Milliseconds()) {
 			w.change.ForgetAlerts = append(w.change.ForgetAlerts, a.id)
 		}
 	}

@@ -4,8 +4,9 @@
 // It is pure: a plan follows from the configuration, the replicated state and the time. So a new leader comes to the same
 // plan as the old one would have, and no timer or queue has to survive a failover.
 //
-// The rules are Alertmanager's, with one addition. A group that is flushed late, because the cluster or the receiver was
+// The rules are Alertmanager's, with two additions. A group that is flushed late, because the cluster or the receiver was
 // down, is flushed as of the time when it was due. An alert that has resolved in the meantime still pages.
+// And a rule's alert is judged by the time of its data, however late that came: see late.go.
 //
 // Every function that takes a context calls its Err method often, and returns that error if there is one.
 package plan
@@ -54,6 +55,8 @@ type Planner struct {
 	silences     map[*pagerstate.Silence]match.List
 	// postponed has, by its key, when each notification may be tried again whose receiver has asked for a pause.
 	postponed map[uint64]int64
+	// answers are set only within Checked.
+	answers map[*pagerstate.Spell]int64
 }
 
 // A routing is what the configuration makes of one alert's labels.
@@ -162,6 +165,10 @@ type View struct {
 	records map[uint64]*pagerstate.Record
 	// sources has the alerts that can inhibit others.
 	sources map[sourceKey][]*Alert
+	// inhibitions has the histories of those, as far as they have been asked for.
+	inhibitions map[inhibitionKey]*inhibition
+	// byArrival has a late alert inhibit for as long as it is left firing, as it does at an outside Alertmanager.
+	byArrival bool
 }
 
 // A sourceKey is an inhibition rule, and the values of the labels that must be equal.
@@ -178,6 +185,7 @@ func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64)
 // view makes only the groups that admit allows. It does not ask about the group that a route's alerts share.
 func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64, admit func(*Group) bool) (*View, error) {
 	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}, records: map[uint64]*pagerstate.Record{}}
+	v.inhibitions = map[inhibitionKey]*inhibition{}
 	for _, r := range state.Records {
 		v.records[r.Key] = r
 	}

@@ -2,8 +2,10 @@ package pagerstate
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 )
 
 // ID identifies an alert among its tenant's.
@@ -15,6 +17,29 @@ func Until(a *Alert) int64 { return max(a.EndsAt, a.UpdatedAt) }
 
 // merge returns what is to be stored when an alert is posted in a change. That is old itself, which may be nil, if nothing changes.
 func merge(old, posted *Alert, c *Change) *Alert {
+	if len(posted.Spells) == 0 {
+		return mergeWord(old, posted, c)
+	}
+	if i := indexOf(old.GetSpells(), posted.Spells[0]); i >= 0 && old.Spells[i].Resolved {
+		return old
+	}
+	merged := mergeWord(old, posted, c)
+	if merged == nil || (merged == old && Until(old) <= c.At) {
+		return old
+	}
+	spells := mergeSpells(old, posted, merged.Final, c.At)
+	if merged == old {
+		if slices.EqualFunc(spells, old.Spells, func(a, b *Spell) bool { return proto.Equal(a, b) }) {
+			return old
+		}
+		merged = proto.CloneOf(old)
+	}
+	merged.Spells = spells
+	return merged
+}
+
+// mergeWord is merge for all but the spells.
+func mergeWord(old, posted *Alert, c *Change) *Alert {
 	at := c.At
 	firing := old != nil && Until(old) > at
 	resolves := posted.EndsAt <= at || posted.Final
@@ -25,7 +50,7 @@ func merge(old, posted *Alert, c *Change) *Alert {
 	switch {
 	case !firing && resolves:
 		return old
-	case !firing && old.GetFinal() && posted.StartsAt == old.StartsAt:
+	case !firing && old.GetFinal() && posted.StartsAt == old.StartsAt && min(len(old.Spells), len(posted.Spells)) == 0:
 		return old // It was on its way when it was resolved.
 	case !firing:
 		return merged

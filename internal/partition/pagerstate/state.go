@@ -26,6 +26,8 @@ import (
 // The state is kept in the messages in which it is stored and sent.
 type (
 	Alert   = pb.Alert
+	Spell   = pb.Spell
+	LeftOut = pb.LeftOut
 	Silence = pb.Silence
 	Matcher = pb.Matcher
 	Record  = pb.Record

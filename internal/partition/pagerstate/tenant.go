@@ -16,15 +16,19 @@ const (
 	overhead = 250
 	// MatcherBytes is the same for a matcher.
 	MatcherBytes = 112
+	// spellBytes and leftOutBytes are the same for a Spell and a LeftOut.
+	spellBytes, leftOutBytes = 120, 72
 )
 
 // Size estimates the memory of an alert, a silence or a record.
 func Size(m proto.Message) int64 { return overhead + int64(proto.Size(m)) }
 
-// Memory is Size, with the overhead of a silence's matchers. Size itself cannot change, since Apply goes by it.
+// Memory is Size, with the overhead of the messages within. Size itself cannot change, since Apply goes by it.
 func Memory(m proto.Message) int64 {
 	s, _ := m.(*Silence)
-	return Size(m) + MatcherBytes*int64(len(s.GetMatchers()))
+	a, _ := m.(*Alert)
+	r, _ := m.(*Record)
+	return Size(m) + int64(MatcherBytes*len(s.GetMatchers())+spellBytes*len(a.GetSpells())+leftOutBytes*len(r.GetLeftOut()))
 }
 
 // A table is a map that knows the size of its values.
@@ -109,6 +113,9 @@ func (t *tenantState) putAlert(a *Alert, c *Change) bool {
 	merged := merge(old, a, c)
 	if merged == old {
 		return true
+	}
+	if t.alerts.bytes > c.MaxBytes/2 {
+		merged.Spells = latestSpells(merged.Spells, fewSpells)
 	}
 	if t.alerts.bytes+Size(merged) > c.MaxBytes {
 		if old == nil {

@@ -68,6 +68,13 @@ func (s *State) Pages(tenant string) []*Page {
 	return pages
 }
 
+// Page returns one of a tenant's pages, or nil.
+func (s *State) Page(tenant string, id uint64) *Page {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.outbox.pages[tenant][id]
+}
+
 // OpenPages returns the pages of the firing alerts of one of a lane's rules, oldest first.
 func (s *State) OpenPages(g *Group, key RuleKey) (pages []*Page) {
 	rule := g.Rule(key)

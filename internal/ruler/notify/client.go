@@ -10,12 +10,13 @@
 //   - It sends only committed state, and only just after the log has confirmed that this node still leads.
 //   - It sends a page as firing before it sends it as resolved, and leaves it firing for long enough
 //     that Alertmanager passes it on. Only after a recovery may a report take its place.
+//   - A page that an outside Alertmanager mutes only because something came late is left firing until that mute is over.
 //   - A page keeps its startsAt, so sending it again does not notify anyone again.
 //   - A page keeps the external labels that it was first sent with, so its resolution names the same alert.
 //   - It keeps trying until the log has recorded that the destination took the page.
 //   - A batch that is refused is sent again in parts, so a page that is never taken holds up no other. So is one
 //     that keeps failing in any other way while the destination takes an empty list.
-//   - It does not end a page that another group has for the same alert, while a rule moves from one to the other.
+//   - It does not end a page that another rule has for the same alert, in any group.
 //   - It repeats a resolution for a while, as Prometheus does, and for as long as an earlier request may still arrive and undo it.
 package notify
 
@@ -36,6 +37,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	amnotify "github.com/prometheus/alertmanager/notify"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -45,6 +47,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/history"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
@@ -75,6 +78,8 @@ type Alert struct {
 	final bool
 	// overAt, if it is set, is when a page ended that is left firing because it came late.
 	overAt int64
+	// spells are for a pager: the page's own, and then those that are queued behind it.
+	spells []*pagerstate.Spell
 	// external takes the place of the tenant's present external labels if stamped is set.
 	external series.Labels
 	stamped  bool
@@ -128,6 +133,9 @@ type Client struct {
 	sent, failed    prometheus.Counter
 	// retries bounds the questions that are asked again soon after they have failed.
 	retries *rate.Limiter
+	// mutes are the latest that were read, and muteReads bounds the reading.
+	mutes     *lru.Cache[route, *mutes]
+	muteReads *rate.Limiter
 
 	mu       sync.Mutex
 	failures map[string]*failure // by destination
@@ -176,6 +184,8 @@ func NewClient(cfg Config) *Client {
 			Name: "tidemark_notification_failures_total", Help: "Requests that an Alertmanager did not take. They are tried again.",
 		}),
 	}
+	c.mutes, _ = lru.New[route, *mutes](maxKnownMutes) // Only a size below 1 fails.
+	c.muteReads = rate.NewLimiter(mutesPerSecond, maxKnownMutes)
 	if cfg.Network != nil {
 		rpc.HandleJSON(cfg.Network, methodRelay, c.serveRelay)
 		rpc.HandleJSON(cfg.Network, methodRelayStatus, c.serveStatus)

@@ -51,6 +51,12 @@ type DispatcherConfig struct {
 	Expr func(rulestate.RuleID) string
 	// Route returns the labels that a page has from its rule.
 	Route func(*rulestate.Page) model.Labels
+	// Lateness, if set, returns a tenant's setting.
+	Lateness func(tenant string) time.Duration
+	// OtherShowings, if set, returns the Showings of a tenant's other partitions. FiresUntil must then be set too, and returns
+	// until what time of the data a page is known to fire.
+	OtherShowings func(ctx context.Context, tenant string, to uint64) ([]Showing, error)
+	FiresUntil    func(*rulestate.Page) int64
 	// Namesakes, if set, returns the pages that other groups have with the labels of some that are to be resolved at a destination.
 	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
 	// Resolutions, if set, returns what the dispatchers of other groups are Resolving with the labels of some pages that are to be sent.
@@ -88,7 +94,7 @@ type routeState struct {
 	// toRepeat has the labels that are to be repeated once the route is idle. No task uses it.
 	toRepeat map[string]bool
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
-	toldEnd           map[uint64]bool
+	toldEnd           map[uint64]lastWord
 	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -157,6 +163,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 				continue
 			}
 			turn, uncommitted := d.followTurn(r, state)
+			next = min(next, d.followMutes(ctx, r, &state.muteSurvey, pages))
 			p := state.planFor(pages, to, now, mono)
 			state.hastenRepeats(p)
 			next = min(next, d.poll(ctx, r, state, p))
@@ -251,7 +258,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	}
 	state.keepRefusalsOf(pages)
 	for queue := state.batchesToTry(notifications, d.Clock.Mono()); len(queue) > 0; {
-		batch, left, answered := d.takeTurn(ctx, r, state, queue[0])
+		batch, left, answered := d.takeTurn(ctx, r, state, queue[0], pages)
 		queue = queue[1:]
 		var ops []rulestate.Op
 		if len(left) > 0 {
@@ -326,6 +333,8 @@ type notification struct {
 	purpose
 	// bare leaves out the annotations, and the expression in the link.
 	bare bool
+	// queued are the next pages of the alert, of which a pager is told ahead of their turn.
+	queued []*rulestate.Page
 }
 
 // news returns the notifications that cannot wait for the next repeats. A pager is told at once when a page that is left firing
@@ -335,12 +344,15 @@ func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
 	state.noteNext(p.firing, mono)
 	news := slices.Concat(notificationsOf(state.notWaiting(p.firing, mono), asFiring), notificationsOf(state.notWaiting(p.resolved, mono), asResolved))
 	before := state.toldEnd
-	state.toldEnd = map[uint64]bool{}
+	state.toldEnd = map[uint64]lastWord{}
+	for i, n := range news {
+		news[i] = p.withQueued(n)
+	}
 	for _, page := range p.lingering {
-		if before[page.ID] {
-			state.toldEnd[page.ID] = true
+		if n := p.withQueued(notification{Page: page, purpose: asRepeat}); before[page.ID] == n.lastWord() {
+			state.toldEnd[page.ID] = n.lastWord()
 		} else if IsPager(r.destination) {
-			news = append(news, notification{Page: page, purpose: asRepeat})
+			news = append(news, n)
 		}
 	}
 	return news
@@ -349,7 +361,7 @@ func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
 func (s *routeState) noteEnds(batch []notification) {
 	for _, n := range batch {
 		if n.EndsAt != 0 {
-			s.toldEnd[n.ID] = true
+			s.toldEnd[n.ID] = n.lastWord()
 		}
 	}
 }
@@ -375,6 +387,9 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 		alerts[i].EndsAt = firingUntil(r.destination, max(now, n.StartsAt))
 		if n.purpose != asResolved && IsPager(r.destination) {
 			alerts[i].overAt = n.EndsAt
+		}
+		if IsPager(r.destination) {
+			alerts[i].spells = d.spellsOf(r.tenant, n)
 		}
 		switch n.purpose {
 		case asFiring:

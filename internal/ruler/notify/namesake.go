@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
-// A destination knows an alert by its labels alone. When a rule moves from one group to another, both can have a page
-// for the same alert at the same time, and the resolution of either would end the other's. So a resolution
+// A destination knows an alert by its labels alone. Two rules can have a page for the same alert at the same time, be they
+// twins or one rule that has moved to another group. The resolution of either would end the other's, so a resolution
 //   - is left to a namesake that the destination has taken and that still fires, whose own resolution is sure to follow;
 //   - waits for one that is about to be sent, and for one that has ended but must be shown for longer.
 //
@@ -23,11 +24,12 @@ import (
 // askAgainAfter is how soon a resolution that waits for a namesake is looked at again.
 const askAgainAfter = time.Second
 
-// A Namesake is a page that a destination has not taken as resolved, as the dispatchers of other groups need to know it.
+// A Namesake is a page that a destination has not taken as resolved, as the pages of other rules need to know it.
 type Namesake struct {
-	Group    uint64       `json:"group"`
-	Labels   model.Labels `json:"labels"`
-	External model.Labels `json:"external,omitempty"`
+	Group    uint64            `json:"group"`
+	Rule     rulestate.RuleKey `json:"rule,omitempty"`
+	Labels   model.Labels      `json:"labels"`
+	External model.Labels      `json:"external,omitempty"`
 	// Taken says that the destination has had it as firing.
 	Taken bool `json:"taken,omitempty"`
 	// ShownUntil is when it will have been shown for as long as it really fired. It is 0 while it fires.
@@ -37,32 +39,33 @@ type Namesake struct {
 
 // isOf reports whether n is a namesake of a page.
 func (n Namesake) isOf(page *rulestate.Page) bool {
-	return n.Group != page.Rule.Group && bytes.Equal(n.Labels, page.Labels)
+	return (n.Group != page.Rule.Group || n.Rule != page.Rule.Key) && bytes.Equal(n.Labels, page.Labels)
 }
 
 // Namesakes returns those of a tenant's pages in one partition that have some labels, and that a destination has or is to get next.
 func Namesakes(pages []*rulestate.Page, to uint64, labels []model.Labels) (found []Namesake) {
-	// next has the labels for which no ended page has been passed that holds up later ones. See planFor.
-	next := make(map[string]bool, len(labels))
+	wanted := make(map[string]bool, len(labels))
 	for _, ls := range labels {
-		next[string(ls)] = true
+		wanted[string(ls)] = true
 	}
+	line := spellLine{}
 	for _, page := range pages {
-		isNext, wanted := next[string(page.Labels)]
 		delivery, taken := page.Delivery(to)
 		over := delivery.Resolved || page.Settled || page.Listed || (!page.IsToFire() && page.EndsAt != 0)
-		if !wanted || over || (!taken && !isNext) {
-			continue
+		if wanted[string(page.Labels)] && !over && line.admit(page, taken) {
+			found = append(found, namesakeOf(page, to))
 		}
-		next[string(page.Labels)] = isNext && page.EndsAt == 0
-		found = append(found, namesakeOf(page, to))
 	}
 	return found
 }
 
+func labelsOf(pages []*rulestate.Page) []model.Labels {
+	return codec.Convert(pages, func(page *rulestate.Page) model.Labels { return page.Labels })
+}
+
 func namesakeOf(page *rulestate.Page, to uint64) Namesake {
 	delivery, taken := page.Delivery(to)
-	n := Namesake{Group: page.Rule.Group, Labels: page.Labels, External: page.External, Taken: taken}
+	n := Namesake{Group: page.Rule.Group, Rule: page.Rule.Key, Labels: page.Labels, External: page.External, Taken: taken}
 	if taken && page.EndsAt != 0 {
 		n.ShownUntil = delivery.At + max(page.EndsAt-page.StartsAt, 0)
 	}
@@ -93,14 +96,20 @@ func (t *namesakeTimer) notWaiting(pages []*rulestate.Page, mono time.Duration) 
 	return slices.DeleteFunc(slices.Clone(pages), func(page *rulestate.Page) bool { return t.askAgainAt[page.ID] != 0 })
 }
 
-// spareNamesakes takes out of a batch the resolutions that would end another group's page. It returns those that are left to such a page.
-func (d *Dispatcher) spareNamesakes(ctx context.Context, r route, state *routeState, batch []notification) (rest []notification, left []uint64) {
+// spareNamesakes takes out of a batch the resolutions that would end another rule's page, among the partition's own or
+// elsewhere. It returns those that are left to such a page.
+func (d *Dispatcher) spareNamesakes(
+	ctx context.Context, r route, state *routeState, batch []notification, own []*rulestate.Page,
+) (rest []notification, left []uint64) {
 	ending := pagesSent(batch, asResolved)
-	if len(ending) == 0 || d.Namesakes == nil {
+	if len(ending) == 0 {
 		return batch, nil
 	}
 	to := d.Client.destinationID(r.destination)
-	namesakes := d.Namesakes(ctx, r.tenant, to, ending)
+	namesakes := Namesakes(own, to, labelsOf(ending))
+	if d.Namesakes != nil {
+		namesakes = append(namesakes, d.Namesakes(ctx, r.tenant, to, ending)...)
+	}
 	for _, n := range batch {
 		var fires, waits bool
 		if n.purpose == asResolved {
@@ -131,7 +140,7 @@ func judge(page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits 
 		case !sentAlike(n.Labels, n.External, own.External):
 		case n.ShownUntil == 0:
 			fires = true
-		case cmp.Or(cmp.Compare(n.ShownUntil, own.ShownUntil), cmp.Compare(n.Group, own.Group)) > 0:
+		case cmp.Or(cmp.Compare(n.ShownUntil, own.ShownUntil), cmp.Compare(n.Group, own.Group), cmp.Compare(n.Rule, own.Rule)) > 0:
 			waits = true
 		}
 	}

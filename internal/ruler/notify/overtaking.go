@@ -112,12 +112,14 @@ func (t *namesakeTimer) noteNext(pages []*rulestate.Page, mono time.Duration) {
 
 // takeTurn returns what may now be sent of a batch, and the resolutions that are left to namesakes. Those that may be
 // sent count as on their way until answered is called.
-func (d *Dispatcher) takeTurn(ctx context.Context, r route, state *routeState, batch []notification) (rest []notification, left []uint64, answered func()) {
+func (d *Dispatcher) takeTurn(
+	ctx context.Context, r route, state *routeState, batch []notification, own []*rulestate.Page,
+) (rest []notification, left []uint64, answered func()) {
 	batch = d.followResolutions(ctx, r, state, batch)
 	to := d.Client.destinationID(r.destination)
 	takeBack := d.underWay.note(r.tenant, to, batch, d.Clock.Mono())
 	defer takeBack()
-	rest, left = d.spareNamesakes(ctx, r, state, batch)
+	rest, left = d.spareNamesakes(ctx, r, state, batch, own)
 	return rest, left, d.underWay.note(r.tenant, to, rest, d.Clock.Mono())
 }
 

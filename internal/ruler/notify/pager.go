@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const (
@@ -64,6 +65,7 @@ func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert)
 			Annotations:  model.FromPrometheus(labels.FromMap(encoded.Annotations)),
 			GeneratorUrl: []byte(encoded.GeneratorURL),
 			StartsAt:     alerts[i].StartsAt, EndsAt: alerts[i].EndsAt, Final: alerts[i].final, OverAt: alerts[i].overAt,
+			Spells: alerts[i].spells,
 		}
 	}
 	if len(alerts) == 1 && alerts[0].AboutOutage {
@@ -73,4 +75,47 @@ func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert)
 		return fmt.Errorf("%w; %w", err, errUnknownOutcome)
 	}
 	return nil
+}
+
+// spellsOf returns what a pager needs to know of a notification's pages to judge them by the time of their data.
+func (d *Dispatcher) spellsOf(tenant string, n notification) (spells []*pagerstate.Spell) {
+	if version := d.Client.cfg.ClusterVersion; version != nil && version().WritesV9() {
+		return nil
+	}
+	for _, page := range append([]*rulestate.Page{n.Page}, n.queued...) {
+		spells = append(spells, d.spellOf(tenant, page))
+	}
+	return spells
+}
+
+func (d *Dispatcher) spellOf(tenant string, page *rulestate.Page) *pagerstate.Spell {
+	s := &pagerstate.Spell{Partition: uint32(d.Partition), Page: page.ID, StartsAt: page.StartsAt, EndsAt: page.EndsAt}
+	if d.Lateness != nil {
+		s.Lateness = d.Lateness(tenant).Milliseconds()
+	}
+	if g := d.State.Group(page.Rule.Group); g != nil {
+		s.Delay = g.Delay
+	}
+	return s
+}
+
+// withQueued gives a notification as many of the pages behind it as a pager keeps.
+func (p plan) withQueued(n notification) notification {
+	queued := p.queued[string(n.Labels)]
+	n.queued = queued[:min(len(queued), pagerstate.MaxSpells/2)]
+	return n
+}
+
+// A lastWord is the last page that a notification tells a pager of, and its end. It changes with any news of the alert.
+type lastWord struct {
+	page   uint64
+	endsAt int64
+}
+
+func (n notification) lastWord() lastWord {
+	last := n.Page
+	if len(n.queued) > 0 {
+		last = n.queued[len(n.queued)-1]
+	}
+	return lastWord{last.ID, last.EndsAt}
 }

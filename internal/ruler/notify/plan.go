@@ -42,10 +42,28 @@ type plan struct {
 	finished []*rulestate.Page
 	// lingering have ended, but are left firing for now.
 	lingering []*rulestate.Page
+	// queued has, by their labels, the pages that wait for an earlier one to be resolved.
+	queued map[string][]*rulestate.Page
 	// unverified are still shown, and no answer has told whether the destination restarted during their turn.
 	unverified []turnUnderWay
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
+}
+
+// A spellLine has the spells of each alert sent in turn. It holds, by their labels, the ended pages that have yet to be resolved.
+type spellLine map[string][]*rulestate.Page
+
+// admit takes the unresolved pages oldest first, and reports whether one has its turn. A page that still fires need
+// not wait for another rule's with which it overlaps, since the alert never stopped: see namesake.go.
+func (l spellLine) admit(page *rulestate.Page, taken bool) bool {
+	holdsUp := func(earlier *rulestate.Page) bool {
+		return page.EndsAt != 0 || page.Rule == earlier.Rule || page.StartsAt > earlier.EndsAt || earlier.Listed
+	}
+	admitted := taken || !slices.ContainsFunc(l[string(page.Labels)], holdsUp)
+	if page.EndsAt != 0 {
+		l[string(page.Labels)] = append(l[string(page.Labels)], page)
+	}
+	return admitted
 }
 
 // A turnUnderWay is a page, and the time until it has had its turn.
@@ -63,6 +81,7 @@ type shownTimer struct {
 	longestTurn time.Duration
 	turnUnknown bool
 	statusPoll
+	muteSurvey
 }
 
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
@@ -81,19 +100,20 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		newest[string(page.Labels)] = page.ID
 		ahead[string(page.Labels)] += leastShown(page, turn)
 	}
-	unfinished := map[string]bool{}
+	line := spellLine{}
+	p.queued = map[string][]*rulestate.Page{}
 	for _, page := range pages {
 		ahead[string(page.Labels)] -= leastShown(page, turn)
 		delivery, taken := page.Delivery(to)
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
 		}
-		// The spells of an alert are sent in turn. One that has been taken out of turn is another group's: see namesake.go.
-		if delivery.Resolved || page.Settled || (unfinished[string(page.Labels)] && !taken) {
+		if delivery.Resolved || page.Settled {
 			continue
 		}
-		if page.EndsAt != 0 {
-			unfinished[string(page.Labels)] = true
+		if !line.admit(page, taken) {
+			p.queued[string(page.Labels)] = append(p.queued[string(page.Labels)], page)
+			continue
 		}
 		if page.Listed {
 			p.resolved = append(p.resolved, page)
@@ -116,10 +136,14 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		if shownAtAnswer := shown - (mono - h.shownAt); h.shownTurn == 0 || shownAtAnswer < wholeTurn-checkTimeout {
 			p.unverified = append(p.unverified, turnUnderWay{page, wholeTurn - shown})
 		}
-		switch left := leastShown(page, wholeTurn) - shown; {
+		left := leastShown(page, wholeTurn) - shown
+		if ahead[string(page.Labels)] >= turn {
+			left = 0
+		}
+		switch left = max(left, h.keptFor(page.ID, mono)); {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-		case left <= 0 || ahead[string(page.Labels)] >= turn:
+		case left <= 0:
 			p.resolved = append(p.resolved, page)
 		default:
 			p.lingering = append(p.lingering, page)

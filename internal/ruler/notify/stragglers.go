@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -76,7 +75,7 @@ func (d *Dispatcher) mend(ctx context.Context, a audience) {
 		if len(pages) == 0 {
 			return
 		}
-		d.Repeat(a.tenant, a.to, codec.Convert(pages, func(page *rulestate.Page) model.Labels { return page.Labels }))
+		d.Repeat(a.tenant, a.to, labelsOf(pages))
 		if d.RepeatNamesakes == nil {
 			continue
 		}

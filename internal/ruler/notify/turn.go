@@ -145,7 +145,7 @@ func (d *Dispatcher) ask(ctx context.Context, r route) <-chan statusAnswer {
 		// The Guard reports a crash, and the question is asked again.
 		work := crashguard.Work{Kind: "delivery", Tenant: r.tenant, Name: "routes"}
 		_ = d.Guard.Run(ctx, work, func(context.Context) error {
-			answer.statusReply, answer.err = d.Client.statusByAnyNode(ctx, r.destination, r.tenant)
+			answer.statusReply, answer.err = d.Client.statusByAnyNode(ctx, r.destination, statusRequest{Tenant: r.tenant})
 			return nil
 		})
 		answer.arrived = d.Clock.Mono()

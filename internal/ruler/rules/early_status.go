@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -23,6 +24,21 @@ type EarlyStatus struct {
 	// Unproven counts the other series that were not known to be complete: they are new, have ended, or may have new
 	// siblings.
 	Unproven int `json:"unproven,omitempty"`
+
+	// Only the node that has evaluated the rule has these.
+	marks          *outputWatermarks
+	wait, interval int64
+}
+
+// Undecided returns the time from which the rule's windows may yet change one of its alerts, or 0 if it has not been evaluated early.
+func (s EarlyStatus) Undecided(alert model.Labels) int64 {
+	if s.marks == nil {
+		return 0
+	}
+	if mark := s.marks.of(alert) - s.wait; mark <= s.Through {
+		return mark
+	}
+	return s.Through + s.interval
 }
 
 func earlyStatusOf(through, wait int64, lagging []query.LaggingSeries) EarlyStatus {

@@ -215,6 +215,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	}
 	if err == nil {
 		e.progress.status = earlyStatusOf(evaluated, e.Wait, lagging)
+		e.progress.status.marks, e.progress.status.wait, e.progress.status.interval = new(e.marks), e.Wait, e.Group.Interval.Milliseconds()
 	}
 	if err == nil && len(next.lagging)+len(next.vouching) <= maxEarlyItems {
 		e.progress.base = next

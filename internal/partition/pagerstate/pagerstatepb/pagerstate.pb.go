@@ -35,7 +35,9 @@ type Alert struct {
 	// Set on a resolution after which the alert cannot fire again with the same starts_at.
 	Final bool `protobuf:"varint,8,opt,name=final,proto3" json:"final,omitempty"`
 	// Set on a late alert that is left firing although it was over at this time.
-	OverAt        int64 `protobuf:"varint,9,opt,name=over_at,json=overAt,proto3" json:"over_at,omitempty"`
+	OverAt int64 `protobuf:"varint,9,opt,name=over_at,json=overAt,proto3" json:"over_at,omitempty"`
+	// The latest spells of a rule's alert. In a change, the first is the one that is posted. From cluster version 10.
+	Spells        []*Spell `protobuf:"bytes,10,rep,name=spells,proto3" json:"spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,128 @@ func (x *Alert) GetOverAt() int64 {
 	return 0
 }
 
+func (x *Alert) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// A Spell is one page of a rule: a span of the data's time for which its alert fired.
+type Spell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three identify it: the rule's partition, the page's ID there, and its start.
+	Partition uint32 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Page      uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	StartsAt  int64  `protobuf:"varint,3,opt,name=starts_at,json=startsAt,proto3" json:"starts_at,omitempty"`
+	// 0 until its end is known.
+	EndsAt int64 `protobuf:"varint,4,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	// The tenant's lateness, and for how much longer the group's windows wait. Punctual news comes so long after its time.
+	Lateness int64 `protobuf:"varint,5,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	Delay    int64 `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`
+	// When it was first posted as firing, or 0 while it waits behind an earlier spell.
+	ReceivedAt int64 `protobuf:"varint,7,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	// When the pager learned of its end.
+	EndReceivedAt int64 `protobuf:"varint,8,opt,name=end_received_at,json=endReceivedAt,proto3" json:"end_received_at,omitempty"`
+	// Its own resolution has come, so any later word of it is a request that was delayed.
+	Resolved      bool `protobuf:"varint,9,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spell) Reset() {
+	*x = Spell{}
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spell) ProtoMessage() {}
+
+func (x *Spell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spell.ProtoReflect.Descriptor instead.
+func (*Spell) Descriptor() ([]byte, []int) {
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Spell) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Spell) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *Spell) GetStartsAt() int64 {
+	if x != nil {
+		return x.StartsAt
+	}
+	return 0
+}
+
+func (x *Spell) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
+func (x *Spell) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Spell) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *Spell) GetReceivedAt() int64 {
+	if x != nil {
+		return x.ReceivedAt
+	}
+	return 0
+}
+
+func (x *Spell) GetEndReceivedAt() int64 {
+	if x != nil {
+		return x.EndReceivedAt
+	}
+	return 0
+}
+
+func (x *Spell) GetResolved() bool {
+	if x != nil {
+		return x.Resolved
+	}
+	return false
+}
+
 // A Silence mutes the alerts that all its matchers accept.
 type Silence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +275,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[1]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +287,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[1]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +300,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{1}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Silence) GetId() string {
@@ -247,7 +371,7 @@ type Matcher struct {
 
 func (x *Matcher) Reset() {
 	*x = Matcher{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[2]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +383,7 @@ func (x *Matcher) String() string {
 func (*Matcher) ProtoMessage() {}
 
 func (x *Matcher) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[2]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +396,7 @@ func (x *Matcher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Matcher.ProtoReflect.Descriptor instead.
 func (*Matcher) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{2}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Matcher) GetName() string {
@@ -332,13 +456,16 @@ type Record struct {
 	// The revision of the configuration by which the last notification was sent, if its node could not confirm that it was
 	// the latest, and otherwise 0.
 	UnconfirmedRevision uint64 `protobuf:"varint,30,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest received_at of a spell that a flush has seen. This and the rest are from cluster version 10.
+	SeenThrough   int64      `protobuf:"varint,31,opt,name=seen_through,json=seenThrough,proto3" json:"seen_through,omitempty"`
+	LeftOut       []*LeftOut `protobuf:"bytes,32,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[3]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +477,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[3]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +490,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{3}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetKey() uint64 {
@@ -464,6 +591,92 @@ func (x *Record) GetUnconfirmedRevision() uint64 {
 	return 0
 }
 
+func (x *Record) GetSeenThrough() int64 {
+	if x != nil {
+		return x.SeenThrough
+	}
+	return 0
+}
+
+func (x *Record) GetLeftOut() []*LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+// A LeftOut is a rule's alert that flushes have not told of, and that may yet page even if it is over.
+type LeftOut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Alert uint64                 `protobuf:"fixed64,1,opt,name=alert,proto3" json:"alert,omitempty"`
+	// Before this time it is known to have been muted.
+	From int64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	// It would have paged if all had come on time, and does as soon as nothing mutes it.
+	Owed bool `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`
+	// A flush has left it out because its rule could not tell whether it still fired.
+	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftOut) Reset() {
+	*x = LeftOut{}
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOut) ProtoMessage() {}
+
+func (x *LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
+func (*LeftOut) Descriptor() ([]byte, []int) {
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeftOut) GetAlert() uint64 {
+	if x != nil {
+		return x.Alert
+	}
+	return 0
+}
+
+func (x *LeftOut) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LeftOut) GetOwed() bool {
+	if x != nil {
+		return x.Owed
+	}
+	return false
+}
+
+func (x *LeftOut) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 type Thread struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -474,7 +687,7 @@ type Thread struct {
 
 func (x *Thread) Reset() {
 	*x = Thread{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[4]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +699,7 @@ func (x *Thread) String() string {
 func (*Thread) ProtoMessage() {}
 
 func (x *Thread) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[4]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +712,7 @@ func (x *Thread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thread.ProtoReflect.Descriptor instead.
 func (*Thread) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Thread) GetChannel() string {
@@ -528,7 +741,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[5]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +753,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[5]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +766,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetSince() int64 {
@@ -616,7 +829,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[6]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +841,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[6]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +854,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetTenant() string {
@@ -755,7 +968,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[7]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +980,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[7]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +993,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetRefusedAlerts() uint32 {
@@ -818,7 +1031,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[8]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1043,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[8]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1056,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tenant) GetId() string {
@@ -893,7 +1106,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[9]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1118,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[9]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1131,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetTenants() []*Tenant {
@@ -946,7 +1159,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[10]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1171,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[10]
+	mi := &file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1184,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -992,7 +1205,7 @@ var File_internal_partition_pagerstate_pagerstatepb_pagerstate_proto protoreflec
 
 const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc = "" +
 	"\n" +
-	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\x8b\x02\n" +
+	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\xbf\x02\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12#\n" +
@@ -1004,7 +1217,20 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\n" +
 	"updated_at\x18\a \x01(\x03R\tupdatedAt\x12\x14\n" +
 	"\x05final\x18\b \x01(\bR\x05final\x12\x17\n" +
-	"\aover_at\x18\t \x01(\x03R\x06overAt\"\x88\x02\n" +
+	"\aover_at\x18\t \x01(\x03R\x06overAt\x122\n" +
+	"\x06spells\x18\n" +
+	" \x03(\v2\x1a.tidemark.pagerstate.SpellR\x06spells\"\x86\x02\n" +
+	"\x05Spell\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x1b\n" +
+	"\tstarts_at\x18\x03 \x01(\x03R\bstartsAt\x12\x17\n" +
+	"\aends_at\x18\x04 \x01(\x03R\x06endsAt\x12\x1a\n" +
+	"\blateness\x18\x05 \x01(\x03R\blateness\x12\x14\n" +
+	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\vreceived_at\x18\a \x01(\x03R\n" +
+	"receivedAt\x12&\n" +
+	"\x0fend_received_at\x18\b \x01(\x03R\rendReceivedAt\x12\x1a\n" +
+	"\bresolved\x18\t \x01(\bR\bresolved\"\x88\x02\n" +
 	"\aSilence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x128\n" +
 	"\bmatchers\x18\x02 \x03(\v2\x1c.tidemark.pagerstate.MatcherR\bmatchers\x12\x1b\n" +
@@ -1020,7 +1246,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
 	"\x05regex\x18\x03 \x01(\bR\x05regex\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xda\x03\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xb6\x04\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1038,7 +1264,14 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x0etemplate_error\x18\v \x01(\tR\rtemplateError\x12\x19\n" +
 	"\bbegun_at\x18\f \x01(\x03R\abegunAt\x12\x16\n" +
 	"\x06guests\x18\r \x03(\x06R\x06guests\x121\n" +
-	"\x14unconfirmed_revision\x18\x1e \x01(\x04R\x13unconfirmedRevision\"@\n" +
+	"\x14unconfirmed_revision\x18\x1e \x01(\x04R\x13unconfirmedRevision\x12!\n" +
+	"\fseen_through\x18\x1f \x01(\x03R\vseenThrough\x127\n" +
+	"\bleft_out\x18  \x03(\v2\x1c.tidemark.pagerstate.LeftOutR\aleftOut\"a\n" +
+	"\aLeftOut\x12\x14\n" +
+	"\x05alert\x18\x01 \x01(\x06R\x05alert\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x12\n" +
+	"\x04owed\x18\x03 \x01(\bR\x04owed\x12\x18\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"t\n" +
@@ -1095,37 +1328,41 @@ func file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescGZI
 	return file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDescData
 }
 
-var file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_goTypes = []any{
 	(*Alert)(nil),       // 0: tidemark.pagerstate.Alert
-	(*Silence)(nil),     // 1: tidemark.pagerstate.Silence
-	(*Matcher)(nil),     // 2: tidemark.pagerstate.Matcher
-	(*Record)(nil),      // 3: tidemark.pagerstate.Record
-	(*Thread)(nil),      // 4: tidemark.pagerstate.Thread
-	(*Failure)(nil),     // 5: tidemark.pagerstate.Failure
-	(*Change)(nil),      // 6: tidemark.pagerstate.Change
-	(*Result)(nil),      // 7: tidemark.pagerstate.Result
-	(*Tenant)(nil),      // 8: tidemark.pagerstate.Tenant
-	(*Snapshot)(nil),    // 9: tidemark.pagerstate.Snapshot
-	(*ReadRequest)(nil), // 10: tidemark.pagerstate.ReadRequest
+	(*Spell)(nil),       // 1: tidemark.pagerstate.Spell
+	(*Silence)(nil),     // 2: tidemark.pagerstate.Silence
+	(*Matcher)(nil),     // 3: tidemark.pagerstate.Matcher
+	(*Record)(nil),      // 4: tidemark.pagerstate.Record
+	(*LeftOut)(nil),     // 5: tidemark.pagerstate.LeftOut
+	(*Thread)(nil),      // 6: tidemark.pagerstate.Thread
+	(*Failure)(nil),     // 7: tidemark.pagerstate.Failure
+	(*Change)(nil),      // 8: tidemark.pagerstate.Change
+	(*Result)(nil),      // 9: tidemark.pagerstate.Result
+	(*Tenant)(nil),      // 10: tidemark.pagerstate.Tenant
+	(*Snapshot)(nil),    // 11: tidemark.pagerstate.Snapshot
+	(*ReadRequest)(nil), // 12: tidemark.pagerstate.ReadRequest
 }
 var file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_depIdxs = []int32{
-	2,  // 0: tidemark.pagerstate.Silence.matchers:type_name -> tidemark.pagerstate.Matcher
-	4,  // 1: tidemark.pagerstate.Record.thread:type_name -> tidemark.pagerstate.Thread
-	5,  // 2: tidemark.pagerstate.Record.failure:type_name -> tidemark.pagerstate.Failure
-	0,  // 3: tidemark.pagerstate.Change.alerts:type_name -> tidemark.pagerstate.Alert
-	1,  // 4: tidemark.pagerstate.Change.silences:type_name -> tidemark.pagerstate.Silence
-	3,  // 5: tidemark.pagerstate.Change.records:type_name -> tidemark.pagerstate.Record
-	0,  // 6: tidemark.pagerstate.Tenant.alerts:type_name -> tidemark.pagerstate.Alert
-	1,  // 7: tidemark.pagerstate.Tenant.silences:type_name -> tidemark.pagerstate.Silence
-	3,  // 8: tidemark.pagerstate.Tenant.records:type_name -> tidemark.pagerstate.Record
-	8,  // 9: tidemark.pagerstate.Snapshot.tenants:type_name -> tidemark.pagerstate.Tenant
-	8,  // 10: tidemark.pagerstate.Snapshot.fences:type_name -> tidemark.pagerstate.Tenant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 0: tidemark.pagerstate.Alert.spells:type_name -> tidemark.pagerstate.Spell
+	3,  // 1: tidemark.pagerstate.Silence.matchers:type_name -> tidemark.pagerstate.Matcher
+	6,  // 2: tidemark.pagerstate.Record.thread:type_name -> tidemark.pagerstate.Thread
+	7,  // 3: tidemark.pagerstate.Record.failure:type_name -> tidemark.pagerstate.Failure
+	5,  // 4: tidemark.pagerstate.Record.left_out:type_name -> tidemark.pagerstate.LeftOut
+	0,  // 5: tidemark.pagerstate.Change.alerts:type_name -> tidemark.pagerstate.Alert
+	2,  // 6: tidemark.pagerstate.Change.silences:type_name -> tidemark.pagerstate.Silence
+	4,  // 7: tidemark.pagerstate.Change.records:type_name -> tidemark.pagerstate.Record
+	0,  // 8: tidemark.pagerstate.Tenant.alerts:type_name -> tidemark.pagerstate.Alert
+	2,  // 9: tidemark.pagerstate.Tenant.silences:type_name -> tidemark.pagerstate.Silence
+	4,  // 10: tidemark.pagerstate.Tenant.records:type_name -> tidemark.pagerstate.Record
+	10, // 11: tidemark.pagerstate.Snapshot.tenants:type_name -> tidemark.pagerstate.Tenant
+	10, // 12: tidemark.pagerstate.Snapshot.fences:type_name -> tidemark.pagerstate.Tenant
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_init() }
@@ -1139,7 +1376,7 @@ func file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc), len(file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

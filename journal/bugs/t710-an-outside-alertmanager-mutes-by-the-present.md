@@ -1,0 +1,19 @@
+# T710: an outside Alertmanager pages for a late alert that was muted in its own time
+
+Area: Rules and the pager
+
+**This bug is open.** It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
+
+## Known issue
+
+An outside Alertmanager mutes by the present. If a silence, a time interval or an inhibition ends before a late alert or its resolution arrives, the alert pages, though it would not have on time. A resolution that arrives late into a silence is not passed on. A tenant's own pager has neither fault.
+
+## The cause
+
+Alertmanager's API has no way to say "judge this as of then". Tidemark can only choose when to send a page and its resolution.
+
+A page that is over before it is sent could be left out, by the silences that the dispatcher now reads. That is not built: every late page would have to wait for those, and a mistake in reading them would lose it. An alert whose end is awaited could be kept quiet only by resolving it without knowing, or by writing a silence into somebody else's Alertmanager.
+
+## The test
+
+`TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted` in `internal/ruler` is marked as expected to fail.
