@@ -193,6 +193,10 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
+func (c *Client) writesV9() bool {
+	return c.cfg.ClusterVersion != nil && c.cfg.ClusterVersion().WritesV9()
+}
+
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.
 func (c *Client) Destinations(tenant string) []string {
 	if pager, ok := c.pagerOf(tenant); ok {
@@ -312,20 +316,11 @@ func (c *Client) encode(destination, tenant string, alerts []Alert) []postable {
 	present := c.externalLabels(tenant)
 	list := make([]postable, len(alerts))
 	for i, a := range alerts {
-		ls := toMap(a.Labels)
 		external := present
 		if a.stamped {
 			external = a.external
 		}
-		for name, value := range external.All() {
-			if ls[string(name)] == "" {
-				ls[string(name)] = string(value)
-			}
-		}
-		if len(a.Labels) > maxLabelBytes {
-			shorten(ls)
-		}
-		nameTenant(ls, tenant, IsPager(destination))
+		ls := sentLabels(route{tenant, destination}, a.Labels, external)
 		list[i] = postable{
 			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.generatorURL(tenant, a),
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),

@@ -28,7 +28,10 @@ func (c *Client) externalLabels(tenant string) (ls model.Labels) {
 	if c.cfg.ExternalLabels != nil {
 		maps.Copy(external, c.cfg.ExternalLabels(tenant))
 	}
-	external[keepsTenantLabel] = "1"
+	external[namingMark] = apartNaming
+	if c.writesV9() {
+		external[namingMark] = namingOfV9
+	}
 	for _, name := range slices.Sorted(maps.Keys(external)) {
 		if name != "" && external[name] != "" {
 			ls = model.AppendLabel(ls, name, external[name])

@@ -113,7 +113,7 @@ func (d *Dispatcher) spareNamesakes(
 	for _, n := range batch {
 		var fires, waits bool
 		if n.purpose == asResolved {
-			fires, waits = judge(n.Page, to, namesakes)
+			fires, waits = judge(r, n.Page, to, namesakes)
 		}
 		switch delivery, _ := n.Delivery(to); {
 		case !fires && !waits:
@@ -130,14 +130,14 @@ func (d *Dispatcher) spareNamesakes(
 }
 
 // judge reports whether a namesake of an ended page still fires at a destination, and whether there is one to wait for.
-func judge(page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits bool) {
+func judge(r route, page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits bool) {
 	own := namesakeOf(page, to)
 	for _, n := range namesakes {
 		switch {
 		case !n.isOf(page):
 		case !n.Taken:
 			waits = true
-		case !sentAlike(n.Labels, n.External, own.External):
+		case !sentAlike(r, n.Labels, n.External, own.External):
 		case n.ShownUntil == 0:
 			fires = true
 		case cmp.Or(cmp.Compare(n.ShownUntil, own.ShownUntil), cmp.Compare(n.Group, own.Group), cmp.Compare(n.Rule, own.Rule)) > 0:
