@@ -17,9 +17,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/klauspost/compress/gzip"
 	"go.yaml.in/yaml/v3"
@@ -57,7 +59,23 @@ func Decode(encoded []byte) (d Document, err error) {
 }
 
 // YAML returns the document as it is posted.
-func (d Document) YAML() ([]byte, error) { return yaml.Marshal(d) }
+func (d Document) YAML() ([]byte, error) {
+	text := func(value string) *yaml.Node {
+		var n yaml.Node
+		n.SetString(value)
+		return &n
+	}
+	root, templates := &yaml.Node{Kind: yaml.MappingNode}, &yaml.Node{Kind: yaml.MappingNode}
+	for _, name := range slices.Sorted(maps.Keys(d.Templates)) {
+		templates.Content = append(templates.Content, text(name), text(d.Templates[name]))
+	}
+	if len(d.Templates) > 0 {
+		root.Content = append(root.Content, text("template_files"), templates)
+	}
+	root.Content = append(root.Content, text("alertmanager_config"), text(d.Config))
+	printed, err := printTree(root)
+	return []byte(printed), err
+}
 
 // Masked returns an accepted document with a placeholder for each secret.
 func (d Document) Masked() (Document, error) {
@@ -213,7 +231,18 @@ func child(mapping *yaml.Node, key string) *yaml.Node {
 	return nil
 }
 
+// quoteIndented puts double quotes around each text that begins with white space. As a block, the library could not always read it back.
+func quoteIndented(n *yaml.Node) {
+	if strings.IndexFunc(n.Value, unicode.IsSpace) == 0 {
+		n.Style = yaml.DoubleQuotedStyle
+	}
+	for _, inner := range n.Content {
+		quoteIndented(inner)
+	}
+}
+
 func printTree(root *yaml.Node) (string, error) {
+	quoteIndented(root)
 	var text strings.Builder
 	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
