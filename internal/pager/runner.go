@@ -281,6 +281,8 @@ func (r *runner) attempt(
 		return nil, 0
 	case m.SendShorter(err, send):
 		return m.Sent(thread, err.Error()+", so it was sent a shorter message"), 0
+	case templateError != "":
+		return m.Failed(r.Now(), err.Error()+", after a template had failed: "+templateError), retryAfter
 	default:
 		return m.Failed(r.Now(), err.Error()), retryAfter
 	}

@@ -3,6 +3,7 @@ package amconfig
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -39,6 +40,9 @@ type Integration struct {
 	// Templates are the settings that hold a template. Settings has the action "expanded N" in the place of Templates[N],
 	// opened by LeftDelimiter, so whoever runs the integration runs none of the tenant's templates.
 	Templates []string
+	// Exact has the indexes of the templates whose settings take no free text, such as an address or a severity. With each
+	// is what it becomes if it fails. For an empty one, the integration or the service takes its own default.
+	Exact map[int]string
 	// Settings is a receiver that has this integration alone.
 	Settings config.Receiver
 }
@@ -72,6 +76,7 @@ func (c *Config) addReceivers(loaded []config.Receiver) error {
 					return fmt.Errorf("receiver %q has an empty item in %s_configs: write {} to take all from global", r.Name, kind)
 				}
 				in := &Integration{Kind: kind, Name: fmt.Sprintf("%s[%d]", kind, i), Settings: config.Receiver{Name: r.Name}}
+				in.Exact = map[int]string{}
 				in.SendResolved = list.Index(i).Interface().(notify.ResolvedSender).SendResolved()
 				if settings, ok := reflect.TypeAssert[*email.EmailConfig](list.Index(i)); ok {
 					email.New(settings, nil, nil) // This adds the default headers, which are templates too.
@@ -120,7 +125,11 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 		for field, value := range v.Fields() {
 			// A field without a tag is part of a parsed value, such as a URL. Some settings have a tag only for JSON.
 			if field.Tag != "" && field.IsExported() && !slices.Contains(neverExpanded, field.Name) {
+				first := len(in.Templates)
 				copied.FieldByIndex(field.Index).Set(in.withoutTemplates(value))
+				for i := first; i < len(in.Templates) && exactSetting.MatchString(field.Name); i++ {
+					in.Exact[i] = requiredDefaults[field.Name]
+				}
 			}
 		}
 	}
@@ -138,3 +147,9 @@ func hasAliases(text string) bool { return strings.Contains(text, "&") && string
 
 // neverExpanded names the settings in which "{{" may well occur, and means nothing.
 var neverExpanded = []string{"HTTPConfig", "TLSConfig", "AuthPassword", "AuthSecret"}
+
+// exactSetting matches the names of the settings for which a service refuses a sentence.
+var exactSetting = regexp.MustCompile(`(URL|Key|ID|Type)$|^(Severity|Priority|Color|Sound|Device|Channel|Href|Src|TitleLink|IconEmoji|Responders|Project|Labels|From|To|ToUser|ToParty|ToTag)$`)
+
+// requiredDefaults are Alertmanager's for the exact settings that a service does not take empty.
+var requiredDefaults = map[string]string{"Severity": "error"}

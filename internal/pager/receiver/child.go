@@ -228,9 +228,17 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 		data.RouteLabels[string(name)] = string(value)
 	}
 	template.MarkRouteLabelsRendered(data)
-	for _, text := range in.Templates {
+	for i, text := range in.Templates {
+		otherwise, exact := in.Exact[i]
+		if c.Stopped != "" && !exact {
+			text = fmt.Sprintf("{{ %q }}", c.Stopped)
+		}
 		data := c.dataFor(text, templates, data)
-		e.Text = append(e.Text, keep(templates.ExecuteTextString(text, data)))
+		plain, err := templates.ExecuteTextString(text, data)
+		if plain = keep(plain, err); err != nil && exact {
+			plain = otherwise
+		}
+		e.Text = append(e.Text, plain)
 		if slices.Contains([]string{"email", "pushover", "telegram"}, in.Kind) {
 			// Only the integration knows which of the two it will use, and plain text need not be valid HTML.
 			html, err := templates.ExecuteHTMLString(text, data)

@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - No template of a tenant's runs outside the sandbox.
-//   - A template that fails or is stopped expands to its error, so the notification is still sent.
+//   - A template that fails or is stopped expands to its error, so the notification is still sent. In a setting that takes no
+//     free text, it expands to the default.
 //   - Every connection is made by the firewall, and is closed when the attempt ends.
 //   - No error holds a secret, a URL or the body of an answer.
 package receiver
@@ -74,6 +75,8 @@ type content struct {
 	Alerts                                       []contentAlert
 	// OmittedFiring and OmittedResolved count the group's alerts that are not in Alerts, if it has been abridged.
 	OmittedFiring, OmittedResolved int
+	// Stopped, if the templates have ended a child, takes the place of all but the exact ones.
+	Stopped string
 	// Bytes is what the alerts are expected to take in an attempt.
 	Bytes int64
 }

@@ -98,10 +98,22 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 		a, err = s.ask(ctx, flow, makeRequest)
 		a.Expansion.Error = fmt.Sprintf("%s, so they were shown only %d alerts", invalid.Reason, abridgedAlerts)
 	}
+	if invalid, ok := errors.AsType[*Invalid](err); ok && len(m.Integration.Exact) > 0 {
+		// Nor must a body that cannot be expanded at all.
+		a, err = s.ask(ctx, flow, func() request {
+			r := makeRequest()
+			r.Content.Stopped = e.message.content().fallback(invalid.Reason)
+			return r
+		})
+		a.Expansion.Error = invalid.Reason
+	}
 	if invalid, ok := errors.AsType[*Invalid](err); ok {
 		text := e.message.content().fallback(invalid.Reason)
 		e.expansion.Text = slices.Repeat([]string{text}, len(m.Integration.Templates))
 		e.expansion.HTML = slices.Repeat([]string{html.EscapeString(text)}, len(m.Integration.Templates))
+		for i, otherwise := range m.Integration.Exact {
+			e.expansion.Text[i], e.expansion.HTML[i] = otherwise, otherwise
+		}
 		e.expansion.Error = invalid.Reason
 		return e, nil
 	}
