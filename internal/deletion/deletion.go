@@ -140,23 +140,32 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 	return replica.DeleteSeries(ctx, *d)
 }
 
-// deleteTenant resolves the tenant's pages only once they have left the log, so that none is sent as firing again.
+// deleteTenant resolves the tenant's pages before they leave the log, since only the log can tell the next attempt of them. It does
+// so again afterwards, in case a request of the dispatcher's was still on its way.
 func (s *Service) deleteTenant(ctx context.Context, replica *partition.Replica, r request) error {
+	// A request that comes very late does nothing, and the pages that it finds are a later tenant's.
 	pages := replica.Rules().Pages(r.Tenant)
+	var unresolved error
+	if replica.Status().Leading && replica.DeletedAt(r.Tenant) < r.CatalogVersion && s.cfg.Catalog.PendingDeletion(r.Tenant) == r.CatalogVersion {
+		unresolved = s.resolve(ctx, r.Tenant, pages)
+		pages = replica.Rules().Pages(r.Tenant)
+	}
 	if err := replica.DeleteTenant(ctx, r.Tenant, r.CatalogVersion); err != nil {
 		return err
 	}
-	// A request that comes very late does nothing, and the pages that it finds are a later tenant's.
-	left := replica.Rules().Pages(r.Tenant)
-	if len(pages) == 0 || len(left) > 0 {
-		return nil
+	if unresolved == nil && len(replica.Rules().Pages(r.Tenant)) == 0 {
+		unresolved = s.resolve(ctx, r.Tenant, pages)
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	if err := s.cfg.Resolve(ctx, r.Tenant, pages); err != nil {
-		s.cfg.Logger.Warn("a deleted tenant's alerts could not be resolved, and will lapse in Alertmanager", "tenant", r.Tenant, "error", err)
+	if unresolved != nil {
+		s.cfg.Logger.Warn("a deleted tenant's alerts could not be resolved, and will lapse in Alertmanager", "tenant", r.Tenant, "error", unresolved)
 	}
 	return nil
+}
+
+func (s *Service) resolve(ctx context.Context, tenant string, pages []*rulestate.Page) error {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	return s.cfg.Resolve(ctx, tenant, pages)
 }
 
 // DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID, and binds the selectors to

@@ -243,6 +243,9 @@ func TestADeletedTenantsAlertsAreResolvedAtItsOwnAlertmanager(t *testing.T) {
 	t.Parallel()
 	var endsAt, strays atomic.Int64
 	own := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			return // A busy machine makes the page late, and the node then asks for the status.
+		}
 		var alerts []struct{ EndsAt time.Time }
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
 		for _, a := range alerts {

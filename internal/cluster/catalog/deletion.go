@@ -149,3 +149,13 @@ func (c *Catalog) AwaitDeletion(ctx context.Context, id string) error {
 		}
 	}
 }
+
+// PendingDeletion returns the version at which a tenant was deleted, or 0 unless that deletion has yet to be finished.
+func (c *Catalog) PendingDeletion(id string) uint64 {
+	return read(c, func(s *state) uint64 {
+		if d := s.Deleted[id]; d.Pending {
+			return d.Version
+		}
+		return 0
+	})
+}

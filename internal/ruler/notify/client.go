@@ -104,6 +104,8 @@ type Config struct {
 	TenantURLs func(tenant string) []string
 	// Pagers, if set, take the alerts of the tenants that have one, in place of the cluster's Alertmanagers.
 	Pagers Pagers
+	// Deleting, if set, reports whether a tenant's deletion has begun. Its pages are then left to ResolveAll.
+	Deleting func(tenant string) bool
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
 	// LongestWait, if set, returns a tenant's setting for the longest wait of its Alertmanagers' routes, or 0.

@@ -11,7 +11,7 @@ import (
 )
 
 // ResolveAll tells a deleted tenant's destinations that its pages have ended, and tries until ctx ends.
-// No Dispatcher can do that, because the pages have left the rule state.
+// No Dispatcher can do that, because the pages leave the rule state.
 func (c *Client) ResolveAll(ctx context.Context, tenant string, pages []*rulestate.Page) error {
 	now := c.cfg.Clock.Now().UnixMilli()
 	var all errgroup.Group

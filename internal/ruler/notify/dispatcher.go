@@ -193,6 +193,9 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		}
 	}
 	for _, tenant := range d.State.Paging() {
+		if deleting := d.Client.cfg.Deleting; deleting != nil && deleting(tenant) {
+			continue
+		}
 		// The Guard reports a crash, and the next round tries again.
 		_ = d.Guard.Run(ctx, crashguard.Work{Kind: "delivery", Tenant: tenant, Name: "plan"}, func(context.Context) error {
 			dispatchFor(tenant)
