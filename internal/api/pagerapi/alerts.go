@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-openapi/strfmt"
 	prommodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -32,6 +33,11 @@ func timeOf(ms int64) Time { return Time{time.UnixMilli(ms).UTC()} }
 // MarshalJSON implements json.Marshaler.
 func (t Time) MarshalJSON() ([]byte, error) {
 	return []byte(t.UTC().Format(`"2006-01-02T15:04:05.000Z"`)), nil
+}
+
+// UnmarshalJSON takes every form that Alertmanager does. A time without a zone is in UTC.
+func (t *Time) UnmarshalJSON(text []byte) error {
+	return (*strfmt.DateTime)(&t.Time).UnmarshalJSON(text)
 }
 
 // or returns the time in Unix milliseconds, or a default if there is none. It stays within the years that JSON can hold.
