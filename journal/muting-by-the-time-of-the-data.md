@@ -1,7 +1,7 @@
 # Muting by the time of the data
 
 **Problem.** Rules judge by the time of the data, but silences, time intervals and inhibition went by when an alert arrived. So a cut lost pages ([T313](bugs/t313-a-later-silence-swallows-a-late-page.md), [T312](bugs/t312-inhibition-loses-late-pages.md)), and sent others that were muted.
-Of twelve random histories with silences, intervals, inhibition, twins and a deleted rule, nine paged differently with cuts than without. With this design none of sixty does.
+Of twelve random histories with silences, intervals, inhibition, twins and a deleted rule, nine paged differently with cuts than without. With this design none of sixty does at a pager.
 
 ## What the pager knows
 
@@ -35,6 +35,7 @@ It cannot be told to judge by another time, so the only means is to leave a page
 | Leave it firing | Chosen. A source whose end was late must then outlast its targets, or they would page in between |
 
 At first no resolution waited for a survey. Two of twelve seeds then still lost a page, since a late end was sent before any survey had seen it. Now it waits for one, for four seconds at most.
+One seed of sixty lost another, when a survey fell between two spells of a source. So a page that is muted again during its turn goes back to waiting.
 
 ## What is not exact
 

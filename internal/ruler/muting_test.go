@@ -194,6 +194,7 @@ func randomBreaches(random *rand.Rand, from int) string {
 func TestCutsChangeNeitherWhetherAnAlertPagesNorWhom(t *testing.T) {
 	for seed := range uint64(14) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			want := pagesOfHistory(t, seed, (*world).startPager, false)
 			assert.NotEmpty(t, want)
 			assert.Equal(t, want, pagesOfHistory(t, seed, (*world).startPager, true))
