@@ -50,6 +50,7 @@ With 30,000 tenants at one intake, 300 that lag behind a load balancer hold nobo
 - **Clocks that are set back together look like a queue,** once their timestamps have passed the old ones. `TestFaults` found alerts held for over 200 s. A target is now dropped from the sample when its time goes back, and a leap of over a horizon counts only if it goes on growing.
 - **That second rule hid a real queue** when writes took 6 s, since every target then leaps. It does not apply while the node is slow.
 - **A steady queue at the load balancer's address was taken for a habit** while probes still timed out. No queue settles while it has a cause.
+- **Two retries after two outages looked like a sender that loses ground.** If it had ended since, its tenant waited three horizons for its next request: seed 10 of `TestCutSources`, and 22 of the mixed faults. A leader now takes that prolongation back while retries are awaited.
 
 ## What is left
 

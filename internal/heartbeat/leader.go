@@ -285,6 +285,7 @@ func needed(state *watermark.State, blankets map[blanket]*watermark.Hold, lists 
 		holds = slices.Grow(holds, len(list))
 		for _, h := range list {
 			key, isBlanket := blanket{h.Tenant, h.Kind}, h.Kind == watermark.Refused || h.Reason == watermark.HoldQueue
+			h = unlessRetried(state, h)
 			if (isBlanket && covers(blankets[key], h)) || !state.Needs(*h) {
 				continue
 			}

@@ -56,13 +56,27 @@ type straggle struct {
 	losesGround bool
 }
 
+// straggling is the Reason of a hold that has been prolonged.
+const straggling = "straggling"
+
+// unlessRetried is for a leader, and takes back a prolongation if failures explain the two late requests. Their sender
+// has only retried, and may have ended since. The intake cannot know that, since it does not see all failures.
+func unlessRetried(state *watermark.State, h *watermark.Hold) *watermark.Hold {
+	if h.Reason != straggling || !state.AwaitsRetries(h.Terms) {
+		return h
+	}
+	usual := *h
+	usual.Longest = h.Seen + h.Horizon/2
+	return &usual
+}
+
 // prolong changes the hold of the second request, if it might not last until a third.
 func (s straggle) prolong(h *watermark.Hold, terms watermark.Terms) {
 	until := h.Seen + min(2*s.gap, watermark.MostHorizons*terms.Horizon)
 	if until <= h.Longest {
 		return
 	}
-	h.Longest = until
+	h.Longest, h.Reason = until, straggling
 	if s.losesGround {
 		h.To, h.Streams = h.Seen-terms.Lateness/2, nil
 	}

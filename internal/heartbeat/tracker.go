@@ -138,6 +138,9 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 		p.From, p.Sender = h.From, clip(f.sender)
 		p.BacklogSeries = h.BacklogSeries
 		p.Longest = h.Longest
+		if h.Kind == watermark.Backlog {
+			p.Reason = h.Reason
+		}
 	}
 	p.Identity = p.Identity.Common(f.identity)
 	p.To = max(p.To, h.To)

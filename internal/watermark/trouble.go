@@ -65,6 +65,13 @@ func (s *State) Needs(h Hold) bool {
 	return len(h.Streams) > 0 && s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
+// AwaitsRetries reports whether a tenant is held for requests that have failed, or may have.
+func (s *State) AwaitsRetries(t Terms) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.doubtsOf(t.Tenant)) > 0 || s.passedOnByFailures(t, Refused, Failed) != unlimited()
+}
+
 // troubleFor returns the trouble that a hold amounts to, unless it is too late for it.
 func (s *State) troubleFor(h Hold) (trouble, bool) {
 	if h.Until <= s.Clock() || h.Seen <= s.releases[h.Tenant] {
