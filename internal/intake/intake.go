@@ -133,6 +133,7 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 	spellings     decode.Spellings
+	v9Names       v9Names
 	workspaces    pools[workspace]
 
 	containment  Containment

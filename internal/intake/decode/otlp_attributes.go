@@ -27,6 +27,8 @@ type attributes struct {
 	charged int
 	// spelling is a hash of the names as they were sent, if names are translated.
 	spelling uint64
+	// asPrometheus spells the values that are not strings as Prometheus does.
+	asPrometheus bool
 }
 
 func (a *attributes) reset() {
@@ -82,20 +84,20 @@ func (a *attributes) appendValue(value []byte, depth int, b *Builder) error {
 	f.next()
 	switch f.tag {
 	case 1<<3 | wireBytes:
-		a.text = appendJSON(a.text, f.bytes)
+		a.appendJSON(string(f.bytes))
 	case 2<<3 | wireVarint:
 		a.text = strconv.AppendBool(a.text, f.number != 0)
 	case 3<<3 | wireVarint:
 		a.text = strconv.AppendInt(a.text, int64(f.number), 10)
 	case 4<<3 | wireFixed64:
-		a.text = strconv.AppendFloat(a.text, math.Float64frombits(f.number), 'f', -1, 64)
+		a.appendFloat(math.Float64frombits(f.number))
 	case 5<<3 | wireBytes:
 		return a.appendElements(f.bytes, "[]", depth+1, b)
 	case 6<<3 | wireBytes:
 		return a.appendElements(f.bytes, "{}", depth+1, b)
 	case 7<<3 | wireBytes:
 		if depth > 0 {
-			a.text = appendJSON(a.text, base64.StdEncoding.AppendEncode(nil, f.bytes))
+			a.appendJSON(base64.StdEncoding.EncodeToString(f.bytes))
 		} else {
 			a.text = base64.StdEncoding.AppendEncode(a.text, f.bytes)
 		}
@@ -107,8 +109,11 @@ func (a *attributes) appendValue(value []byte, depth int, b *Builder) error {
 
 func (a *attributes) appendElements(list []byte, brackets string, depth int, b *Builder) error {
 	a.text = append(a.text, brackets[0])
-	start := len(a.text)
-	err := each(list, 1, func(element []byte) (err error) {
+	start, inOrder := len(a.text), each
+	if brackets == "{}" && a.asPrometheus {
+		inOrder = eachByKey
+	}
+	err := inOrder(list, 1, func(element []byte) (err error) {
 		if len(a.text) > start {
 			a.text = append(a.text, ',')
 		}
@@ -118,12 +123,45 @@ func (a *attributes) appendElements(list []byte, brackets string, depth int, b *
 			if err != nil {
 				return err
 			}
-			a.text = append(appendJSON(a.text, key), ':')
+			a.appendJSON(string(key))
+			a.text = append(a.text, ':')
 		}
 		return a.appendValue(element, depth, b)
 	})
 	a.text = append(a.text, brackets[1])
 	return cmp.Or(err, a.charge(b))
+}
+
+// eachByKey is each for KeyValues, in the order of their keys. A map that is too large for any label stays as it is.
+func eachByKey(message []byte, number uint64, visit func([]byte) error) error {
+	const largestSorted = 64 << 10
+	if len(message) > largestSorted {
+		return each(message, number, visit)
+	}
+	var entries []pair
+	err := each(message, number, func(entry []byte) error {
+		key, _, err := splitKeyValue(entry)
+		entries = append(entries, pair{key, entry})
+		return err
+	})
+	slices.SortStableFunc(entries, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = visit(entries[i].value)
+	}
+	return err
+}
+
+func (a *attributes) appendFloat(v float64) {
+	switch {
+	case !a.asPrometheus || math.IsNaN(v):
+		a.text = strconv.AppendFloat(a.text, v, 'f', -1, 64)
+	case math.IsInf(v, 1):
+		a.text = append(a.text, "Infinity"...)
+	case math.IsInf(v, -1):
+		a.text = append(a.text, "-Infinity"...)
+	default:
+		a.appendJSON(v)
+	}
 }
 
 // charge follows each value, because a list of numbers may be thirty times as long once it is spelled. It counts every
@@ -137,9 +175,12 @@ func (a *attributes) charge(b *Builder) error {
 	return b.err
 }
 
-func appendJSON(dst, text []byte) []byte {
-	quoted, _ := json.Marshal(string(text)) // A string always can be.
-	return append(dst, quoted...)
+func (a *attributes) appendJSON(value any) {
+	text := bytes.NewBuffer(a.text)
+	encoder := json.NewEncoder(text)
+	encoder.SetEscapeHTML(!a.asPrometheus)
+	_ = encoder.Encode(value) // A string or a finite number always can be.
+	a.text = bytes.TrimSuffix(text.Bytes(), []byte("\n"))
 }
 
 func (a *attributes) get(name string) []byte {
@@ -167,20 +208,6 @@ func (a *attributes) shorten(limit int) {
 			a.pairs[i].value = append(bytes.ToValidUTF8(beginning, nil), mark...)
 		}
 	}
-}
-
-// nameTarget gives a resource the job and instance that Prometheus would, unless it has its own, and sorts it.
-func (a *attributes) nameTarget() {
-	if job := a.get("service.name"); job != nil && a.get("job") == nil {
-		if namespace := a.get("service.namespace"); namespace != nil {
-			job = slices.Concat(namespace, []byte("/"), job)
-		}
-		a.pairs = append(a.pairs, pair{[]byte("job"), job})
-	}
-	if instance := a.get("service.instance.id"); instance != nil && a.get("instance") == nil {
-		a.pairs = append(a.pairs, pair{[]byte("instance"), instance})
-	}
-	sortPairs(a.pairs)
 }
 
 // spellOver labels the open series with a, and with what else base has. Both must be sorted.

@@ -37,6 +37,7 @@ func TranslationOf(t *tenant.Tenant, recent *Spellings) Translation {
 type translator struct {
 	b       *Builder
 	metrics otlptranslator.MetricNamer
+	asV9    bool
 	// escaped has the names of labels, by the names that they were sent with.
 	escaped map[string][]byte
 	// spellings has a hash of the names that each series was sent with, by a hash of the labels that it has now.
@@ -46,16 +47,22 @@ type translator struct {
 // The memory that an entry of each of a translator's maps takes, besides its text.
 const bytesPerEscaped, bytesPerSpelling = 96, 40
 
-func newTranslator(b *Builder) *translator {
+func newTranslator(b *Builder, asV9 bool) *translator {
 	strategy := b.rules.Translation.Strategy
 	if !strategy.ShouldEscape() && !strategy.ShouldAddSuffixes() {
 		return nil
 	}
-	return &translator{b, otlptranslator.NewMetricNamer("", strategy), map[string][]byte{}, map[uint64]uint64{}}
+	return &translator{b, otlptranslator.NewMetricNamer("", strategy), asV9, map[string][]byte{}, map[uint64]uint64{}}
 }
 
 // labels renames and sorts attributes. Those that get one name have their values joined by semicolons, as in Prometheus.
-func (t *translator) labels(a *attributes) {
+func (t *translator) labels(a *attributes) { t.rename(a, false) }
+
+// promotedLabels is labels for a resource, which often has one attribute in two spellings. Prometheus keeps one value.
+// Values that differ are joined all the same, since either may tell two resources apart.
+func (t *translator) promotedLabels(a *attributes) { t.rename(a, t != nil && !t.asV9) }
+
+func (t *translator) rename(a *attributes, dropsRepeats bool) {
 	if t == nil || t.metrics.UTF8Allowed {
 		return
 	}
@@ -66,6 +73,9 @@ func (t *translator) labels(a *attributes) {
 	}
 	if disorder(a.pairs) >= 0 {
 		slices.SortStableFunc(a.pairs, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
+		if dropsRepeats {
+			a.pairs = slices.CompactFunc(a.pairs, pair.equals)
+		}
 		a.pairs = joinValues(a.pairs, ';')
 	}
 }
@@ -76,7 +86,8 @@ func (t *translator) escape(name []byte) []byte {
 	if known {
 		return escaped
 	}
-	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
+	//lint:ignore SA1019 It is still Prometheus's default.
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: !t.asV9}
 	escaped = name
 	if built, err := namer.Build(string(name)); err == nil {
 		escaped = []byte(built)
@@ -85,6 +96,10 @@ func (t *translator) escape(name []byte) []byte {
 		t.escaped[string(name)] = escaped
 	}
 	return escaped
+}
+
+func (p pair) equals(other pair) bool {
+	return bytes.Equal(p.name, other.name) && bytes.Equal(p.value, other.value)
 }
 
 // joinValues makes one pair of each run that has one name, in place.

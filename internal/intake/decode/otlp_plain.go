@@ -51,7 +51,7 @@ func (d *otlpDecoder) shareLabels() bool {
 		return d.sharing == isShared
 	}
 	d.sharing = notPlain
-	if b.rules.noShortcuts || len(d.resource.pairs)+len(d.scope.pairs) > mostKeptPairs {
+	if b.rules.noShortcuts || d.written != nil || len(d.resource.pairs)+len(d.scope.pairs) > mostKeptPairs {
 		return false
 	}
 	all := append(append(b.open.pairs, d.resource.pairs...), d.scope.pairs...)

@@ -45,11 +45,15 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 	}
 	sortPairs(d.point.pairs)
 	d.names.labels(&d.point)
+	d.keepApart()
 	return cmp.Or(f.err, d.b.err)
 }
 
 // open begins a series of the current point. It is false if the series is refused, and closed again.
 func (d *otlpDecoder) open(suffix string) bool {
+	if d.refusal != "" && d.endsV9Names() {
+		return false
+	}
 	d.suffixed = append(d.suffixed[:0], d.name...)
 	if len(d.name) > 0 {
 		d.suffixed = append(d.suffixed, suffix...)
@@ -92,7 +96,7 @@ func (d *otlpDecoder) float(suffix string, label []byte, bound, v float64) {
 }
 
 func (d *otlpDecoder) refuse(why string) {
-	if d.open("") {
+	if !d.endsV9Names() && d.open("") {
 		d.b.Drop("%s", why)
 	}
 }
@@ -162,10 +166,8 @@ func (d *otlpDecoder) histogramPoint(message []byte) error {
 		}
 		return err
 	})
-	if len(d.counts) > 0 && len(d.counts) != len(d.bounds)+1 {
-		d.refuse("its histogram must have one more bucket than it has bounds")
-		return err
-	}
+	// OTLP demands one more count than bounds, but exporters leave out the last. As in Prometheus, each bound that has a
+	// count gives a bucket, and the total gives the last.
 	le, below := []byte("le"), 0.0
 	for i, bits := range d.bounds {
 		if bound := math.Float64frombits(bits); !math.IsInf(bound, 1) && (i < len(d.counts) || d.stale) {

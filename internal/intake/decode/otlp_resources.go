@@ -13,7 +13,8 @@ const infoInterval = 150_000
 
 var targetInfo, instanceLabel = []byte("target_info"), []byte("instance")
 
-// promote leaves the resource with the attributes that are to label its series. If it had others, d.info gets them all.
+// promote leaves the resource with the attributes that are to label its series. If it has any beside those of its job and
+// instance, d.info gets them all.
 //
 // Without an instance, two processes could differ in nothing that is left, and their counters would interleave in one
 // series. So such a resource gets an instance that stands for the attributes that it loses.
@@ -36,11 +37,13 @@ func (d *otlpDecoder) promote() {
 		}
 		return true
 	})
-	if lost == 0 {
+	isFurther := func(p pair) bool { return !namesTarget(p) && !isTargetLabel(p.name) }
+	isNamed := d.resource.has(jobLabel) || d.resource.has(instanceLabel)
+	if lost == 0 && (d.asV9 || !isNamed || !slices.ContainsFunc(all, isFurther)) {
 		return
 	}
 	d.info.pairs = slices.DeleteFunc(all, namesTarget)
-	if !d.resource.has(instanceLabel) {
+	if lost != 0 && !d.resource.has(instanceLabel) {
 		instance := pair{instanceLabel, fmt.Appendf(nil, "%016x", lost)}
 		d.resource.pairs, d.info.pairs = append(d.resource.pairs, instance), append(d.info.pairs, instance)
 		sortPairs(d.resource.pairs)
@@ -73,12 +76,17 @@ func (d *otlpDecoder) addTargetInfo() {
 		d.b.Label(p.name, p.value)
 	}
 	slices.Sort(d.infoTimes)
+	d.infoTimes = slices.Compact(d.infoTimes)
 	due := d.infoTimes[0]
-	for _, t := range d.infoTimes {
-		if t >= due {
+	for i, t := range d.infoTimes {
+		// The point before must not leave the lookback while the resource's points are still in it.
+		precedesAGap := i+1 == len(d.infoTimes) || d.infoTimes[i+1] > due+infoInterval
+		if t >= due || precedesAGap {
 			d.b.Point(t, 1)
 			due = t + infoInterval
 		}
 	}
-	d.b.End()
+	if !d.takenAsV9(d.infoTimes[0], false) {
+		d.b.End()
+	}
 }

@@ -1,0 +1,88 @@
+package decode
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A point and its resource may have attributes of one name, and a series has room for one. If the other were dropped, two
+// processes, or two points of one process, could become one series. So it is kept under a name with a prefix.
+
+const (
+	// exportedPrefix is the one that Prometheus gives a scraped label which its target has too.
+	exportedPrefix = "exported_"
+	resourcePrefix = "resource_"
+)
+
+var jobLabel = []byte("job")
+
+func isTargetLabel(name []byte) bool {
+	return bytes.Equal(name, jobLabel) || bytes.Equal(name, instanceLabel)
+}
+
+// followsPrometheus reports whether the tenant has asked for any of Prometheus's ways.
+func (d *otlpDecoder) followsPrometheus() bool {
+	return !d.asV9 && (d.names != nil || d.b.rules.Translation.PromotesSome)
+}
+
+// nameTarget gives the resource the job and instance that Prometheus would, and sorts it. Attributes of those names make
+// way if the tenant follows Prometheus, and otherwise stay.
+func (d *otlpDecoder) nameTarget() {
+	a := &d.resource
+	job := a.get("service.name")
+	if namespace := a.get("service.namespace"); job != nil && namespace != nil {
+		job = slices.Concat(namespace, []byte("/"), job)
+	}
+	d.derived = [2]pair{{jobLabel, job}, {instanceLabel, a.get("service.instance.id")}}
+	for _, p := range d.derived {
+		switch own := slices.IndexFunc(a.pairs, func(sent pair) bool { return bytes.Equal(sent.name, p.name) }); {
+		case p.value == nil:
+		case own < 0:
+			a.pairs = append(a.pairs, p)
+		case d.followsPrometheus() && !bytes.Equal(a.pairs[own].value, p.value):
+			a.pairs[own].name = unusedName(exportedPrefix, p.name, func(name []byte) bool { return a.get(string(name)) != nil })
+			a.pairs = append(a.pairs, p)
+		}
+	}
+	sortPairs(a.pairs)
+}
+
+func unusedName(prefix string, name []byte, isUsed func([]byte) bool) []byte {
+	for {
+		if name = append([]byte(prefix), name...); !isUsed(name) {
+			return name
+		}
+	}
+}
+
+// keepApart settles the names that the current point shares with its resource. Both must be sorted.
+func (d *otlpDecoder) keepApart() {
+	if d.asV9 || len(d.point.pairs) > d.b.mostLabels() {
+		return
+	}
+	isUsed := func(name []byte) bool { return d.point.get(string(name)) != nil || d.resource.has(name) }
+	rest, isRenamed := d.resource.pairs, false
+	for i, own := range d.point.pairs {
+		at, isShared := slices.BinarySearchFunc(rest, own, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
+		switch rest = rest[at:]; {
+		case !isShared || bytes.Equal(own.value, rest[0].value):
+		case isTargetLabel(own.name) && d.followsPrometheus():
+			d.point.pairs[i].name, isRenamed = unusedName(exportedPrefix, own.name, isUsed), true
+		case d.tellsResourcesApart(rest[0]):
+			d.point.pairs, isRenamed = append(d.point.pairs, pair{unusedName(resourcePrefix, own.name, isUsed), rest[0].value}), true
+		}
+	}
+	if isRenamed {
+		sortPairs(d.point.pairs)
+	}
+}
+
+// tellsResourcesApart reports whether a label of the resource, which the current point hides, may be all in which
+// another resource differs.
+func (d *otlpDecoder) tellsResourcesApart(hidden pair) bool {
+	if isTargetLabel(hidden.name) {
+		return !slices.ContainsFunc(d.derived[:], hidden.equals) // The attributes that it is made of are labels too.
+	}
+	hasInstanceID := d.derived[1].value != nil
+	return !hasInstanceID || (namesTarget(hidden) && !d.followsPrometheus())
+}
