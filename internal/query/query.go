@@ -130,6 +130,8 @@ type Coverage struct {
 	Rejection *tenant.Rejection
 	// Notice, unless it is empty, warns that another choice of the tenant's may have cut the answer short.
 	Notice string
+	// ByTenant takes the place of Rejection, Notice and Answer.Late in a read of several tenants.
+	ByTenant map[string]TenantWarnings
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -22,9 +23,46 @@ import (
 // that tenant's limits, and labels the series. An expression may combine any of them, so no part of it is left to the nodes.
 
 const (
-	// tenantLabel says whose a series is. If the series has that label itself, it is kept as originalTenantLabel.
-	tenantLabel, originalTenantLabel = "__tenant_id__", "original___tenant_id__"
+	// tenantLabel says whose a series is. If the series has that label itself, it is shown with originalPrefix.
+	tenantLabel, originalPrefix = "__tenant_id__", "original_"
 )
+
+// shownName returns the name by which a read of several tenants shows a stored label. No two get the same.
+func shownName(stored string) string {
+	for name, more := stored, true; more; name, more = strings.CutPrefix(name, originalPrefix) {
+		if name == tenantLabel {
+			return originalPrefix + stored
+		}
+	}
+	return stored
+}
+
+// storedName is the inverse of shownName.
+func storedName(shown string) string {
+	if stored := strings.TrimPrefix(shown, originalPrefix); shownName(stored) == shown {
+		return stored
+	}
+	return shown
+}
+
+func isOnTenant(m *labels.Matcher) bool { return m.Name == tenantLabel }
+
+// storedMatchers returns those of a selector that are on stored labels, with their stored names.
+func storedMatchers(shown []*labels.Matcher) (stored []*labels.Matcher) {
+	for _, m := range shown {
+		if renamed := *m; !isOnTenant(m) {
+			renamed.Name = storedName(m.Name)
+			stored = append(stored, &renamed)
+		}
+	}
+	return stored
+}
+
+// TenantWarnings are one tenant's own in a read of several. Each is as in the Answer of that tenant alone.
+type TenantWarnings struct {
+	Late, Notice string
+	Rejection    *tenant.Rejection
+}
 
 // fetchAcrossTenants is fetch for a read of several tenants. Its coverage is the worst of theirs.
 func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
@@ -35,22 +73,29 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 	if !r.fetched {
 		r.coverage = Coverage{Complete: true, Watermark: math.MaxInt64}
 	}
-	r.fetched, r.refines = true, false
+	r.fetched, r.hold = true, scan.Hold{} // Each tenant's read is refined by itself.
 	results := make([][][]byte, len(tasks))
 	for _, id := range tenant.Split(r.id) {
 		var own [][][]byte
+		var hold scan.Hold
 		exists := false
 		o := Options{Filter: r.options.Filter, Raw: true}
 		coverage, stats, err := r.run(ctx, id, o, func(ctx context.Context, part *read) (err error) {
 			exists = part.tenant != nil
+			part.refines, part.hold = r.refines, scan.NoHold()
 			own, err = part.fetchLabelled(ctx, tasks, r.lease.Grow)
+			if len(part.selectors) > 0 {
+				hold = part.finalHold()
+			}
 			return err
 		})
 		if err != nil {
 			return nil, fmt.Errorf("tenant %s: %w", id, err)
 		}
 		if exists || !coverage.Complete {
-			r.coverage.include(coverage)
+			alone := Answer{Coverage: coverage}
+			alone.refine(hold)
+			r.coverage.include(id, &alone)
 		}
 		r.stats.Series, r.stats.Points = r.stats.Series+stats.Series, r.stats.Points+stats.Points
 		for i := range own {
@@ -63,8 +108,8 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 	return results, nil
 }
 
-// include makes c say all that another coverage warns of.
-func (c *Coverage) include(other Coverage) {
+// include makes c say all that one tenant's answer warns of.
+func (c *Coverage) include(id string, other *Answer) {
 	union := func(a, b []model.Partition) []model.Partition {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 	}
@@ -72,14 +117,23 @@ func (c *Coverage) include(other Coverage) {
 	c.Missing, c.Unreadable = union(c.Missing, other.Missing), union(c.Unreadable, other.Unreadable)
 	c.Recovered, c.RecoveredAt = union(c.Recovered, other.Recovered), max(c.RecoveredAt, other.RecoveredAt)
 	c.ExpiredUntil, c.DisputedLabel = max(c.ExpiredUntil, other.ExpiredUntil), cmp.Or(c.DisputedLabel, other.DisputedLabel)
-	c.Rejection, c.Notice = cmp.Or(c.Rejection, other.Rejection), cmp.Or(c.Notice, other.Notice)
+	if c.ByTenant == nil {
+		c.ByTenant = map[string]TenantWarnings{}
+	}
+	earlier := c.ByTenant[id]
+	c.ByTenant[id] = TenantWarnings{
+		Late: cmp.Or(earlier.Late, other.Late), Notice: cmp.Or(earlier.Notice, other.Notice), Rejection: cmp.Or(earlier.Rejection, other.Rejection),
+	}
 }
 
 // fetchLabelled is fetch as if the tenant's series had tenantLabel. It tells grow of the memory of the results.
 func (r *read) fetchLabelled(ctx context.Context, tasks []scan.Task, grow func(int64) error) ([][][]byte, error) {
-	isOnTenant := func(m *labels.Matcher) bool { return m.Name == tenantLabel }
 	if slices.ContainsFunc(slices.Concat(r.options.Filter.parts...), isOnTenant) {
 		return nil, failure{ErrBadQuery, fmt.Errorf("a filter cannot name %s; name the tenants in X-Scope-OrgID", tenantLabel)}
+	}
+	r.options.Filter.parts = slices.Clone(r.options.Filter.parts)
+	for i, part := range r.options.Filter.parts {
+		r.options.Filter.parts[i] = storedMatchers(part)
 	}
 	var own []scan.Task
 	var places []int
@@ -87,12 +141,9 @@ func (r *read) fetchLabelled(ctx context.Context, tasks []scan.Task, grow func(i
 		if slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool { return isOnTenant(m) && !m.Matches(r.id) }) {
 			continue
 		}
-		t.Matchers = slices.DeleteFunc(slices.Clone(t.Matchers), isOnTenant)
-		switch t.Label {
-		case tenantLabel:
+		t.Matchers, t.Label = storedMatchers(t.Matchers), storedName(t.Label)
+		if tasks[i].Label == tenantLabel {
 			t.Label, t.Limit = model.MetricName, 1 // Any series shows that the tenant is among the values.
-		case originalTenantLabel:
-			t.Label = tenantLabel
 		}
 		own, places = append(own, t), append(places, i)
 	}
@@ -121,9 +172,10 @@ func labelResult(ctx context.Context, t *scan.Task, result []byte, id string, gr
 		return nil, err
 	}
 	label := func(series model.Labels) (model.Labels, error) {
-		ls := series.Prometheus()
-		ls = labels.NewBuilder(ls).Set(originalTenantLabel, ls.Get(tenantLabel)).Set(tenantLabel, id).Labels()
-		return model.FromPrometheus(ls), cmp.Or(grow(int64(len(originalTenantLabel)+len(id))), ctx.Err())
+		pairs := []string{tenantLabel, id}
+		series.Prometheus().Range(func(l labels.Label) { pairs = append(pairs, shownName(l.Name), l.Value) })
+		shown := model.FromStrings(pairs...)
+		return shown, cmp.Or(grow(int64(len(shown)-len(series))), ctx.Err())
 	}
 	switch t.Kind {
 	case scan.Points, scan.Instants, scan.Windows:
@@ -136,7 +188,11 @@ func labelResult(ctx context.Context, t *scan.Task, result []byte, id string, gr
 		})
 		return list, err
 	case scan.LabelNames:
-		return codec.AppendString(slices.Clone(result), tenantLabel), nil
+		err := scan.DecodeLists([][]byte{result}, func(name []byte) error {
+			list = codec.AppendString(list, shownName(string(name)))
+			return nil
+		})
+		return codec.AppendString(list, tenantLabel), err
 	case scan.LabelValues:
 		if t.Label == tenantLabel {
 			return codec.AppendString(nil, id), nil

@@ -2,7 +2,9 @@ package promapi
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 const estimated = "estimate: a range this long is read from a few points of each hour, so short events may be missing; " +
@@ -61,11 +64,9 @@ func write(out *stream, r *response) {
 		if c.ExpiredUntil != 0 {
 			r.warnings = append(r.warnings, expired(c.ExpiredUntil))
 		}
-		if c.Notice != "" {
-			r.warnings = append(r.warnings, c.Notice)
-		}
-		if c.Rejection != nil {
-			r.warnings = append(r.warnings, c.Rejection.Warning())
+		r.warnings = appendWarnings(r.warnings, query.TenantWarnings{Notice: c.Notice, Rejection: c.Rejection}, "")
+		for _, id := range slices.Sorted(maps.Keys(c.ByTenant)) {
+			r.warnings = appendWarnings(r.warnings, c.ByTenant[id], " (tenant "+id+")")
 		}
 		if !c.Complete {
 			r.warnings = append([]string{r.whyIncomplete()}, r.warnings...)

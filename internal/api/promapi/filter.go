@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // readFilter reads the parameters that narrow any read, which mean what they do in VictoriaMetrics. A series must
@@ -38,18 +37,6 @@ func (q *request) readFilter(engine Engine) error {
 		}
 	}
 	return nil
-}
-
-// nameNoOtherSeries keeps an answer's warnings, but takes out the names of metrics, which its reader may not be allowed.
-func (r *response) nameNoOtherSeries() {
-	if c := r.coverage; c != nil && c.Rejection != nil {
-		c.Rejection = &tenant.Rejection{From: c.Rejection.From, Until: c.Rejection.Until}
-	}
-	for i, warning := range r.warnings {
-		if strings.HasPrefix(warning, "late: ") {
-			r.warnings[i] = "late: some of the selected series may be waiting in a sender that was turned away"
-		}
-	}
 }
 
 // given leaves out a parameter's empty values, by which proxies erase a client's own.

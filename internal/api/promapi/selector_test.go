@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,4 +18,14 @@ func TestWarningsNameNoMetricToATokenWithASelector(t *testing.T) {
 	require.Regexp(t, "^late: ", r.warnings[1])
 	require.NotContains(t, r.warnings[1]+r.coverage.Rejection.Warning(), "hidden")
 	require.Equal(t, []string{"hidden_total"}, stored.Metrics)
+}
+
+func TestEachOfSeveralTenantsWarningsNamesItsTenantAndNoHiddenMetric(t *testing.T) {
+	own := query.TenantWarnings{Late: "late: hidden_total", Rejection: &tenant.Rejection{Metrics: []string{"hidden_total"}}}
+	r := response{coverage: &query.Coverage{Complete: true, ByTenant: map[string]query.TenantWarnings{"a": own, "b": own}}, data: func(e *encoder) { e.raw("[]") }}
+	r.nameNoOtherSeries()
+	w := httptest.NewRecorder()
+	write(&stream{w: w}, &r)
+	require.Regexp(t, `"late: [^"]*\(tenant a\)","rejected: [^"]*\(tenant a\)","late: [^"]*\(tenant b\)","rejected: `, w.Body.String())
+	require.NotContains(t, w.Body.String(), "hidden")
 }

@@ -1,0 +1,72 @@
+package query_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+func TestSeveralTenantsReadAsOneThatHasTheirSeriesLabelled(t *testing.T) {
+	simulate(t, func(w world) {
+		const own, original, twice = "__tenant_id__", "original___tenant_id__", "original_original___tenant_id__"
+		write := func(id string, pairs ...string) {
+			w.Write(id, model.Series{Labels: model.FromStrings(append(pairs, "__name__", "n")...), Points: []model.Point{{T: epoch, V: 1}}})
+		}
+		for _, id := range []string{"a", "b"} {
+			w.AddTenant(id, func(*tenant.Settings) {})
+			for stored, shown := range map[string]string{own: original, original: twice, "original_host": "original_host"} {
+				write(id, stored, "z")
+				write("t", shown, "z", own, id)
+			}
+		}
+		read := func(id, name, selector string) (all []any) {
+			n, ctx := w.Nodes[0], w.Context()
+			selectors, err := query.ParseSelectors([]string{selector})
+			require.NoError(w, err)
+			search := query.Search{Selectors: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64}
+			a, err := n.Instant(ctx, id, selector+"[1m]", time.UnixMilli(epoch), query.Options{})
+			require.NoError(w, err)
+			names, err := n.LabelNames(ctx, id, search, query.Options{})
+			require.NoError(w, err)
+			values, err := n.LabelValues(ctx, id, name, search, query.Options{})
+			require.NoError(w, err)
+			var o query.Options
+			if name != own {
+				o.Filter, _ = o.Filter.And(selectors)
+			}
+			series, err := n.Series(ctx, id, search, o)
+			require.NoError(w, err)
+			return []any{a.Value.String(), names.Items, values.Items, series.Items}
+		}
+		for _, name := range []string{own, original, twice, "original_host"} {
+			for _, match := range []string{`="z"`, `!="z"`, `=~"a|z"`, `!~"a|z"`, `=""`} {
+				selector := "n{" + name + match + "}"
+				require.Equal(w, read("t", name, selector), read("a|b", name, selector), selector)
+			}
+		}
+	})
+}
+
+func TestAReadOfSeveralTenantsKeepsEachOnesWarnings(t *testing.T) {
+	simulateHeld(t, func(*tenant.Settings) {}, func(w heldWorld) {
+		w.hold(func(_ model.Partition, o *watermark.Outlook) { o.Refusal = "agent (max_series)" })
+		for _, id := range []string{"a", "b"} {
+			w.AddTenant(id, func(*tenant.Settings) {}).Rejections = tenant.Rejections{{From: w.held, Until: w.limit, Metrics: []string{"load"}}}
+		}
+		a, err := w.Nodes[0].Instant(w.Context(), "a|b|t", "sum(load)", time.Now(), query.Options{})
+		require.NoError(w, err)
+		require.Regexp(w, "^late: .*max_series", a.ByTenant["t"].Late)
+		for _, id := range []string{"a", "b"} {
+			require.Empty(w, a.ByTenant[id].Late)
+			require.NotNil(w, a.ByTenant[id].Rejection)
+		}
+		require.Equal(w, w.held, a.Watermark)
+	})
+}
