@@ -86,13 +86,16 @@
 - [Who is a node, and where replicas go](membership.md)
 - [What undoes a resolution that arrives after its request was given up?](mending-a-late-resolution.md)
 - [Where metric metadata lives](metadata.md)
+- [Muting by the time of the data](muting-by-the-time-of-the-data.md)
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
+- [When does a pair's series begin and end?](one-half-speaks-for-a-target.md)
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
+- [Opening version 10, and what is left of version 8](opening-version-10.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
@@ -115,6 +118,7 @@
 - [PromQL where the data is](push-down.md)
 - [Large queries give way](query-floods.md)
 - [How does a team find what costs it?](query-insight-and-cost.md)
+- [Queues in front of Tidemark](queues-in-front.md)
 - [A wide benchmark of reads](read-benchmark.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
@@ -123,6 +127,7 @@
 - [A point that comes twice is dropped when it is read](repeated-points.md)
 - [How does a team learn what paged, or would have?](replay-and-history.md)
 - [Replicas in a few sets of nodes](replica-sets.md)
+- [Restores and later edits](restores-and-edits.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)

@@ -93,6 +93,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
 - [P19: a storage node that was cut off from all others said that it was ready](p19-a-storage-node-that-is-cut-off-is-ready.md)
 - [S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable](s6-a-recovery-from-before-a-merge.md)
+- [T234: `recover` from a survivor that had missed a resharding hid sealed points, and counted series twice](t234-recovery-after-a-missed-resharding.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -144,6 +145,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Late data
 
+- [A21: a sender that gives up within a node's short pause is not awaited](a21-a-sender-that-gives-up-in-a-short-pause.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
 - [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
@@ -231,6 +233,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [H30: a tenant with thousands of routes is minutes late, though nothing has failed](h30-a-tenant-with-many-routes-is-late.md)
 - [P14: a sender that kept to a node which was cut off paged after one horizon](p14-sender-keeps-to-a-cut-off-node.md)
 - [P650: a site that is cut off in the first seconds after finalizing pages falsely](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
+- [T120: after a long outage, a Collector over gRPC returns later than the retry horizon, and its host pages](t120-a-collector-that-connects-late.md)
+- [T121: when a node loses power, the hosts of the Collectors that used it over gRPC page](t121-collectors-that-keep-to-a-dark-node.md)
+- [T291: on slow disks a gateway's backlog grows, no node waits for it, and its hosts page](t291-a-gateways-backlog-on-slow-disks.md)
+- [T310: series with `__type__` or `__unit__` paged on late data](t310-type-and-unit-labels-hid-a-late-series.md)
+- [T316: a silent site is taken for one dead host if its hosts share an `instance`](t316-a-site-whose-hosts-share-an-instance.md)
+- [T343: a delta that two sites add to looked complete while one was awaited](t343-a-shared-delta-looked-complete.md)
+- [T346: a rule with `smoothed` did not wait for the point after its window](t346-smoothed-did-not-wait-for-the-next-point.md)
+- [T494: one node's restart holds a third of the tenants' aggregate alerts for two hours](t494-a-restart-holds-aggregates-for-two-hours.md)
+- [T495: a single host that reports its pods is taken for a site, and pages two hours late](t495-a-host-that-reports-its-pods.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -239,6 +250,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Rules and the pager
 
+- [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
 - [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
@@ -256,6 +268,22 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [N20: an alert with very long labels never arrived](n20-very-long-labels-never-arrive.md)
 - [N21: a redirect to a login counted as a notification](n21-a-redirect-counts-as-notified.md)
 - [N22: a clean stop repeated a slow notification](n22-a-clean-stop-repeats-a-notification.md)
+- [T101: a recording rule sampled deltas, and kept them marked as deltas](t101-recorded-deltas-were-sampled.md)
+- [T261: removing a rule just after an outage loses the page for a breach in it](t261-a-removed-rule-loses-a-late-page.md)
+- [T262: if nodes fail during a tenant's deletion, its alerts go on firing](t262-a-deleted-tenants-alerts-go-on-firing.md)
+- [T293: when 15,000 pods breached a rule together, it sent no page and no notice](t293-a-large-incident-paged-nobody.md)
+- [T311: a new group skipped all its rules if one of them read a new recording rule](t311-a-new-group-skipped-all-its-rules.md)
+- [T312: after a cut, an alert is inhibited by one that had ended before it began](t312-inhibition-loses-late-pages.md)
+- [T313: a silence that begins after a late alert has ended swallows its page](t313-a-later-silence-swallows-a-late-page.md)
+- [T314: a neighbour without a result kept an edited rule's old series alive](t314-an-empty-neighbour-kept-old-series-alive.md)
+- [T315: one of two rules resolves an alert that the other still gives](t315-a-twin-rule-resolves-a-firing-page.md)
+- [T342: alerts that differ only in `exported_tenant` become one at an outside Alertmanager](t342-alerts-merge-over-exported-tenant.md)
+- [T348: a template that fails in PagerDuty's `severity` stops the page](t348-a-failing-template-in-a-severity.md)
+- [T377: groups that share a recorded metric's name hardly ran **(open)**](t377-groups-of-one-metric-took-turns.md)
+- [T492: the pager refuses alerts and silences whose times Alertmanager takes](t492-times-that-alertmanager-takes.md)
+- [T493: `pager apply` refuses a template file that begins with a tab](t493-a-template-that-begins-with-a-tab.md)
+- [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
+- [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -436,6 +464,18 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S14: a block that was damaged before its first snapshot went into a backup that said success](s14-block-damaged-before-its-snapshot.md)
 - [S16: a restore did not replace settings, and could refuse a deleted tenant](s16-restore-keeps-settings.md)
 - [S17: a version 1 bucket could give a later tenant a deleted one's points](s17-version-1-bucket.md)
+- [T100: a replay lost a point whenever a series passed between two rules of one name](t100-replay-between-two-rules.md)
+- [T141: `rules replay --record` reported points as added that the tenant's `keep` rule had thrown away](t141-replay-counts-dropped-points.md)
+- [T160: a replay's output met the rules that are meant for senders](t160-replay-meets-senders-rules.md)
+- [T163: a retention rule for one half of a pair deleted both, or neither](t163-a-retention-rule-for-one-half.md)
+- [T200: a deletion of one half of a pair changed its meaning when it was purged](t200-a-deletion-of-one-half-changes-its-meaning.md)
+- [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
+- [T231: a restore in the manual's order stored live series under two names](t231-senders-before-a-restore.md)
+- [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
+- [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
+- [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
+- [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
+- [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -516,6 +556,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q11: reading a series that was written out of order stopped all of a node's queries](q11-sorting-cannot-pause.md)
 - [S1: one tenant's long labels ran every leader out of memory](s1-long-labels-in-blocks.md)
 - [S11: one dense series took a snapshot past the node's memory](s11-dense-series.md)
+- [T122: a signing key that the OpenID provider has withdrawn still makes administrators](t122-a-withdrawn-key-stays-valid.md)
+- [T373: a token that the provider issued to another client signs in](t373-another-clients-token-signs-in.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -578,6 +620,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q29: one short gap of a slow half made a false page last for several of its scrapes](q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md)
 - [Q30: a burst of series that had left memory still made a query of pairs exceed its memory](q30-a-burst-on-disk-refused-a-query-of-pairs.md)
 - [S15: an estimate did not say so to anyone who read it](s15-estimate-does-not-say-so.md)
+- [T201: when a label changed, a healthy pair showed the old series beside the new](t201-a-pair-shows-both-labels.md)
+- [T344: with `anchored` or `smoothed`, deltas counted several times](t344-anchored-deltas-count-several-times.md)
+- [T345: with `anchored` or `smoothed`, a pair's rate lacked one interval](t345-an-anchored-rate-of-a-pair-is-short.md)
+- [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

@@ -24,10 +24,13 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
+- [The tests in which a restore undid an edit](restores-keep-edits.md)
+- [The tests of a rule's result that is over a limit](results-over-a-limit.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The harness of CI](the-harness-of-ci.md)
+- [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [Waiting by sources](waiting-by-sources.md)

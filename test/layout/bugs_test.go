@@ -32,8 +32,10 @@ func markedBugs(t *testing.T) []string {
 func TestTheKnownIssuesAreTheBugsThatTestsAreMarkedWith(t *testing.T) {
 	var listed []string
 	for _, b := range openBugs(t) {
-		listed = append(listed, b.id())
+		if !b.untested {
+			listed = append(listed, b.id())
+		}
 	}
 	assert.ElementsMatch(t, markedBugs(t), listed,
-		`list A has the marks in tests, and list B the pages in journal/bugs that have a section "Known issue"`)
+		`list A has the marks in tests, and list B the pages in journal/bugs whose "Known issue" does not end with %q`, untestedNote)
 }

@@ -32,6 +32,11 @@ var areas = []string{
 	"Checking the fixes",
 }
 
+// harms are the headings under which the README lists open bugs. A page names one in a line "Harm: ...".
+var harms = []string{"Lost data", "Wrong answers", "False pages", "Lost pages", "Access"}
+
+const untestedNote = "No test shows it yet."
+
 type page struct{ file, title, text string }
 
 func (p page) item() string { return fmt.Sprintf("- [%s](%s)\n", p.title, p.file) }
@@ -59,6 +64,10 @@ type bug struct {
 	area    string
 	// knownIssue is what users are told of the bug. It is empty once the bug is closed.
 	knownIssue string
+	// harm is one of harms, or empty for a bug that only delays or refuses.
+	harm string
+	// untested says that the page admits that no test shows the bug.
+	untested bool
 }
 
 func (b bug) id() string { return fmt.Sprint(b.letters, b.number) }
@@ -74,7 +83,12 @@ func readBugs(t *testing.T) (bugs []bug) {
 		require.NoError(t, err)
 		_, section, _ := strings.Cut(p.text, "\n## Known issue\n")
 		section, _, _ = strings.Cut(section, "\n#")
-		b := bug{p, match[1], number, match[3], strings.Join(strings.Fields(section), " ")}
+		b := bug{page: p, letters: match[1], number: number, area: match[3], knownIssue: strings.Join(strings.Fields(section), " ")}
+		b.untested = strings.HasSuffix(b.knownIssue, untestedNote)
+		if _, rest, found := strings.Cut(p.text, "\nHarm: "); found {
+			b.harm, _, _ = strings.Cut(rest, "\n")
+			require.Contains(t, harms, b.harm, "the harm of %s", p.file)
+		}
 		require.Empty(t, files[b.id()], "%s has the ID of another bug", p.file)
 		files[b.id()] = p.file
 		bugs = append(bugs, b)
@@ -95,6 +109,22 @@ func listByArea(bugs []bug, item func(bug) string) (list string) {
 	for _, area := range areas {
 		if items[area] != "" {
 			list += fmt.Sprintf("\n## %s\n\n%s", area, items[area])
+		}
+	}
+	return list
+}
+
+// listByHarm gives each harmful bug its title.
+func listByHarm(bugs []bug) (list string) {
+	for _, harm := range harms {
+		var items string
+		for _, b := range bugs {
+			if b.harm == harm {
+				items += fmt.Sprintf("- [%s](journal/bugs/%s)%s\n", b.id(), b.file, strings.TrimPrefix(b.title, b.id()))
+			}
+		}
+		if items != "" {
+			list += fmt.Sprintf("\n### %s\n\n%s", harm, items)
 		}
 	}
 	return list
@@ -127,6 +157,7 @@ func knownIssueItem(b bug) string {
 func TestTheGeneratedListsAreCurrent(t *testing.T) {
 	const marker = "<!-- `make docs` writes the rest from the journal's pages. -->\n"
 	for file, list := range map[string]string{
+		"README.md":                       listByHarm(openBugs(t)),
 		"docs/known-issues.md":            listByArea(openBugs(t), knownIssueItem),
 		"journal/bugs/README.md":          listByArea(readBugs(t), bugItem),
 		"journal/changed-tests/README.md": listPages(pagesIn(t, "journal/changed-tests")),
