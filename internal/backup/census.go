@@ -138,7 +138,7 @@ func (c *census) chooseMoves() {
 		for _, next := range c.live[metric] {
 			right, _ := next.fit(c.resources.withInstance(undone, next))
 			successor, exists := c.spans[xxh3.Hash(right)]
-			if exists && successor.first > s.last && (c.isOpaque() || slices.Equal(right, undone)) && shapeOf(right) == next &&
+			if exists && successor.first >= s.last && !slices.Equal(right, ls) && (c.isOpaque() || slices.Equal(right, undone)) && shapeOf(right) == next &&
 				len(next) > len(c.successors[shapeOf(ls)]) {
 				c.successors[shapeOf(ls)] = next
 			}

@@ -103,7 +103,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
-	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace}
+	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, Recorder: recorder{*c}}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {

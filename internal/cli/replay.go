@@ -60,7 +60,11 @@ func replayCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	groups, err := c.groupsToReplay(paths)
+	set, err := readRuleFiles(paths)
+	if err != nil {
+		return err
+	}
+	groups, err := c.groupsToReplay(set)
 	if err != nil {
 		return err
 	}
@@ -96,12 +100,8 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 	return err
 }
 
-// groupsToReplay reads the files, and finds how far those of their groups that are running have come.
-func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, _ error) {
-	set, err := readRuleFiles(paths)
-	if err != nil {
-		return nil, err
-	}
+// groupsToReplay parses some groups, and finds how far those that are running have come.
+func (c *invocation) groupsToReplay(set ruleSet) (groups []replay.Group, _ error) {
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
 		return nil, err

@@ -99,6 +99,11 @@ Rules go by the points that are there. So an alert that began before the recover
 - If it is over once its group has caught up, it is not sent, and **`TidemarkRecovered`** lists it. `ALERTS` has them all.
 - If it still fires, it pages then, with the annotation `tidemark_recovered`. While the tenant waits for late data, that can take about eleven minutes.
 
+## What is recorded after a recovery
+
+The restore replaces the output of a tenant's rules, with `ALERTS`, from the first time at which the cluster has refused one of the backup's recorded values. If it has refused none, nothing is replaced. A metric counts as a sender's if it has a point since then that is in no window of its groups, which an edit of the interval also causes.
+The replaced points are missing for some seconds. The latest two windows stay, so a group with an interval of over a minute can keep up to two from before the restore. If the restore is interrupted in those seconds, run it again, and then `tidemark rules replay --record` for the time since the backup.
+
 ## A partition with nothing left
 
 Answers are then [marked](../../docs/backup.md#what-a-recovery-marks). Restore a backup on top to fill in what it has. The partition's rule groups evaluate their windows again. Their old pages are [listed, and not repeated](../../docs/backup.md#what-pages-after-a-recovery).

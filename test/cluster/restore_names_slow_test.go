@@ -19,19 +19,22 @@ import (
 // sendEachKind writes one time's points of a pair, of OTLP's gauges and deltas, of line protocol, and of a scraped
 // exporter that gives its series a scope itself.
 func sendEachKind(t *testing.T, base, id string, at time.Time) {
-	header := []string{"X-Scope-OrgID", id}
-	check := func(a answer) { assert.Equal(t, 2, a.status/100, a.body) }
+	send := func(path, contentType, body string) {
+		assert.EventuallyWithT(t, func(t *assert.CollectT) {
+			a := call("POST", base+path, body, "X-Scope-OrgID", id, "Content-Type", contentType)
+			assert.Equal(t, 2, a.status/100, a.body)
+		}, waitLimit, 100*time.Millisecond)
+	}
 	for _, ls := range [][3]string{{"paired", "half", "a"}, {"paired", "half", "b"}, {"scraped", "otel_scope_name", "own"}} {
-		check(post(base, remoteWrite(prompb.TimeSeries{
+		send("/api/v1/write", "application/x-protobuf", remoteWrite(prompb.TimeSeries{
 			Labels:  []prompb.Label{{Name: "__name__", Value: ls[0]}, {Name: ls[1], Value: ls[2]}},
 			Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 10}},
-		}), header...))
+		}))
 	}
-	check(call("POST", base+"/api/v2/write?bucket=b", fmt.Sprint("disk used=10 ", at.UnixNano()), header...))
-	check(call("POST", base+"/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "os.type", "value": {"stringValue": "linux"}}]},
+	send("/api/v2/write?bucket=b", "text/plain", fmt.Sprint("disk used=10 ", at.UnixNano()))
+	send("/v1/metrics", "application/json", fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "os.type", "value": {"stringValue": "linux"}}]},
 		"scopeMetrics": [{"scope": {"name": "lib"}, "metrics": [{"name": "queue.size", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": 10}]}},
-		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()),
-		append(header, "Content-Type", "application/json")...))
+		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()))
 }
 
 // The oracle is the source, which gets the same points and has had its settings all along.

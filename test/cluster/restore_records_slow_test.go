@@ -1,0 +1,146 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// ordersRules has each recorded metric's expression. Without the points of orders they give a wrong value, a frozen
+// one, a series too many or too few, and the same through another rule.
+var ordersRules = [][2]string{
+	{"orders:count", "sum(count_over_time(orders_total[3s])) or vector(0)"}, {"orders:max", "max(orders_total)"},
+	{"orders:none", "absent_over_time(orders_total[3s])"}, {"orders:each", "max_over_time(orders_total[3s])"},
+	{"orders:all", "sum(count_over_time(orders_total[1h]))"}, {"orders:twice", "2 * orders:count"},
+}
+
+// recordOrders starts those rules, and one whose metric a sender writes too.
+func (m team) recordOrders() {
+	m.must("PUT", "/admin/tenants/"+m.id, `{"lateness_seconds": 1, "retry_horizon_seconds": 2}`)
+	rules := "{record: shared_too, expr: max(orders_total)}"
+	for _, rule := range ordersRules {
+		rules += fmt.Sprintf(", {record: %q, expr: %q}", rule[0], rule[1])
+	}
+	m.must("POST", "/prometheus/config/v1/rules/n", "{name: g, interval: 1s, rules: ["+rules+"]}")
+}
+
+// backfillLines writes no live points, since rules wait for a sender that is late or has fallen silent.
+func (m team) backfillLines(lines string) {
+	eventually(m.t, func(t *assert.CollectT) {
+		a := call("POST", m.url+"/api/v2/write", lines, "X-Scope-OrgID", m.id, "X-Tidemark-Backfill", "true")
+		require.Equal(t, 2, a.status/100, a.body)
+	})
+}
+
+// writeOrders backfills ten seconds, which lie so far ahead that no point is late. It returns when they are recorded.
+func (m team) writeOrders() (from, to time.Time) {
+	m.awaitWindow(time.Now()) // The partitions have leaders before the time is chosen.
+	from = time.Now().Add(10 * time.Second)
+	lines := ""
+	for i := range 10 {
+		to = from.Add(time.Duration(i) * time.Second)
+		lines += fmt.Sprintf("orders total=%d %d\n", to.Unix(), to.UnixNano())
+	}
+	m.backfillLines(lines)
+	m.awaitWindow(to)
+	return from, to
+}
+
+// awaitWindow returns the group's latest window, once that is after some time.
+func (m team) awaitWindow(after time.Time) (latest model.Time) {
+	eventually(m.t, func(t *assert.CollectT) {
+		groups := decode[struct {
+			Data struct {
+				Groups []struct {
+					Tidemark struct {
+						Latest model.Time `json:"evaluated_through"`
+					}
+				}
+			}
+		}](t, m.call("GET", "/api/v1/rules", "")).Data.Groups
+		require.Len(t, groups, 1)
+		latest = groups[0].Tidemark.Latest
+		require.True(t, latest.Time().After(after), m.call("GET", "/api/v1/watermark", "").body)
+	})
+	return latest
+}
+
+// requireRightRecords compares what is recorded since some time with the rules' expressions on the points that are there now.
+func (m team) requireRightRecords(since time.Time) {
+	last := m.awaitWindow(time.Now())
+	first := last.Add(-last.Time().Sub(since).Truncate(time.Second))
+	values := func(expr string) (all []model.SamplePair) {
+		path := fmt.Sprintf("/api/v1/query_range?partial_response=false&step=1&start=%v&end=%v&query=%s", first, last, url.QueryEscape(expr))
+		for _, series := range decode[struct{ Data struct{ Result model.Matrix } }](m.t, m.must("GET", path, "")).Data.Result {
+			all = append(all, series.Values...)
+		}
+		return all
+	}
+	for _, rule := range ordersRules {
+		want := values(rule[1])
+		require.NotEmpty(m.t, want, rule[0])
+		assert.Equal(m.t, want, values(rule[0]), rule[0])
+	}
+}
+
+func TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string]string{"a cluster": "", "a tenant": " --tenant a"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, place := start(t, 3), t.TempDir()+flags
+			survivor := c.Nodes[2]
+			m := team{t, survivor.URL, "a"}
+			m.recordOrders()
+			m.writeOrders()
+			survivor.Stop()
+			from, to := team{t, c.Nodes[0].URL, "a"}.writeOrders()
+			shell{node: c.Nodes[0]}.run(t, "backup "+place, 0)
+			c.Kill()
+
+			recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+			window := m.awaitWindow(time.Now())
+			if flags == "" {
+				shell{node: survivor}.run(t, "restore "+place, 0)
+			} else {
+				between := window.Add(-window.Time().Sub(to).Truncate(time.Second) - 2500*time.Millisecond)
+				m.backfillLines(fmt.Sprint("shared,host=0 too=1 ", between.UnixNano()))
+				shell{node: survivor}.run(t, "restore "+place, 3, `"shared_too"`, "a sender may write that metric")
+			}
+			acceptLoss(t, c.Nodes[2:])
+			require.Equal(t, 20, pointsIn(t, survivor, "a", "orders_total[1h]"))
+			require.Equal(t, min(len(flags), 1), pointsIn(t, survivor, "a", `shared_too{host="0"}[1h]`), "the sender's point")
+			m.requireRightRecords(from)
+		})
+	}
+}
+
+func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	n := clustertest.Start(t, sealingInto("file://"+root, 1)).Nodes[0]
+	m := team{t, n.URL, "a"}
+	m.recordOrders()
+	from, _ := m.writeOrders()
+	sealMore(t, n, "file://"+root, "before")
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	m.awaitWindow(time.Now())
+	sealMore(t, n, "file://"+root, "after")
+
+	shell{node: n}.run(t, "restore --from-bucket file://"+root, 0)
+	acceptLoss(t, []*localcluster.Node{n})
+	require.Equal(t, 10, pointsIn(t, n, "a", "orders_total[1h]"))
+	m.requireRightRecords(from)
+}
