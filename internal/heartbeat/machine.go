@@ -17,7 +17,7 @@ import (
 // A target is no machine: one machine has several exporters and pods, and each of many may call its exporter
 // localhost:9100. Where the labels leave a doubt, the answer is "several", since that wait comes with a notice.
 
-// sampledSeries is how many of a request's series are read, since this runs for every request.
+// sampledSeries is how many series of every request are read. The rest are only if the source still seems one machine.
 const sampledSeries = 6
 
 // The ways in which a series can name its machine.
@@ -106,7 +106,12 @@ func (l *lookalikes) differs(sample []model.Labels, seed uint64) bool {
 			}
 		}
 	}
-	slot := kind>>32<<32 | common>>32
+	return l.swap(kind, uint32(common))
+}
+
+// swap remembers a value for a kind of request, and reports whether it is known to have had another.
+func (l *lookalikes) swap(kind uint64, value uint32) (changed bool) {
+	slot := kind>>32<<32 | uint64(value)
 	last := l[kind%uint64(len(l))].Swap(slot)
 	return last>>32 == slot>>32 && last != slot
 }
@@ -117,6 +122,39 @@ func (l *lookalikes) machineOf(batch []model.Series, id watermark.Identity, seed
 	if len(batch) == 0 {
 		return watermark.NoHost
 	}
+	machine := l.judgeSample(batch, id, seed)
+	if machine == watermark.SeveralHosts || l.swap(seed, machine) || hasSeveralMachines(batch) {
+		return watermark.SeveralHosts
+	}
+	return machine
+}
+
+// hasSeveralMachines reads all series, since a gateway may have a few of its hosts' among many of its own.
+func hasSeveralMachines(batch []model.Series) bool {
+	var all machineNames
+	for i := range batch {
+		if names, _ := machineNamesOf(batch[i].Labels); !all.add(&names) {
+			return true
+		}
+	}
+	isNamed := all.hasHost() || all[byInstance] != nil
+	return !isNamed && (hasSeveralValues(batch, "instance") || hasSeveralValues(batch, "pod"))
+}
+
+func hasSeveralValues(batch []model.Series, label string) bool {
+	var known []byte
+	for i := range batch {
+		if value := batch[i].Labels.Get(label); len(known) == 0 {
+			known = value
+		} else if len(value) > 0 && !bytes.Equal(value, known) {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeSample is machineOf by a few of the series.
+func (l *lookalikes) judgeSample(batch []model.Series, id watermark.Identity, seed uint64) uint32 {
 	var room [sampledSeries]model.Labels
 	sample := room[:min(len(batch), sampledSeries)]
 	var all machineNames

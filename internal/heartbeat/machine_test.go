@@ -72,6 +72,14 @@ func TestASourceOfSeveralMachinesIsKnownAsSuch(t *testing.T) {
 	}
 }
 
+func TestAFewHostsAreFoundAmongAGatewaysOwnSeries(t *testing.T) {
+	for _, instances := range [][2]string{{"gateway:9091", "b"}, {"localhost:9091", "b"}, {"localhost:9091", "localhost:900"}} {
+		own := strings.Repeat("go instance="+instances[0]+";", 50)
+		hosts := "x instance=" + instances[1] + "1; x instance=" + instances[1] + "2;"
+		assert.True(t, seemsSeveral(own+hosts+own+"up instance="+instances[0], false), instances)
+	}
+}
+
 // The last release would give the same host another number, and two numbers are several hosts.
 func TestAMachineIsItsTargetUntilTheUpgradeIsFinalized(t *testing.T) {
 	assert.True(t, seemsSeveral("up host=a; memory host=a pod=web", true))

@@ -12,7 +12,7 @@ The silence of a source of one host is believed. "One host" meant one *target*, 
 
 ## The rule, and the fix
 
-A source is one machine only if nothing in its requests shows two. `heartbeat/machine.go` alone decides that, from six series of each request:
+A source is one machine only if nothing in its requests shows two. `heartbeat/machine.go` alone decides that, from six series of each request, or [all](t653-a-site-behind-a-gateways-own-series.md) if those show only one:
 
 1. `host`, `hostname`, OpenTelemetry's `host.name` and `k8s.node.name`, and `instance` without its port name a machine. A loopback name names none. `node` counts within one request.
 2. Without a label for the host, two requests are of two machines if they begin with the same metric, job and instance, and differ in the labels that all their series share. That finds external labels of any name.
