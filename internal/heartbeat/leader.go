@@ -70,7 +70,9 @@ type round struct {
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
 	// way is unknown until some intake writes version 9, which shows that the cluster has reached it.
-	way            watermark.Way
+	way watermark.Way
+	// version is the one by whose rules the partitions are to apply their logs.
+	version        release.Version
 	mostStopped    bool
 	moved          []watermark.Silence
 	patienceOf     func(tenant string) int64
@@ -156,8 +158,8 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 
 // complete adds what is known of the sources and their way.
 func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark.Tick) {
-	if state.Version() < release.V9 {
-		tick.Version = release.V9
+	if version := max(r.version, release.V9); state.Version() < version {
+		tick.Version = version
 	}
 	if r.horizons != nil && state.NeedsHorizons(tick) {
 		tick.LongHorizons = r.horizons()[l.partition]

@@ -72,12 +72,16 @@ func (r *Replica) applyRepeatedDeletion(body []byte) error {
 	if err != nil {
 		return err
 	}
-	r.shard.Delete(d)
+	r.deleteFromShard(d)
 	entry, err := r.exemplars.DeletionEntry(context.Background(), d.Tenant, d.ExemplarSelectors(), d.MinT, d.MaxT)
 	if entry == nil {
 		return err
 	}
 	return r.exemplars.Apply(entry)
+}
+
+func (r *Replica) deleteFromShard(d *shard.Deletion) {
+	r.watermark.WhileDeleting(d.Tenant, r.shard, func() { r.shard.Delete(d) })
 }
 
 func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {
@@ -92,7 +96,7 @@ func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error 
 func (r *Replica) applyDeleteSeries(body []byte) error {
 	d, err := shard.DecodeDeletion(body)
 	if err == nil {
-		r.shard.Delete(d)
+		r.deleteFromShard(d)
 		if len(d.Selectors) > 0 {
 			r.recentDeletions.add(d.ID)
 			r.datedDeletions.note(*d, deletionGrace)

@@ -104,3 +104,31 @@ func (s *State) applyMoved(serials []uint64) {
 		}
 	}
 }
+
+// WhileDeleting runs a deletion of some of a tenant's series, and takes them out of their sources' sizes. They would
+// otherwise be missing from the next count, as series that have moved are. Like Apply, it follows the log.
+func (s *State) WhileDeleting(tenant string, shard Shard, deleteSeries func()) {
+	var sources []*source
+	var selections []Selection
+	s.mu.RLock()
+	if t := s.teams[tenant]; t != nil && s.version >= versionCountedDeletions {
+		sources = t.sources[1:]
+	}
+	for _, c := range sources {
+		selections = append(selections, Selection{Tenant: tenant, Via: c.via(), To: never})
+	}
+	s.mu.RUnlock()
+	if len(sources) == 0 {
+		deleteSeries()
+		return
+	}
+	before := shard.CountRunning(selections)
+	deleteSeries()
+	after := shard.CountRunning(selections)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, c := range sources {
+		deleted := before[i] - after[i]
+		c.series = [2]int{max(c.series[0]-deleted, 0), max(c.series[1]-deleted, 0)}
+	}
+}

@@ -10,4 +10,5 @@ const (
 	versionRememberedLosses   = 8
 	versionUnbrokenRuns       = 8
 	versionSources            = 9
+	versionCountedDeletions   = 10
 )
