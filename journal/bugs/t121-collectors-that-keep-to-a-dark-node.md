@@ -32,7 +32,7 @@ There are two new kinds of hold and a new field in the snapshot, so the fix wait
 
 ## What is left
 
-If only the way from the load balancer to one node goes dark, no intake is lost, and its Collectors get one horizon. So do those that still hang on a node which is declared dead or removed. HAProxy's `on-marked-down shutdown-sessions` prevents both.
+If only the way from the load balancer to one node goes dark, no intake is lost, and its Collectors get one horizon ([T720](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)). So do those that still hang on a node which is declared dead or removed. HAProxy's `on-marked-down shutdown-sessions` prevents both.
 
 ## The tests
 

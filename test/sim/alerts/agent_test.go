@@ -160,7 +160,7 @@ func (w *world) balance() *life {
 	if w.Now < w.balancerDownUntil {
 		return nil
 	}
-	if healthy := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.healthy }); len(healthy) > 0 {
+	if healthy := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.healthy || w.Now < n.droppedUntil }); len(healthy) > 0 {
 		return sim.Pick(w, healthy...).life
 	}
 	return nil

@@ -5,6 +5,8 @@ package alerts
 import (
 	"testing"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 var likeCollector = style{batchSize: 1, parallel: 10, minBackoff: 5 * sec, maxBackoff: 45 * sec}
@@ -89,5 +91,17 @@ func TestAChannelThatCannotBeStuckDelaysNoPage(t *testing.T) {
 			requireDeathPaged(t, w.teams[0].agents[0], "with the node", 110*sec)
 			requireNoNotice(w)
 		})
+	})
+}
+
+func TestACollectorIsAwaitedIfOnlyTheLoadBalancersWayToItsNodeIsDark(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T720", "early watermark") {
+		return
+	}
+	playCollectors(t, 1, func(w *world, _, _ *agent) {
+		w.nodes[0].unreachedUntil = w.Now + 8*time.Minute
+		w.After(checkTimeout, func() { w.nodes[0].droppedUntil = w.nodes[0].unreachedUntil })
+		w.Pass(10 * time.Minute)
 	})
 }

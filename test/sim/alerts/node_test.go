@@ -39,6 +39,7 @@ type node struct {
 	uninformedUntil  time.Duration
 	pagerLostUntil   time.Duration // until when it can't reach Alertmanager
 	unreachedUntil   time.Duration // until when the load balancer's packets to it are lost
+	droppedUntil     time.Duration // until when the load balancer knows that
 }
 
 // life is one process, and all that its parts are handed. Its exported methods are for their goroutines.
