@@ -25,7 +25,9 @@ type scenario struct {
 	confined bool
 	// repeated says that nodes fail again and again, so that a pod's first request may always have met a failure.
 	repeated bool
-	sign     sign
+	// killsNode says that one does, so that the same goes for a pod that begins within a retry horizon.
+	killsNode bool
+	sign      sign
 	// forwardedFor says that the load balancer gives each agent's address.
 	forwardedFor bool
 }
@@ -53,7 +55,7 @@ func scenarios() []scenario {
 			t.fullUntil = end
 			t.addPod(t.agents[1].service)
 		}},
-		{name: "quick-restart", lasts: 5 * sec, begin: func(w *world, _ *team, _ time.Duration) { w.nodes[0].bounce(5 * sec) }},
+		{name: "quick-restart", lasts: 5 * sec, killsNode: true, begin: func(w *world, _ *team, _ time.Duration) { w.nodes[0].bounce(5 * sec) }},
 		{name: "short-pause", lasts: 6 * sec, begin: func(w *world, _ *team, _ time.Duration) { w.nodes[0].freeze(6 * sec) }},
 		{name: "crash-loop", lasts: 10 * minute, repeated: true, begin: func(w *world, _ *team, _ time.Duration) {
 			for i := range time.Duration(10) {
@@ -156,7 +158,8 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 					continue
 				}
 				class := a.class(spell.start)
-				if s.repeated && class == delay.Arrived && a.reads()[0].isNew(spell.start) {
+				mayHaveFailed := s.repeated || (s.killsNode && begin <= window && window <= end+settings.RetryHorizon())
+				if mayHaveFailed && class == delay.Arrived && a.reads()[0].isNew(spell.start) {
 					class = delay.Doubtful
 				}
 				if s.confined && t != large {
