@@ -60,21 +60,34 @@ func (d *otlpDecoder) keepApart() {
 	if d.asV9 || len(d.point.pairs) > d.b.mostLabels() {
 		return
 	}
-	isUsed := func(name []byte) bool { return d.point.get(string(name)) != nil || d.resource.has(name) }
-	rest, isRenamed := d.resource.pairs, false
+	// moved has the values that get new names, by those.
+	var moved map[string][]byte
+	isUsed := func(name []byte) bool { return d.point.has(name) || d.resource.has(name) || moved[string(name)] != nil }
+	move := func(prefix string, p pair) {
+		if moved == nil {
+			moved = map[string][]byte{}
+		}
+		moved[string(unusedName(prefix, p.name, isUsed))] = p.value
+	}
+	rest := d.resource.pairs
 	for i, own := range d.point.pairs {
 		at, isShared := slices.BinarySearchFunc(rest, own, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
 		switch rest = rest[at:]; {
 		case !isShared || bytes.Equal(own.value, rest[0].value):
 		case isTargetLabel(own.name) && d.followsPrometheus():
-			d.point.pairs[i].name, isRenamed = unusedName(exportedPrefix, own.name, isUsed), true
+			move(exportedPrefix, own)
+			d.point.pairs[i] = rest[0]
 		case d.tellsResourcesApart(rest[0]):
-			d.point.pairs, isRenamed = append(d.point.pairs, pair{unusedName(resourcePrefix, own.name, isUsed), rest[0].value}), true
+			move(resourcePrefix, rest[0])
 		}
 	}
-	if isRenamed {
-		sortPairs(d.point.pairs)
+	if moved == nil {
+		return
 	}
+	for name, value := range moved {
+		d.point.pairs = append(d.point.pairs, pair{[]byte(name), value})
+	}
+	sortPairs(d.point.pairs)
 }
 
 // tellsResourcesApart reports whether a label of the resource, which the current point hides, may be all in which
