@@ -28,6 +28,7 @@ Only the last was built. The others fail by reasoning.
 | Read witnesses by the half hour, and so missed a change just after one began | The test with a two-minute interval | Each period has five minutes more on both sides |
 | Let a preferred half speak from its first scrape. That has no markers for what ended while it was away | Reasoning, and then a test in which halves come back | It speaks from its second |
 | Let a half that returned just before the speaker's scrape take over | 2 of 12,000 random targets | The speaker must be a whole interval overdue |
+| Had no witnesses near a resharding, where the coordinator chooses between halves | Reading, and then a test | The coordinator fetches the `up` of the targets that have a change, in one more round |
 
 We also thought of ending a series at any scrape of the speaker that lacks it. But the speaker's `up` can arrive before its other points, so that would page for data that is only late. A series is ended only by a marker of its own.
 

@@ -160,15 +160,18 @@ func TestAChangeThatOnlyTheOtherHalfReportsIsShownWithinTwoIntervals(t *testing.
 
 // Each of the six nodes holds half of the partitions, so some lack a target's up.
 func TestANodeWithoutATargetsUpFindsOtherWitnesses(t *testing.T) {
+	steady := []string{"up"}
+	for i := range 20 {
+		steady = append(steady, fmt.Sprint("load", i))
+	}
+	requireOneRoleEachOnSixNodes(t, 40, steady)
+}
+
+func requireOneRoleEachOnSixNodes(t *testing.T, targets int, steady []string) {
 	simulate(t, func(w world) {
-		const targets = 40
 		p := pairedNode{Cluster: w.Cluster, t: w.T}
-		steady := []string{"up"}
-		for i := range 20 {
-			steady = append(steady, fmt.Sprint("load", i))
-		}
 		for i := range targets {
-			target := changingTarget{instance: fmt.Sprint(i), steady: steady, roleAt: changingAt(100 + float64(i))}
+			target := changingTarget{instance: fmt.Sprint(i), steady: steady, roleAt: changingAt(100 + float64(i%40))}
 			p.Write("t", target.scrapedBy("a", scrapeTimes(15, 0, 200), 0, neverFails)...)
 			p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 200), 0, neverFails)...)
 		}
@@ -238,13 +241,22 @@ func TestAChangingTargetsGraphIsItsSteps(t *testing.T) {
 	require.Equal(t, p.graph("timestamp(role)", 0, 2400, 20), steps)
 }
 
-func TestAPairShowsOneSeriesWhileALabelChangesAfterAResharding(t *testing.T) {
+func TestAPairShowsOneSeriesWhileALabelChangesNearAResharding(t *testing.T) {
+	const targets = 100
+	p := newPairedNode(t)
+	p.Reshard("t", tenant.Span{From: afterEpoch(200), ShardSize: 16})
+	for i := range targets {
+		target := changingTarget{instance: fmt.Sprintf("[::%d]:80", i), steady: []string{"up"}, roleAt: changingAt(150+float64(i), 160+7*float64(i))}
+		p.Write("t", target.scrapedBy("a", scrapeTimes(15, 0, 1000), 0, neverFails)...)
+		p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 1000), 0, neverFails)...)
+	}
+	p.requireOneRoleEach(targets, 100, 990, 1)
+}
+
+// Each of the six nodes holds half of the partitions, so some have a target's old or new series and no other.
+func TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce(t *testing.T) {
 	if knownbug.Open(t, "T730", `count by \(cluster, instance\) \(role\) > 1`) {
 		return
 	}
-	p, target := newPairedNode(t), changingTarget{instance: "i", steady: []string{"up"}, roleAt: changingAt(299)}
-	p.Reshard("t", tenant.Span{From: afterEpoch(200), ShardSize: 16})
-	p.Write("t", target.scrapedBy("a", scrapeTimes(15, 0, 600), 0, neverFails)...)
-	p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 600), 0, neverFails)...)
-	p.requireOneRoleEach(1, 100, 590, 1)
+	requireOneRoleEachOnSixNodes(t, 200, []string{"up"})
 }

@@ -22,14 +22,12 @@ const (
 	witnessPeriod = 30 * 60_000
 	// These bound the memory that a Set takes for witnesses, which no query accounts for, to a few MiB.
 	mostWitnesses, mostCandidates, periodsKept = 16, 50_000, 64
-
-	jobLabel, instanceLabel = "job", "instance"
 )
 
 // A targetPeriod names a target, and a witnessPeriod by its start.
 type targetPeriod struct {
-	job, instance string
-	from          int64
+	pair.Target
+	from int64
 }
 
 // span is the period, with the history that a change in it needs on either side.
@@ -37,17 +35,11 @@ func (k targetPeriod) span() (minT, maxT int64) {
 	return k.from - pair.History, k.from + witnessPeriod + pair.History
 }
 
-// A witness is one of a target's series, with its points in one period.
-type witness struct {
-	labels model.Labels
-	seen   []pair.Sighting
-}
-
 // witnessCache spares the series of one target, which mostly begin and end together, a search each.
-type witnessCache = lru.Cache[targetPeriod, []witness]
+type witnessCache = lru.Cache[targetPeriod, []pair.Witness]
 
 func newWitnessCache() *witnessCache {
-	cache, _ := lru.New[targetPeriod, []witness](periodsKept) // The size is valid.
+	cache, _ := lru.New[targetPeriod, []pair.Witness](periodsKept) // The size is valid.
 	return cache
 }
 
@@ -75,8 +67,8 @@ func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair
 		return p, nil
 	}
 	l := set.Labels(i, nil)
-	key := targetPeriod{job: string(l.Get(jobLabel)), instance: string(l.Get(instanceLabel))}
-	if key.instance == "" {
+	key := targetPeriod{Target: pair.TargetOf(l)}
+	if key.Instance == "" {
 		return p, nil // No Prometheus server has scraped it.
 	}
 	var seen []pair.Sighting
@@ -86,54 +78,15 @@ func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		seen = append(seen, testimony(found, l, p.Sightings(key.span()))...)
+		seen = append(seen, pair.Testimony(found, l, p.Sightings(key.span()))...)
 	}
 	p.SetScrapes(seen)
 	return p, nil
 }
 
-// testimony returns a series' own sightings, and those of the witnesses that belong to its target. Several targets may
-// share a job and an instance, as in two clusters. But their series then differ in a label that all of them have.
-func testimony(all []witness, l model.Labels, own []pair.Sighting) []pair.Sighting {
-	seen := own
-	var others []witness
-	for _, w := range all {
-		if differInALabel(w.labels, l) {
-			others = append(others, w)
-		} else {
-			seen = append(seen, w.seen...)
-		}
-	}
-	// A series that differs in a label is of the same target too, if one scrape has put it in this one's place.
-	for lineage := slices.Clip(own); ; {
-		next := slices.IndexFunc(others, func(w witness) bool { return replaces(w.seen, lineage) || replaces(lineage, w.seen) })
-		if next < 0 {
-			return append(seen, lineage[len(own):]...)
-		}
-		lineage = append(lineage, others[next].seen...)
-		others = slices.Delete(others, next, next+1)
-	}
-}
-
-func differInALabel(a, b model.Labels) bool {
-	for name, value := range a.All() {
-		if other := b.Get(string(name)); other != nil && !bytes.Equal(value, other) && string(name) != model.MetricName {
-			return true
-		}
-	}
-	return false
-}
-
-// replaces reports whether one series begins in a scrape that ends another.
-func replaces(later, earlier []pair.Sighting) bool {
-	return slices.ContainsFunc(later, func(s pair.Sighting) bool {
-		return s.Begins && slices.Contains(earlier, pair.Sighting{Sender: s.Sender, T: s.T, Ends: true})
-	})
-}
-
 // witnessesOf returns none if they cannot be read. The query does not ask for those series, so it does not fail for
 // them, and its series is then judged by its own points.
-func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []witness {
+func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []pair.Witness {
 	cache := set.pairs.witnesses()
 	if found, ok := cache.Get(key); ok {
 		return found
@@ -143,13 +96,13 @@ func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []witness {
 	equal := func(name, value string) *labels.Matcher {
 		return &labels.Matcher{Type: labels.MatchEqual, Name: name, Value: value}
 	}
-	ofTarget := append(ofReplica, equal(jobLabel, key.job), equal(instanceLabel, key.instance))
+	ofTarget := append(ofReplica, equal(pair.JobLabel, key.Job), equal(pair.InstanceLabel, key.Instance))
 	sel := Selection{
 		Tenant: asked.Tenant, Partitions: set.store.openAmong(slices.Concat(asked.Partitions, asked.TenantPartitions)),
 		MaxSeries: mostCandidates, ReplicaLabel: asked.ReplicaLabel, Retention: asked.Retention, SureTime: asked.SureTime,
 	}
 	sel.MinT, sel.MaxT = key.span()
-	var found []witness
+	var found []pair.Witness
 	for _, sel.Matchers = range [][]*labels.Matcher{append(slices.Clip(ofTarget), equal(model.MetricName, pair.UpMetric)), ofTarget} {
 		if found, _ = set.store.readWitnesses(ctx, sel); len(found) > 0 {
 			break
@@ -167,7 +120,7 @@ func (s *Store) openAmong(partitions []model.Partition) []model.Partition {
 	return slices.DeleteFunc(slices.Compact(partitions), func(p model.Partition) bool { return s.shard(p) == nil })
 }
 
-func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []witness, _ error) {
+func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []pair.Witness, _ error) {
 	set, err := s.Select(ctx, sel)
 	if err != nil {
 		return nil, err
@@ -182,7 +135,7 @@ func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []witne
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, witness{set.Labels(i, nil), p.Sightings(sel.MinT, sel.MaxT)})
+		found = append(found, pair.Witness{Labels: set.Labels(i, nil), Seen: p.Sightings(sel.MinT, sel.MaxT)})
 	}
 	return found, nil
 }

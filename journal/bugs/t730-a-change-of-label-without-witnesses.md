@@ -6,16 +6,16 @@ Area: Queries, the UI and the commands
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens in the ten minutes after a tenant is resharded. In a cluster with more nodes than replicas, it can also happen to a target that has only a few series. Give such alerts a `for` of more than one interval.
+When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This can happen to a target that has only a few series, in a cluster with more nodes than replicas. It also happens to a target whose `up` is not sent, in a read that reaches across a resharding. Give such alerts a `for` of more than one interval.
 
 ## The cause
 
-A series learns [which half speaks](../one-half-speaks-for-a-target.md) from the target's other series on the node that reads it. Near a resharding the coordinator chooses between the halves, and has only the selected series. And a target's series are spread over two partitions, of which a node may hold one. With `n` other series, the chance that it has none is at most one in 2 to the power of `n`. A node that lacks `up` also gives up on a target of over 50,000 series.
+A series learns [which half speaks](../one-half-speaks-for-a-target.md) from the target's other series on the node that reads it. But a target's series are spread over two partitions, of which a node may hold one. With `n` other series, the chance that it has none is at most one in 2 to the power of `n`. A node that lacks `up` also gives up on a target of over 50,000 series. Near a resharding the coordinator chooses between the halves, and fetches only `up`.
 
 ## What would fix it
 
-The task that fetches halves could fetch their witnesses too, and a node could ask a peer for a target's `up`. Both need new messages, and neither has been tried.
+A node without witnesses could ask a peer for the target's `up`, or tell the coordinator to choose, as it does near a resharding. Both need a new message, and neither has been tried.
 
 ## The test
 
-`TestAPairShowsOneSeriesWhileALabelChangesAfterAResharding` is marked as expected to fail.
+`TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` is marked as expected to fail.

@@ -27,6 +27,8 @@ type decoder struct {
 	// grow, if set, has been told of paid bytes for the largest pair so far.
 	grow func(bytes int64) error
 	paid int
+	// takesLoneHalves makes a pair of one out of a half whose partner lacks the series.
+	takesLoneHalves bool
 }
 
 // hasHalves reports whether the parts of a series are of several halves.
@@ -36,7 +38,7 @@ func hasHalves(parts []part) bool {
 
 // decode joins the parts of a series, which it may reorder. The histograms point into them.
 func (d *decoder) decode(parts []part) (Series, error) {
-	if !hasHalves(parts) {
+	if !hasHalves(parts) && (!d.takesLoneHalves || parts[0].sender() == 0) {
 		return Series{Samples: &d.samples}, d.decodeHalf(parts)
 	}
 	slices.SortFunc(parts, func(a, b part) int { return bytes.Compare(a.rank(), b.rank()) })
@@ -58,6 +60,7 @@ func (d *decoder) decode(parts []part) (Series, error) {
 		d.samples.AddTo(half)
 		half.Normalize()
 		d.pair.SetLate(late)
+		d.pair.SetSender(parts[0].sender())
 		parts = parts[n:]
 	}
 	return Series{Pair: &d.pair, Samples: &d.samples}, nil

@@ -49,6 +49,15 @@ func Divide(ctx context.Context, batches [][]byte, count int) ([]Share, error) {
 // Each shows every series to visit, which may change the points but not keep them. grow is told of the memory that
 // the halves of pairs take.
 func (s Share) Each(ctx context.Context, grow func(bytes int64) error, visit func(model.Labels, Series) error) error {
+	return s.each(ctx, &decoder{grow: grow}, visit)
+}
+
+// EachPair is Each, but also gives a half without a partner as a pair. The ranks must be those of model.SeriesID.
+func (s Share) EachPair(ctx context.Context, grow func(bytes int64) error, visit func(model.Labels, Series) error) error {
+	return s.each(ctx, &decoder{grow: grow, takesLoneHalves: true}, visit)
+}
+
+func (s Share) each(ctx context.Context, d *decoder, visit func(model.Labels, Series) error) error {
 	// last has each series' last part, and previous the one before each part. Both count from 1.
 	last := make(map[xxh3.Uint128]int32, len(s))
 	previous := make([]int32, len(s))
@@ -59,7 +68,6 @@ func (s Share) Each(ctx context.Context, grow func(bytes int64) error, visit fun
 			return context.Cause(ctx)
 		}
 	}
-	d := decoder{grow: grow}
 	var parts []part
 	for _, n := range last {
 		for parts = parts[:0]; n != 0; n = previous[n-1] {

@@ -32,6 +32,13 @@ func AppendHalf(batch []byte, l model.Labels, rank uint64, late pair.Late, s *sh
 // rank tells one half from another, and sorts the preferred first.
 func (p part) rank() []byte { return p.half[:min(len(p.half), 8)] }
 
+// sender is the rank as a number, or 0 for a part that has none.
+func (p part) sender() uint64 {
+	var rank [8]byte
+	copy(rank[:], p.half)
+	return binary.BigEndian.Uint64(rank[:])
+}
+
 // lateIn returns the delays of the parts that one half has in different partitions.
 func lateIn(parts []part) (all pair.Late, _ error) {
 	for _, p := range parts {

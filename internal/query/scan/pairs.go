@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -79,28 +80,27 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 
 // ChooseHalves makes the result of a task that ReadsPoints out of the results of its AsHalves. No node can do that near
 // a resharding, since each partition has only one side of it, and would take it for the end of both halves.
+// The witnesses are the results of its WitnessTask, if it has one.
 func (s *Server) ChooseHalves(
-	ctx context.Context, q Request, lease *budget.Lease, t *Task, halves [][]byte,
+	ctx context.Context, q Request, lease *budget.Lease, t *Task, halves, witnesses [][]byte,
 ) (batch []byte, _ error) {
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
-	err := x.turn(ctx, func(ctx context.Context) error {
-		shares, err := raw.Divide(ctx, halves, 1)
-		if err != nil {
-			return err
-		}
-		if err := x.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
-			return err
-		}
-		return shares[0].Each(ctx, x.Grow, func(l model.Labels, s raw.Series) (err error) {
-			before := len(batch)
-			if s.Pair != nil {
-				batch, err = x.appendPair(ctx, batch, t, l, s)
-			} else {
-				batch = appendWithoutHistory(batch, l, s.Samples, t.MinT)
+	byTarget, err := x.decodeWitnesses(ctx, witnesses)
+	if err != nil {
+		return nil, err
+	}
+	err = x.eachFetched(ctx, halves, len(byTarget) > 0, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
+		before := len(batch)
+		if s.Pair != nil {
+			if own := byTarget[pair.TargetOf(l)]; own != nil && len(s.Pair.Changes(t.MinT)) > 0 {
+				s.Pair.SetScrapes(pair.Testimony(own, l, s.Pair.Sightings(math.MinInt64, math.MaxInt64)))
 			}
-			return cmp.Or(err, x.Grow(int64(len(batch)-before)))
-		})
+			batch, err = x.appendPair(ctx, batch, t, l, s)
+		} else {
+			batch = appendWithoutHistory(batch, l, s.Samples, t.MinT)
+		}
+		return cmp.Or(err, x.Grow(int64(len(batch)-before)))
 	})
 	return batch, err
 }
