@@ -34,7 +34,7 @@ func AppendHistogram(dst []byte, h *histogram.FloatHistogram) []byte {
 	return appendNumbers(dst, h.CustomValues)
 }
 
-// DecodeHistogram overwrites into, reusing its spans and buckets.
+// DecodeHistogram overwrites into, reusing its spans and buckets. The spans are tidy, even if an earlier release stored others.
 func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 	r := codec.NewReader(data)
 	r.Version(histogramVersion)
@@ -53,6 +53,7 @@ func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 	into.NegativeSpans = readSpans(r, into.NegativeSpans)
 	into.NegativeBuckets = readNumbers(r, into.NegativeBuckets)
 	into.CustomValues = readBounds(r, into.CustomValues)
+	TidySpans(into)
 	return r.Finish()
 }
 

@@ -20,12 +20,7 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 		b.outOfBounds(t)
 		return
 	}
-	err := checkSize(max(len(h.PositiveBuckets)+len(h.NegativeBuckets), len(h.PositiveSpans)+len(h.NegativeSpans), len(h.CustomValues)))
-	if err == nil && tooFine(h.Schema) {
-		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
-	}
-	err = cmp.Or(err, b.validate(h), checkZeroThreshold(h.ZeroThreshold))
-	if err != nil {
+	if err := b.makeStorable(h); err != nil {
 		b.invalidHistogram(t, err)
 		return
 	}
@@ -38,6 +33,26 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 	b.data = codec.Double(b.data, usualFixedBytes+2*(len(h.PositiveBuckets)+len(h.NegativeBuckets)))
 	b.data = model.AppendHistogram(b.data, h)
 	b.histograms = append(codec.Double(b.histograms, 1), model.Histogram{T: t, Data: slices.Clip(b.data[start:])})
+}
+
+// makeStorable leaves a histogram on which Prometheus's arithmetic is safe, or says why it is invalid.
+func (b *Builder) makeStorable(h *histogram.FloatHistogram) error {
+	if err := checkSize(max(len(h.PositiveBuckets)+len(h.NegativeBuckets), len(h.PositiveSpans)+len(h.NegativeSpans), len(h.CustomValues))); err != nil {
+		return err
+	}
+	// Validation comes before merging, which would drop the buckets whose indexes overflow.
+	unmerged := *h
+	if tooFine(h.Schema) {
+		unmerged.Schema = histogram.ExponentialSchemaMax
+	}
+	err := cmp.Or(b.validate(&unmerged), checkZeroThreshold(h.ZeroThreshold))
+	if err == nil && tooFine(h.Schema) {
+		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
+	}
+	if err = cmp.Or(err, model.CheckBucketIndexes(h)); err == nil {
+		model.TidySpans(h)
+	}
+	return err
 }
 
 // validate checks only the shape of a histogram that is taken verbatim, and not its counts.
