@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -170,7 +171,7 @@ func (r *restore) replayAll(ctx context.Context, partitions int, tenants []*tena
 			if len(users) == 0 || replaying.Err() != nil {
 				return replaying.Err()
 			}
-			return r.replay(replaying, p, users)
+			return crashguard.Catch(func() error { return r.replay(replaying, p, users) })
 		})
 	}
 	return errors.Join(replays.Wait(), context.Cause(ctx))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -62,7 +63,7 @@ func copyExtract(ctx context.Context, from source, p model.Partition, tag string
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		w.CloseWithError(writeExtract(w, replica.seriesOf(ctx, t)))
+		w.CloseWithError(crashguard.Catch(func() error { return writeExtract(w, replica.seriesOf(ctx, t)) }))
 	}()
 	stored, err := put(ctx, to, extractName(p, tag), r)
 	r.CloseWithError(err)

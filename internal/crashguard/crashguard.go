@@ -8,6 +8,8 @@
 //   - The kernel kills a process that is out of memory without last words. So work that can wait is noted on the disk while the
 //     node is over its memory, and is set aside if the note is still there at the next start.
 //
+// The parts of a request that run outside its handler go through [Guard.Contain]. Both rest on [Catch].
+//
 // Invariants:
 //   - Work is set aside only on evidence. A node that is killed or loses power while it is within its memory leaves none, and the
 //     kernel's kill sets aside no work on which a page depends. If last words may blame the wrong work, its Error says so.
@@ -18,7 +20,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -125,15 +126,12 @@ func (g *Guard) RunShared(ctx context.Context, w Work, at func() string, do func
 	if setAside := g.begin(key, w); setAside != nil {
 		return g.fail(setAside, nil)
 	}
-	defer func() {
-		if bug := recover(); bug != nil {
-			w.Tenant = at()
-			err = g.fail(&Error{Work: w, Cause: fmt.Sprintf("%.200s", fmt.Sprint(bug))}, debug.Stack())
-		}
-		g.end(key, w, err == nil)
-	}()
-	pprof.Do(ctx, pprof.Labels(label, key), func(ctx context.Context) { err = do(ctx) })
-	return err
+	defer func() { g.end(key, w, err == nil) }()
+	pprof.Do(ctx, pprof.Labels(label, key), func(ctx context.Context) { err = Catch(func() error { return do(ctx) }) })
+	return g.report(err, func() Work {
+		w.Tenant = at()
+		return w
+	})
 }
 
 // begin returns why work is set aside, or nil.

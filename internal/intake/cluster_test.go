@@ -64,6 +64,8 @@ type cluster struct {
 	machine     watchedMachine
 
 	exemplars discardExemplars
+	// readsPanic gives every read of a shard for the tenant "odd" a bug.
+	readsPanic atomic.Bool
 	// lostOutcomes counts down the entries of points that are applied, although their leader cannot say so.
 	lostOutcomes atomic.Int64
 	slowPoints   atomic.Int64 // how much longer than commitTime an entry of points takes
@@ -187,7 +189,7 @@ func simulateOnce(t *testing.T, inTasks bool, test func(t *testing.T, c *cluster
 }
 
 func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) error) {
-	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{})}
+	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{Retention: c.retentionOrPanic})}
 	n.set = partition.NewSet(partition.Config{Store: n.store, ClusterVersion: c.clusterVersion})
 	n.set.Attach(n)
 	for p := range partitions {

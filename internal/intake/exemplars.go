@@ -39,7 +39,13 @@ func (in *Intake) storeWithExemplars(ctx context.Context, b *decode.Builder, r *
 	finished := make(chan struct{})
 	store := func() {
 		defer close(finished)
-		stored, refusal = in.storeExemplars(ctx, b, &copied)
+		bug := in.guard.Contain("write", copied.Tenant, func() error {
+			stored, refusal = in.storeExemplars(ctx, b, &copied)
+			return nil
+		})
+		if bug != nil {
+			refusal = limits.Refuse(limits.Unavailable, time.Second, "%v", bug)
+		}
 	}
 	beside := time.AfterFunc(r.deadline-in.clock.Mono()-forward.Timeout, store)
 	err := storePoints()

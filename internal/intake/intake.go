@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/convoy"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -127,6 +128,7 @@ type Intake struct {
 	exemplars  ExemplarStore
 	clock      clock.Clock
 	metrics    *metrics
+	guard      *crashguard.Guard
 	version    func() release.Version
 
 	bodies        pools[bodyBuffer]

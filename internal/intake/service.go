@@ -31,6 +31,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -78,6 +79,7 @@ type Config struct {
 	Memory    *budget.Budget
 	Clock     clock.Clock
 	Metrics   prometheus.Registerer // optional
+	Guard     *crashguard.Guard     // optional
 	// Prompt is as in forward.Config.
 	Prompt bool
 }
@@ -101,7 +103,7 @@ func New(cfg Config) *Service {
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
-		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
+		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,
 	})
 	return s
 }
@@ -115,6 +117,7 @@ func (s *Service) Pace() (wait time.Duration, crowded bool) { return s.writer.fo
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {
 	return &Intake{
+		guard:  s.cfg.Guard,
 		date:   newDateWitnesses(&s.cfg),
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),

@@ -137,8 +137,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	defer cancel()
 	defer func() {
 		if bug := recover(); bug != nil {
-			r.cfg.Logger.Error("a query met a bug; please report it", "tenant", r.id, "panic", bug, "stack", string(debug.Stack()))
-			err = failure{ErrExecution, failure{ErrBug, fmt.Errorf("unexpected error: %v", bug)}}
+			err = r.metBug(bug, debug.Stack())
 		} else if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		} else if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.NodeMemory {
@@ -474,7 +473,7 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 					q.Sources[i].ReadIndex, _ = readIndexes.ReadIndex(p)
 				}
 			}
-			return r.call(ctx, c, &q)
+			return r.callContained(ctx, c, &q)
 		},
 	}
 }

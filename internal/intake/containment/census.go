@@ -164,7 +164,11 @@ func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition) <-chan
 	}
 	c.running = make(chan struct{})
 	go func() {
-		n, err := s.scanPartition(t, p)
+		var n int
+		err := s.cfg.Guard.Contain("count of dropped series", t.ID, func() (err error) {
+			n, err = s.scanPartition(t, p)
+			return err
+		})
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err == nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -46,6 +47,7 @@ type Config struct {
 	CountActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) (int, error)
 	// Recorded returns the metrics that Tidemark itself writes for a tenant. No relabelling applies to them.
 	Recorded func(tenant string) map[string]bool
+	Guard    *crashguard.Guard // optional
 }
 
 // A Service is one node's part. It is safe for concurrent use.

@@ -3,7 +3,6 @@ package forward
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -45,6 +45,7 @@ type AppendHandlerConfig struct {
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Budget
 	Metrics   prometheus.Registerer // optional
+	Guard     *crashguard.Guard     // optional
 }
 
 // An AppendHandler is the leader's end of the write path. It takes messages from the Forwarders of all nodes, checks
@@ -187,7 +188,7 @@ type admittedBatch struct {
 	newSeries    int // series that it creates
 	// reserved is the memory that their labels will take, beyond what is usual.
 	reserved int64
-	// endCreation gives back the room for creating those, and may be called again. It is nil if there are none.
+	// endCreation gives back the room for creating those, and may be called again. It is nil until there is such room.
 	endCreation func()
 	class       Class
 	// overlapping is set once it is applied, as in partition.BatchResult.
@@ -204,7 +205,7 @@ func (t *admittedBatch) claim() scheduler.Claim {
 func (h *AppendHandler) release(batches []admittedBatch) {
 	for _, t := range batches {
 		h.releaseMemory(t)
-		if t.newSeries > 0 {
+		if t.endCreation != nil {
 			t.endCreation()
 		}
 	}
@@ -267,7 +268,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			permit, ok := h.creation.TryAcquire(t.claim())
 			if !ok {
 				r.expect()
-				go h.proposeLater(ctx, replica, data, t, r)
+				h.proposeLater(ctx, replica, data, t, r)
 				continue
 			}
 			t.endCreation = sync.OnceFunc(permit.Release)
@@ -286,18 +287,20 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 	}
 }
 
-// proposeLater waits until a batch's tenant may create more series, and then proposes the batch alone. Creating series
+// proposeLater waits, in the background, until a batch's tenant may create more series, and then proposes the batch alone. Creating series
 // is slow. Waiting here delays only the batch's sender, whereas a backlog in the Raft log would delay every reader of
 // the partition.
 func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, data []byte, t admittedBatch, r *reply) {
-	permit, err := h.creation.Acquire(ctx, t.claim())
-	if err != nil {
-		h.releaseMemory(t)
-		r.complete([]admittedBatch{t}, *throttled(t.holder.Tenant, replica), nil)
-		return
-	}
-	t.endCreation = sync.OnceFunc(permit.Release)
-	h.propose(ctx, replica, [][]byte{data}, []admittedBatch{t}, r)
+	alone := []admittedBatch{t}
+	go h.workOn(alone, r, func() {
+		permit, err := h.creation.Acquire(ctx, t.claim())
+		if err != nil {
+			h.finish(alone, *throttled(t.holder.Tenant, replica), r)
+			return
+		}
+		alone[0].endCreation = sync.OnceFunc(permit.Release)
+		h.propose(ctx, replica, [][]byte{data}, alone, r)
+	})
 }
 
 // propose has admitted batches appended, unless their message may be a late copy from before one of the partition's
@@ -310,13 +313,12 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 	for i, data := range batches {
 		kept[i] = slices.Clone(data) // It may lie in the message's scratch.
 	}
-	go func() {
+	go h.workOn(accepted, r, func() {
 		defer lapseCreation(accepted...).Stop()
 		if err := replica.Deletions().Follow(ctx, func() { h.appendEntry(ctx, replica, kept, accepted, r) }); err != nil {
-			h.release(accepted)
-			r.complete(accepted, ackFor(err), nil)
+			h.finish(accepted, ackFor(err), r)
 		}
-	}()
+	})
 }
 
 // appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
@@ -332,11 +334,11 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 	}
 	h.entries.Inc()
 	h.bytes.Add(float64(size))
-	replica.ProposeWrite(r.via, batches, func(results []partition.BatchResult, err error) {
+	done := func(results []partition.BatchResult, err error) {
 		// This is the loop that drives all of the node's Raft groups. It must not queue for a lock behind a rush of writes.
 		unread := r.complete(accepted, ackFor(err), results)
 		for _, t := range unread {
-			go h.completeByReadingBack(ctx, replica, t, r)
+			h.completeByReadingBack(ctx, replica, t, r)
 		}
 		// Both lists are in the order of the message.
 		accepted = slices.DeleteFunc(accepted, func(t admittedBatch) bool {
@@ -344,105 +346,8 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 			return found
 		})
 		go h.release(accepted)
-	})
-}
-
-// admit checks a batch and takes memory for it. If the batch cannot be proposed as it is, it returns the ack that says
-// why.
-func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, s *scratch) (admittedBatch, *Ack) {
-	p := &s.batch
-	if len(data) > maxBatchBytes {
-		detail := fmt.Sprintf("one of its series takes over %d MiB; send its points in several requests", maxBatchBytes>>20)
-		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: detail}
 	}
-	// The points are decoded too, because a committed batch that cannot be decoded would halt every replica.
-	if err := p.Decode(data); err != nil {
-		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
-	}
-	if ack := h.checkStamp(replica, p); ack != nil {
-		return admittedBatch{}, ack
-	}
-	var unknown []int
-	s.serials = s.serials[:0]
-	if !p.Empty() {
-		s.serials, unknown = replica.Shard().Identify(p.Tenant, p.Series, s.serials)
-	}
-	if unlabelled := slices.DeleteFunc(slices.Clone(unknown), func(i int) bool { return p.Series[i].Labels != nil }); len(unlabelled) > 0 {
-		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unlabelled)); err != nil {
-			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unlabelled, Detail: err.Error()}
-		}
-		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unlabelled}
-	}
-	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
-	t.data, t.minT, t.maxT = data, p.MinT, p.MaxT
-	// Any one batch must be able to enter, however small the pool has become.
-	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
-	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {
-		return admittedBatch{}, throttled(p.Tenant, replica)
-	}
-	if further := furtherBytes(p, unknown); further > 0 {
-		// The leaders of this node's other replicas may be allowing as much just now, which it will have to store too.
-		further *= int64(max(1, len(replica.Status().Voters)))
-		if err := h.cfg.Memory.Reserve(p.Tenant, further); err != nil {
-			h.releaseMemory(t)
-			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
-		}
-		t.reserved = further
-	}
-	if class == Live {
-		h.countLate(replica, p)
-	}
-	return t, nil
-}
-
-// checkStamp refuses a batch whose sender had an older copy of the catalog than this node, if that makes a difference.
-func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *Ack {
-	if !p.Stamped {
-		return &Ack{Outcome: Outdated, Detail: "the write does not say which tenant of its name it is for"}
-	}
-	if p.Predates(replica.DeletedAt(p.Tenant)) {
-		return deleted()
-	}
-	if p.Stamp.Revision == 0 {
-		return nil
-	}
-	t, ok := h.cfg.Tenant(p.Tenant)
-	if ok && t.Revision > p.Stamp.Revision && t.Settings.ReplicaLabelSum() != p.Stamp.ReplicaLabel {
-		return &Ack{Outcome: Outdated, Detail: "the tenant's ha_replica_label has changed since this node read it; send the request again"}
-	}
-	return nil
-}
-
-func deleted() *Ack { return &Ack{Outcome: Outdated, Detail: tenant.ErrDeleted.Error()} }
-
-func throttled(tenant string, replica *partition.Replica) *Ack {
-	return &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", tenant, replica.ID())}
-}
-
-// countLate counts, for a metric, the batch's points that are at or behind the tenant's watermark.
-func (h *AppendHandler) countLate(replica *partition.Replica, p *batch.Batch) {
-	t, ok := h.cfg.Tenant(p.Tenant)
-	if !ok || p.MinT > replica.Watermark().Clock()-t.Settings.Lateness().Milliseconds() {
-		return
-	}
-	mark := replica.Mark(t)
-	if p.MinT > mark {
-		return
-	}
-	late := 0
-	for _, s := range p.Series {
-		for _, point := range s.Points {
-			if point.T <= mark {
-				late++
-			}
-		}
-		for _, h := range s.Histograms {
-			if h.T <= mark {
-				late++
-			}
-		}
-	}
-	h.late.Add(float64(late))
+	h.workOn(accepted, r, func() { replica.ProposeWrite(r.via, batches, done) })
 }
 
 // expect notes one more proposal to wait for. Each must be ended by a call of complete.

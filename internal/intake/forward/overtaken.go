@@ -13,15 +13,22 @@ import (
 // setAsideOvertaken returns the batches that no deletion can have overtaken. Each of the others goes on alone, since
 // matching it against the deletions may take long.
 func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) ([][]byte, []admittedBatch) {
+	// All are looked up before any is passed on, as workOn requires.
+	overtaken := map[int]partition.Overtakers{}
+	for i, t := range accepted {
+		if t.age <= 0 {
+			continue
+		}
+		if overtakers := replica.Overtakers(t.holder.Tenant, t.minT, t.maxT, t.reachedAfter); len(overtakers) > 0 {
+			overtaken[i] = overtakers
+		}
+	}
 	kept := 0
 	for i, t := range accepted {
-		var overtakers partition.Overtakers
-		if t.age > 0 {
-			overtakers = replica.Overtakers(t.holder.Tenant, t.minT, t.maxT, t.reachedAfter)
-		}
-		if len(overtakers) > 0 {
+		if overtakers, ok := overtaken[i]; ok {
 			r.expect()
-			go h.proposeUnlessDeleted(ctx, replica, t, overtakers, r)
+			alone := []admittedBatch{t}
+			go h.workOn(alone, r, func() { h.proposeUnlessDeleted(ctx, replica, alone[0], overtakers, r) })
 			continue
 		}
 		batches[kept], accepted[kept] = batches[i], t
@@ -54,6 +61,5 @@ func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *parti
 	default:
 		replica.NoteOvertaken(t.holder.Tenant, t.minT, t.age+time.Since(began))
 	}
-	h.release([]admittedBatch{t})
-	r.complete([]admittedBatch{t}, ack, nil)
+	h.finish([]admittedBatch{t}, ack, r)
 }

@@ -15,16 +15,18 @@ func (t *admittedBatch) mustReadBack() bool {
 	return t.class != Derived && len(t.overlapping) > 0
 }
 
-// completeByReadingBack acks such a batch. It holds its memory until then, which bounds how many can wait.
+// completeByReadingBack acks such a batch, in the background. It holds its memory until then, which bounds how many can wait.
 func (h *AppendHandler) completeByReadingBack(
 	ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply,
 ) {
-	if t.newSeries > 0 {
-		t.endCreation()
-	}
-	ack := h.readBack(ctx, replica, t)
-	h.releaseMemory(t)
-	r.complete([]admittedBatch{{position: t.position}}, ack, nil)
+	alone := []admittedBatch{t}
+	alone[0].overlapping = nil // Its next ack is final.
+	go h.workOn(alone, r, func() {
+		if t.newSeries > 0 {
+			t.endCreation()
+		}
+		h.finish(alone, h.readBack(ctx, replica, t), r)
+	})
 }
 
 // readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
