@@ -128,6 +128,8 @@ type cluster struct {
 	slowWrites atomic.Bool
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
+	// decorate, if set, gives the machine that a node uses in place of a list, from its next start.
+	decorate func(rpc.NodeID, multiraft.Group, *list) multiraft.StateMachine
 	// gone is the ID of a node that will never come back.
 	gone atomic.Uint64
 }
@@ -226,7 +228,7 @@ func (c *cluster) bootstrapped(groups int, voters ...rpc.NodeID) *cluster {
 
 func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	n := &node{c: c, id: id, memory: memory, disk: vfs.NewFaulty(memory), done: make(chan struct{})}
-	outdated := slices.Contains(c.outdated, id)
+	outdated, decorate := slices.Contains(c.outdated, id), c.decorate
 	var err error
 	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
 		Gone:     func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
@@ -244,6 +246,9 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 			}
 			l.outdated = outdated
 			n.lists.Store(g, l)
+			if decorate != nil {
+				return decorate(id, g, l), nil
+			}
 			return l, nil
 		}})
 	require.NoError(c.t, err)

@@ -14,26 +14,26 @@ import (
 // are not known, with labels or without, whose numbers are 0.
 func (sh *Shard) Identify(tenant string, batch []model.Series, serials []uint64) (_ []uint64, unknown []int) {
 	for i := 0; i < len(batch); {
-		sh.mu.RLock()
-		number := uint32(math.MaxUint32)
-		if t := sh.tenants[tenant]; t != nil {
-			number = t.number
-		}
-		var slots [PrefetchBatch]uint32
-		guess := uint32(seriestable.NoSlot)
-		for end := min(i+seriesPerLock, len(batch)); i < end; {
-			some := batch[i:min(i+PrefetchBatch, end)]
-			sh.table.FindAll(slots[:], number, some, guess)
-			for _, slot := range slots[:len(some)] {
-				if slot != seriestable.NoSlot {
-					serials, guess = append(serials, sh.table.Get(slot).Key.Serial()), slot+1
-				} else {
-					serials, unknown = append(serials, 0), append(unknown, i)
-				}
-				i++
+		sh.reading(func() {
+			number := uint32(math.MaxUint32)
+			if t := sh.tenants[tenant]; t != nil {
+				number = t.number
 			}
-		}
-		sh.mu.RUnlock()
+			var slots [PrefetchBatch]uint32
+			guess := uint32(seriestable.NoSlot)
+			for end := min(i+seriesPerLock, len(batch)); i < end; {
+				some := batch[i:min(i+PrefetchBatch, end)]
+				sh.table.FindAll(slots[:], number, some, guess)
+				for _, slot := range slots[:len(some)] {
+					if slot != seriestable.NoSlot {
+						serials, guess = append(serials, sh.table.Get(slot).Key.Serial()), slot+1
+					} else {
+						serials, unknown = append(serials, 0), append(unknown, i)
+					}
+					i++
+				}
+			}
+		})
 	}
 	return serials, unknown
 }
@@ -55,20 +55,23 @@ func (sh *Shard) AppendBySerial(
 ) (unknown, overlapping []int) {
 	a := appender{Shard: sh, from: from, batch: batch, serials: serials, overlaps: sh.overlapping[:0]}
 	for next := 0; next < len(batch); {
-		sh.mu.Lock()
-		if sh.closed {
-			sh.mu.Unlock()
+		var closed bool
+		sh.changing(func() {
+			if closed = sh.closed; closed {
+				return
+			}
+			t := sh.tenants[tenant]
+			if t == nil {
+				t = sh.addTenant(tenant, math.MinInt64)
+			}
+			sh.advance(from.At)
+			next = a.appendSome(t, next)
+		})
+		if closed {
 			return nil, nil
 		}
-		t := sh.tenants[tenant]
-		if t == nil {
-			t = sh.addTenant(tenant, math.MinInt64)
-		}
-		sh.advance(from.At)
-		next = a.appendSome(t, next)
-		sh.mu.Unlock()
 		if len(sh.newSeries) > 0 {
-			t.index.Add(sh.partition, sh.newSeries)
+			a.tenant.index.Add(sh.partition, sh.newSeries)
 			clear(sh.newSeries)
 			sh.newSeries = sh.newSeries[:0]
 		}

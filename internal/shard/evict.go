@@ -86,17 +86,17 @@ func (c *snapshot) evict() {
 		}
 	}
 	for some := range slices.Chunk(slots, seriesPerLock) {
-		sh.mu.Lock()
-		for _, slot := range some {
-			delete(sh.lateHalves, sh.table.Get(slot).Key.Serial())
-			sh.table.Remove(slot)
-		}
-		sh.mu.Unlock()
+		sh.changing(func() {
+			for _, slot := range some {
+				delete(sh.lateHalves, sh.table.Get(slot).Key.Serial())
+				sh.table.Remove(slot)
+			}
+		})
 	}
 	if len(slots) > 0 {
-		sh.mu.Lock()
-		sh.table.Shrink()
-		sh.mu.Unlock()
+		sh.changing(func() {
+			sh.table.Shrink()
+		})
 	}
 	for number, gone := range serials {
 		c.tenants[number].index.Remove(sh.partition, func(key seriestable.Key) bool {

@@ -259,6 +259,13 @@ func (sh *Shard) reading(step func()) {
 	step()
 }
 
+// changing is reading for a step that changes the shard. After a panic there the replica halts, and must still be closed.
+func (sh *Shard) changing(step func()) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	step()
+}
+
 const allPeriods = math.MaxUint64
 
 // copyHeads fills r.streams from the periods that are not sealed, up to the given one. It

@@ -8,13 +8,14 @@ import "github.com/harborlight/tidemark/internal/shard/seriestable"
 //
 // A head that cannot be taken without losing a point of this log is left alone, and the leader sets it aside.
 func (sh *Shard) Recover(life uint64, head *SavedList, repeatDeletions func()) {
-	sh.mu.Lock()
-	hasCut, isCovered := sh.standsTo(head)
-	sh.life = max(life, sh.life+1)
-	if hasCut || isCovered {
-		sh.recoveredFrom = head.nonce
-	}
-	sh.mu.Unlock()
+	var hasCut, isCovered bool
+	sh.changing(func() {
+		hasCut, isCovered = sh.standsTo(head)
+		sh.life = max(life, sh.life+1)
+		if hasCut || isCovered {
+			sh.recoveredFrom = head.nonce
+		}
+	})
 
 	repeatDeletions()
 	if hasCut {
@@ -63,16 +64,16 @@ func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
 
 // takeListOf logs a head's list, and repeats the head's deletions that the log lacks.
 func (sh *Shard) takeListOf(head *SavedList) {
-	sh.mu.Lock()
 	shared := head.Blocks.Sealed
-	for sh.cuts.shares(head.cuts, shared+1) {
-		shared++
-	}
-	if head.Blocks.Version > sh.logged.Version {
-		// The later periods will have other deletions in this log, of which those blocks are not purged.
-		sh.logged = head.Blocks.PurgedAtMost(shared)
-	}
-	sh.mu.Unlock()
+	sh.changing(func() {
+		for sh.cuts.shares(head.cuts, shared+1) {
+			shared++
+		}
+		if head.Blocks.Version > sh.logged.Version {
+			// The later periods will have other deletions in this log, of which those blocks are not purged.
+			sh.logged = head.Blocks.PurgedAtMost(shared)
+		}
+	})
 	for _, stone := range head.tombstones.after(shared) {
 		sh.delete(stone.Deletion, func(seriestable.Key) bool { return stone.isOfWholeTenant() })
 	}

@@ -56,22 +56,23 @@ type capturedSeries struct {
 func (sh *Shard) Capture() (write func() (state []byte, files []string, err error)) {
 	sh.captures++
 	c := &snapshot{sh: sh, number: sh.captures, clock: sh.clock.Load()}
-	sh.mu.Lock()
-	c.period = sh.period
-	c.logged = sh.logged
-	c.lineage = sh.lineage
-	c.tombstones = sh.tombstones()
-	c.served = sh.acquire(sh.served.List)
-	superseded := sh.captured
-	sh.captured = c.served
-	c.frozen = sh.table.Freeze()
-	if !sh.closed {
-		c.heads = slices.Clone(sh.heads)
-		sh.newHead()
-		sh.unsaved = 0
-		sh.unsavedBeforeCut = 0
-	}
-	sh.mu.Unlock()
+	var superseded *history
+	sh.changing(func() {
+		c.period = sh.period
+		c.logged = sh.logged
+		c.lineage = sh.lineage
+		c.tombstones = sh.tombstones()
+		c.served = sh.acquire(sh.served.List)
+		superseded = sh.captured
+		sh.captured = c.served
+		c.frozen = sh.table.Freeze()
+		if !sh.closed {
+			c.heads = slices.Clone(sh.heads)
+			sh.newHead()
+			sh.unsaved = 0
+			sh.unsavedBeforeCut = 0
+		}
+	})
 	superseded.release()
 
 	sh.mu.RLock()
@@ -315,13 +316,13 @@ func (c *snapshot) mergeHeads() {
 	}
 	earlier := c.heads[n-2]
 	later := c.heads[n-1]
-	c.sh.mu.Lock()
-	earlier.Absorb(later.Head)
-	for number, points := range later.points {
-		earlier.count(uint32(number), points)
-	}
-	c.sh.heads = slices.Delete(c.sh.heads, n-1, n)
-	c.sh.mu.Unlock()
+	c.sh.changing(func() {
+		earlier.Absorb(later.Head)
+		for number, points := range later.points {
+			earlier.count(uint32(number), points)
+		}
+		c.sh.heads = slices.Delete(c.sh.heads, n-1, n)
+	})
 	later.Free()
 }
 
@@ -329,19 +330,21 @@ func (c *snapshot) mergeHeads() {
 // series go. In that order, a reader that misses a series in memory finds it on disk.
 func (c *snapshot) install() {
 	sh, next := c.sh, c.next
-	sh.mu.Lock()
-	old := sh.files
-	for i, t := range c.tenants {
-		sh.tenantsByNumber[i].sealedMaxT = t.sealedMaxT
-	}
-	sh.setFiles(&next)
-	sh.deleted.Store(new(slices.Clone(sh.tombstones().after(c.served.Purged))))
-	sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
-	held := sh.captured == c.served
-	if held {
-		sh.captured = &history{}
-	}
-	sh.mu.Unlock()
+	var old *files
+	var held bool
+	sh.changing(func() {
+		old = sh.files
+		for i, t := range c.tenants {
+			sh.tenantsByNumber[i].sealedMaxT = t.sealedMaxT
+		}
+		sh.setFiles(&next)
+		sh.deleted.Store(new(slices.Clone(sh.tombstones().after(c.served.Purged))))
+		sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
+		held = sh.captured == c.served
+		if held {
+			sh.captured = &history{}
+		}
+	})
 	if held {
 		c.served.release()
 	}

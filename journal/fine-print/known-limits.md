@@ -35,4 +35,4 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 
 ## Running it as a service
 
-- A bug that a tenant's data sets off is [contained](../../docs/runbook.md#tidemarkworkcrashes) in rules, notifications, seals, merges and snapshots, but not in applying the log. If the kernel kills a node for its memory, only seals and merges are set aside.
+- A bug that a tenant's data sets off is [contained](../../docs/runbook.md#tidemarkworkcrashes) in writes, queries, rules, notifications, seals, merges and snapshots. In applying the log it [halts that partition](../../docs/runbook.md#tidemarkreplicahalted). If the kernel kills a node for its memory, only seals and merges are set aside.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/multiraft/wal"
 )
@@ -122,14 +123,23 @@ func (r *replica) takeSnapshot() {
 		write func() (Snapshot, error)
 		err   error
 	)
-	r.startMachineJob(QueueApply, func() { write = open.Capture() }, func() {
+	r.startMachineJob(QueueApply, func() { write, err = capture(open) }, func() {
+		if err != nil {
+			r.halt(manifest.Index, err)
+		}
 		r.n.startJob(QueueSnapshot, func() {
-			err = writeSnapshot(folder, &manifest, write, known)
+			if err == nil {
+				err = crashguard.Catch(func() error { return writeSnapshot(folder, &manifest, write, known) })
+			}
 			if err == nil && sweep {
 				err = folder.Sweep(manifest)
 			}
 		}, func() {
 			r.snapshotWritten(manifest, err)
+			// A write that has panicked may have been swapping the machine's memory for its new files.
+			if m.state == machineOpen && isPanic(err) {
+				r.halt(m.applied, err)
+			}
 			for _, done := range waiting {
 				done(manifest, err)
 			}

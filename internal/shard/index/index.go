@@ -125,12 +125,19 @@ func newVersion() *version {
 func (ix *Index) Add(p model.Partition, entries []Entry) {
 	ix.count(len(entries))
 	for some := range slices.Chunk(entries, seriesPerLock) {
-		ix.mu.Lock()
-		for _, entry := range some {
-			ix.add(ix.current, uint32(p)+1, entry)
-		}
-		ix.mu.Unlock()
+		ix.changing(func() {
+			for _, entry := range some {
+				ix.add(ix.current, uint32(p)+1, entry)
+			}
+		})
 	}
+}
+
+// changing releases the lock even after a panic, which halts one partition, while the tenant's others go on using the index.
+func (ix *Index) changing(step func()) {
+	ix.mu.Lock()
+	defer ix.mu.Unlock()
+	step()
 }
 
 func (ix *Index) add(e *version, owner uint32, entry Entry) {
@@ -246,14 +253,14 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	docs := v.Owned(nil, p)
 	before := e.removed
 	for some := range slices.Chunk(docs, seriesPerLock) {
-		ix.mu.Lock()
-		for _, d := range some {
-			if gone(e.docs[d].key) {
-				e.owners[d] = 0
-				e.removed++
+		ix.changing(func() {
+			for _, d := range some {
+				if gone(e.docs[d].key) {
+					e.owners[d] = 0
+					e.removed++
+				}
 			}
-		}
-		ix.mu.Unlock()
+		})
 	}
 	ix.count(before - e.removed)
 	ix.mu.RLock()
@@ -281,15 +288,17 @@ func (ix *Index) rebuild(old *version) {
 		return len(old.docs) - int(next)
 	}
 	// Writers get one turn for each of these, and add at most a batch in it.
-	for left := 1; left > 0; {
+	copyInOneTurn := func() (left int) {
 		ix.mu.RLock()
-		left = copySome(2 * seriesPerLock)
-		ix.mu.RUnlock()
+		defer ix.mu.RUnlock()
+		return copySome(2 * seriesPerLock)
 	}
-	ix.mu.Lock()
-	copySome(len(old.docs))
-	ix.current = fresh
-	ix.mu.Unlock()
+	for copyInOneTurn() > 0 {
+	}
+	ix.changing(func() {
+		copySome(len(old.docs))
+		ix.current = fresh
+	})
 	old.release(ix.pool)
 }
 

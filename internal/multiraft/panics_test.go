@@ -1,0 +1,121 @@
+package multiraft_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const poison = "poison"
+
+// A buggyList panics in one of its calls once it holds the poison, and then again when it is closed.
+type buggyList struct {
+	*list
+	in string
+}
+
+func (l buggyList) strike(call string) {
+	if call == l.in && slices.Contains(l.all(), poison) {
+		panic("a bug in " + call)
+	}
+}
+
+func (l buggyList) Apply(index uint64, entry []byte) (any, error) {
+	if l.in == "Apply" && string(entry) == poison {
+		_, _ = l.list.Apply(index, []byte("half-done"))
+	}
+	defer l.strike("Apply")
+	return l.list.Apply(index, entry)
+}
+
+func (l buggyList) Capture() func() (multiraft.Snapshot, error) {
+	l.strike("Capture")
+	write := l.list.Capture()
+	return func() (multiraft.Snapshot, error) {
+		l.strike("write")
+		return write()
+	}
+}
+
+func (l buggyList) Close() { l.strike(l.in) }
+
+// plantBug concerns group 0 of some nodes, from their next start.
+func (c *cluster) plantBug(in string, nodes ...rpc.NodeID) {
+	c.decorate = func(id rpc.NodeID, g multiraft.Group, l *list) multiraft.StateMachine {
+		if g != 0 || !slices.Contains(nodes, id) {
+			return l
+		}
+		buggy := buggyList{l, in}
+		buggy.strike("Open")
+		return buggy
+	}
+}
+
+func TestAPanicInAMachineHaltsOnlyItsGroupAndLosesNothing(t *testing.T) {
+	all := []rpc.NodeID{1, 2, 3}
+	for _, call := range []string{"Apply", "Capture", "write", "Open"} {
+		t.Run(call, func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				restart := func() {
+					for _, id := range all {
+						c.start(id, c.crash(id))
+					}
+				}
+				c.plantBug(call, all...)
+				c.bootstrapped(2, all...).write(0, "a")
+				_, _ = c.leader(0).propose(0, poison)
+				time.Sleep(time.Second)
+				for _, id := range all {
+					_ = c.nodes[id].Export(t.Context(), 0, func([]byte, []multiraft.ExportedFile) error { return nil })
+				}
+				if call == "Open" || call == "Apply" {
+					restart()
+				}
+				c.write(1, "neighbour")
+				for _, id := range all {
+					c.eventually("the replica halts", func() bool { return c.status(id, 0).HaltedAt != 0 })
+					require.False(t, c.status(id, 0).Serving)
+					require.Equal(t, []string{"neighbour"}, c.read(1, id))
+				}
+
+				c.decorate = nil
+				restart()
+				for _, id := range all {
+					require.Equal(t, []string{"a", poison}, c.read(0, id), "in a release without the bug")
+				}
+			})
+		})
+	}
+}
+
+func TestAReplicaThatAlonePanicsDoesNotDrift(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.plantBug("Apply", 3)
+		c.bootstrapped(1, 1, 2, 3).write(0, "a", poison, "b")
+		require.Equal(t, []string{"a", poison, "b"}, c.read(0, 3))
+	})
+}
+
+func TestOtherGroupsGoOnWritingHoweverLongOneIsHalted(t *testing.T) {
+	if knownbug.Open(t, "A44", "beside a halted group") {
+		return
+	}
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.plantBug("Apply", 1, 2, 3)
+		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
+		c.bootstrapped(2, 1, 2, 3).write(0, "a")
+		_, _ = c.leader(0).propose(0, poison)
+		for range 300 {
+			_, err := c.leader(1).propose(1, strings.Repeat("x", 4<<10))
+			require.NoError(t, err, "a write beside a halted group")
+			time.Sleep(time.Second)
+		}
+	})
+}
