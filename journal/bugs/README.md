@@ -6,7 +6,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Joining, replacing and recovering
 
-- [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
+- [D562: `tidemark init` founded a second cluster while the first ran **(open)**](d562-init-beside-a-running-cluster.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -16,7 +16,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L8: one start without the volumes made intact disks be thrown away](l8-intact-disks-are-discarded.md)
 - [L9: `recover` kept the survivor with the lowest ID, and deleted the better replica](l9-recover-keeps-the-worse-replica.md)
 - [L10: after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed](l10-a-recovered-catalog-is-behind.md)
-- [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one](l11-recover-brings-back-deletions.md)
+- [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one **(open)**](l11-recover-brings-back-deletions.md)
 - [L12: a node that began alone served an empty or old disk as complete](l12-a-node-that-began-alone.md)
 - [L13: a node that ran alone by mistake threw away a dashboard that it had acknowledged](l13-a-dashboard-saved-alone-is-discarded.md)
 - [L14: one unreadable sector in the log or a manifest stopped a node at every start](l14-an-unreadable-sector-stops-a-node.md)
@@ -24,7 +24,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L16: the runbook's last resort for a halted partition was refused](l16-a-halted-partition-cannot-be-reset.md)
 - [L17: a newcomer with a running member's `--advertise` made that member discard its disk](l17-a-newcomer-replaces-a-running-member.md)
 - [L18: with the smallest limits, a replica in the log's simulation might never catch up](l18-the-smallest-messages-never-catch-up.md)
-- [L19: a volume that was saved just as another node left could be rolled back unnoticed](l19-volume-saved-as-a-node-left.md)
+- [L19: a volume that was saved just as another node left could be rolled back unnoticed **(open)**](l19-volume-saved-as-a-node-left.md)
 - [L20: founders that all returned empty while the rest were down served as a new cluster for a time](l20-founders-return-empty.md)
 - [L21: `recover` brought back the exemplars of deleted series](l21-recover-brings-back-exemplars.md)
 - [L22: a copy that its peers refused ran on, and lost writes or answered short](l22-a-refused-copy-runs-on.md)
@@ -63,7 +63,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L55: after `recover`, answers called themselves complete without the lost points](l55-a-recovery-leaves-short-answers.md)
 - [L56: rules page for points that a recovery has lost](l56-rules-page-for-lost-points.md)
 - [L59: a node that began alone discarded its own writes if its clock was set back](l59-a-clock-set-back-discards-writes.md)
-- [L60: with one replica, a machine that is rolled back whole serves while the others are down](l60-an-only-replica-on-a-machine-rolled-back.md)
+- [L60: with one replica, a machine that is rolled back whole serves while the others are down **(open)**](l60-an-only-replica-on-a-machine-rolled-back.md)
 - [L61: later deletions pushed one out of the catalog, and a recovery brought its series back](l61-later-deletions-push-one-out.md)
 - [L62: a recovery brought back deleted data, though the cluster had a bucket that could have remembered](l62-the-bucket-forgets-deletions.md)
 - [L63: with one replica, a copied folder or a volume that was rolled back was served as complete](l63-an-only-replica-ignores-the-signs.md)
@@ -85,7 +85,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
 - [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
-- [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
+- [L380: a disk from before its cluster grew was served, and grew a second time **(open)**](l380-an-old-disk-grows-a-second-time.md)
 - [L1020: a follower that was never quiet was never told to fetch a snapshot](l1020-a-follower-that-was-never-quiet.md)
 - [L1021: a node whose log was full of uncommitted entries never caught up](l1021-a-log-full-of-uncommitted-entries.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
@@ -93,6 +93,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
 - [P19: a storage node that was cut off from all others said that it was ready](p19-a-storage-node-that-is-cut-off-is-ready.md)
 - [S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable](s6-a-recovery-from-before-a-merge.md)
+- [T233: after `recover`, recording rules wrote wrong values over the lost time, and a restore could not put the true ones back](t233-records-of-lost-time.md)
 - [T234: `recover` from a survivor that had missed a resharding hid sealed points, and counted series twice](t234-recovery-after-a-missed-resharding.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
@@ -145,7 +146,26 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Late data
 
+- [A19: a sender that never gets the answer to a stored request backs off, and pages **(open)**](a19-a-sender-that-never-gets-the-answer.md)
+- [A20: sites behind one load balancer are one source, so one site's cut pages **(open)**](a20-sites-behind-one-load-balancer-are-one.md)
 - [A21: a sender that gives up within a node's short pause is not awaited](a21-a-sender-that-gives-up-in-a-short-pause.md)
+- [A22: a load balancer that `--external-url` does not name loses nodes, and pages **(open)**](a22-a-load-balancer-that-externalurl-does-not.md)
+- [A23: a proxy that refuses connections makes a split-off node seem ended, and its hosts page **(open)**](a23-a-proxy-that-refuses-connections-makes-a.md)
+- [A24: a Datadog Agent pages in a tenant that has set its own lateness **(open)**](a24-a-datadog-agent-pages-in-a-tenant.md)
+- [A25: a sender that pipelines writes is not awaited for the second **(open)**](a25-a-sender-that-pipelines-writes-is-not.md)
+- [A26: a source with uneven pauses is missed too late **(open)**](a26-a-source-with-uneven-pauses-is-missed.md)
+- [A27: a source counts as getting through for two minutes after a deploy **(open)**](a27-a-source-counts-as-getting-through-for.md)
+- [A28: a pod that moves to a silent source pages in aggregates **(open)**](a28-a-pod-that-moves-to-a-silent.md)
+- [A29: a sender that repeats a request that got 400 pages **(open)**](a29-a-sender-that-repeats-a-request-that.md)
+- [A30: a source that is silent for over two hours pages **(open)**](a30-a-source-that-is-silent-for-over.md)
+- [A32: an OTLP sender without a `User-Agent` pages for the gap of an outage **(open)**](a32-an-otlp-sender-without-a-useragent-pages.md)
+- [A47: series that fell silent with a dark zone are awaited with no timer **(open)**](a47-series-that-fell-silent-with-a-dark.md)
+- [A58: hosts that are a whole source and stop hold their tenant for two hours **(open)**](a58-hosts-that-are-a-whole-source-and.md)
+- [A59: one stuck sender holds its tenant's `absent` and wide aggregates without end **(open)**](a59-one-stuck-sender-holds-its-tenants-absent.md)
+- [A60: further cases of late pages **(open)**](a60-further-cases-of-late-pages.md)
+- [A61: a release just as a majority returns does not end the wait **(open)**](a61-a-release-just-as-a-majority-returns.md)
+- [A68: a page took 298 s after a node was killed for 40 s **(open)**](a68-a-page-took-298-s-after-a.md)
+- [A71: fresh seeds keep finding faults in two simulations **(open)**](a71-fresh-seeds-keep-finding-faults-in-two.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
 - [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
@@ -160,10 +180,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F11: the other hosts of a stuck relay paged](f11-hosts-of-a-stuck-relay.md)
 - [F12: an outage of over an hour forgot the loss that came just before it](f12-long-outage-forgot-a-loss.md)
 - [F13: after a short absence of a node, senders got less than their retry horizon](f13-short-absence-short-wait.md)
-- [F14: a sender that meets a new failure at every try was given up](f14-failure-at-every-try.md)
-- [F15: series were not tied to the failing sender that held them](f15-series-not-tied-to-their-sender.md)
+- [F14: a sender that meets a new failure at every try was given up **(open)**](f14-failure-at-every-try.md)
+- [F15: series were not tied to the failing sender that held them **(open)**](f15-series-not-tied-to-their-sender.md)
 - [F16: one direct writer hid an outage of the load balancer after a restart of the cluster](f16-direct-writer-after-a-start.md)
-- [F17: a sender that keeps to a lost node only later looks like a dead host](f17-sender-keeps-to-a-lost-node-later.md)
+- [F17: a sender that keeps to a lost node only later looks like a dead host **(open)**](f17-sender-keeps-to-a-lost-node-later.md)
 - [F18: a host that died as a node was killed or stopped never paged](f18-a-host-that-died-with-a-node-never-paged.md)
 - [F19: a node that had only called the leader was taken for ended behind a firewall](f19-no-lifeline-to-an-intake.md)
 - [F20: a lifeline that could not be renewed forgot the firewall](f20-a-refused-lifeline-forgot-the-firewall.md)
@@ -199,9 +219,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F692: new senders that take the nodes in turn are held until their series show it **(open)**](f692-new-senders-that-rotate-are-held-briefly.md)
 - [F865: `tidemark node dead` went on waiting for the sources that had died with the zone](f865-sources-of-a-zone-declared-dead.md)
 - [F921: a zone that came within reach without its node got less than a retry horizon](f921-a-zone-reached-again-without-its-node.md)
-- [F1080: a node's pause of five seconds held some tenants for a whole retry horizon](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
+- [F1080: a node's pause of five seconds held some tenants for a whole retry horizon **(open)**](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
 - [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
-- [F1110: of several failing Datadog Agents at one address, only the first was awaited](f1110-two-failing-agents-at-one-address.md)
+- [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -231,7 +251,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [H28: pods that checked a node and ended held their tenant for good](h28-pods-that-end-held-their-tenant-for-good.md)
 - [H29: a stranger who checks through the load balancer can make its route seem lost](h29-a-stranger-checks-through-the-balancer.md)
 - [H30: a tenant with thousands of routes is minutes late, though nothing has failed](h30-a-tenant-with-many-routes-is-late.md)
-- [P14: a sender that kept to a node which was cut off paged after one horizon](p14-sender-keeps-to-a-cut-off-node.md)
+- [P14: a sender that kept to a node which was cut off paged after one horizon **(open)**](p14-sender-keeps-to-a-cut-off-node.md)
 - [P650: a site that is cut off in the first seconds after finalizing pages falsely](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
 - [T120: after a long outage, a Collector over gRPC returns later than the retry horizon, and its host pages](t120-a-collector-that-connects-late.md)
 - [T121: when a node loses power, the hosts of the Collectors that used it over gRPC page](t121-collectors-that-keep-to-a-dark-node.md)
@@ -242,6 +262,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T346: a rule with `smoothed` did not wait for the point after its window](t346-smoothed-did-not-wait-for-the-next-point.md)
 - [T494: one node's restart holds a third of the tenants' aggregate alerts for two hours](t494-a-restart-holds-aggregates-for-two-hours.md)
 - [T495: a single host that reports its pods is taken for a site, and pages two hours late](t495-a-host-that-reports-its-pods.md)
+- [T620: a stale marker that is a histogram makes a pair look complete, so its alerts page and resolve on late data **(open)**](t620-a-histograms-stale-marker-vouches-for-a-pair.md)
+- [T621: a new target's `up` of 0 does not wait for the pair's late half, and pages **(open)**](t621-a-new-targets-up-does-not-wait.md)
+- [T623: an SDK's gap resolves every `histogram_quantile` alert, and pages for a low `histogram_count` **(open)**](t623-an-sdks-gap-ends-latency-alerts.md)
+- [T624: an SDK's gap resolves a firing alert whose range is longer than twice the gap **(open)**](t624-an-sdks-gap-resolves-a-long-range.md)
+- [T625: an SDK's gap pages if its process was replaced in the outage, or was idle just before **(open)**](t625-a-deploy-in-an-outage-pages.md)
+- [T630: one dead or stuck half holds pages that the other half has all the points for **(open)**](t630-one-dead-half-holds-the-pairs-pages.md)
+- [T651: deleting a metric ends the wait for a site that is cut off, and all its hosts page](t651-a-deletion-ends-the-wait-for-a-site.md)
+- [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
+- [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -250,7 +279,17 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Rules and the pager
 
+- [A13: a recording rule that catches up sees newer values than it would have on time **(open)**](a13-a-recording-rule-that-catches-up-sees.md)
+- [A14: what rules recorded under a wrong future date stays **(open)**](a14-what-rules-recorded-under-a-wrong-future.md)
+- [A31: a true alert near a gap comes only as a report, which routes can miss **(open)**](a31-a-true-alert-near-a-gap-comes.md)
+- [A33: a cluster that starts with its clocks ahead finds no data, and pages **(open)**](a33-a-cluster-that-starts-with-its-clocks.md)
+- [A34: while most nodes are down, a cluster without `--alertmanager` tells nobody **(open)**](a34-while-most-nodes-are-down-a-cluster.md)
+- [A35: a rule beyond its share of alert state starts no new alerts **(open)**](a35-a-rule-beyond-its-share-of-alert.md)
+- [A36: after `recover` an alert pages again, or is never resolved **(open)**](a36-after-recover-an-alert-pages-again-or.md)
+- [A37: a notification comes twice at a change of leader **(open)**](a37-a-notification-comes-twice-at-a-change.md)
 - [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
+- [A40: the usage series have a gap after an outage, so `absent` on them pages **(open)**](a40-the-usage-series-have-a-gap-after.md)
+- [A46: a window that a recorder can never finish holds its readers **(open)**](a46-a-window-that-a-recorder-can-never.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
 - [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
@@ -269,6 +308,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [N21: a redirect to a login counted as a notification](n21-a-redirect-counts-as-notified.md)
 - [N22: a clean stop repeated a slow notification](n22-a-clean-stop-repeats-a-notification.md)
 - [T101: a recording rule sampled deltas, and kept them marked as deltas](t101-recorded-deltas-were-sampled.md)
+- [T143: the history says that it is complete, and lacks alerts that fired **(open)**](t143-history-misses-pages.md)
+- [T144: moving from a Prometheus with `external_labels` splits recorded series in two, so sums double and page falsely **(open)**](t144-recorded-series-doubled-by-the-move.md)
+- [T145: rules that are moved unchanged from Prometheus stop firing, or fire falsely, with no warning **(open)**](t145-moved-rules-mean-something-else.md)
+- [T146: after resharding, a tenant's usage nearly doubles, and the documented alert on it pages falsely **(open)**](t146-resharding-doubles-usage.md)
 - [T261: removing a rule just after an outage loses the page for a breach in it](t261-a-removed-rule-loses-a-late-page.md)
 - [T262: if nodes fail during a tenant's deletion, its alerts go on firing](t262-a-deleted-tenants-alerts-go-on-firing.md)
 - [T293: when 15,000 pods breached a rule together, it sent no page and no notice](t293-a-large-incident-paged-nobody.md)
@@ -282,6 +325,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T377: groups that share a recorded metric's name hardly ran **(open)**](t377-groups-of-one-metric-took-turns.md)
 - [T492: the pager refuses alerts and silences whose times Alertmanager takes](t492-times-that-alertmanager-takes.md)
 - [T493: `pager apply` refuses a template file that begins with a tab](t493-a-template-that-begins-with-a-tab.md)
+- [T629: one 429 after a stand-in leaves all of a group's alerts unnamed, and they count as told **(open)**](t629-a-429-leaves-alerts-unnamed.md)
+- [T631: for an Alertmanager that refuses dots, alerts that differ only in `host.name` merge if they also have `host_name` **(open)**](t631-classic-names-merge-alerts.md)
+- [T644: a retention rule deletes the `target_info` that a running rule reads by `info()` **(open)**](t644-retention-deletes-what-info-reads.md)
+- [T645: the history lacks the alerts that a retention rule has deleted, and does not warn **(open)**](t645-history-is-short-after-a-retention-rule.md)
+- [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage **(open)**](t647-info-does-not-wait-for-a-recorded-target-info.md)
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
@@ -299,11 +347,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](w20-a-muted-alert-does-not-page-anew.md)
 - [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
 - [W22: a total over series of which one was left out misses a breach](w22-a-total-with-left-out-series-misses-a-breach.md)
-- [W23: an outside Alertmanager with a long `group_interval` could miss a late alert](w23-a-long-group-interval-outside.md)
+- [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
 - [W24: a node that is cut off reports a delay that there is not](w24-a-cut-off-node-reports-a-delay.md)
 - [W25: if the catalog keeps no revision, an edit still reaches back into a hold](w25-an-edit-without-a-kept-revision.md)
 - [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
-- [W27: the last page of a renamed group resolved the same alert of its successor](w27-a-renamed-group-resolves-its-successor.md)
+- [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)
 - [W28: a long `query_offset` or negative `offset` could not be taken back](w28-a-long-offset-cannot-be-taken-back.md)
 - [W29: an `@` in the future could not be taken back](w29-a-future-time-cannot-be-taken-back.md)
 - [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops](w30-a-rule-with-left-out-series-goes-on.md)
@@ -379,6 +427,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Storage, backups and imports
 
+- [A49: a restore brings back deleted points from blocks that were set aside **(open)**](a49-a-restore-brings-back-deleted-points-from.md)
+- [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear **(open)**](a52-backup-sends-the-admin-token-to-whatever.md)
+- [A53: deleted points stay in the bucket after a node has moved **(open)**](a53-deleted-points-stay-in-the-bucket-after.md)
 - [D1: a failed sync, a restart and a reboot left a hole in the log](d1-failed-sync.md)
 - [D2: a node that was out of files exited when it trimmed its log](d2-trim-without-descriptors.md)
 - [D3: a late PUT set the bucket's catalog or dashboards back](d3-late-put.md)
@@ -405,7 +456,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D24: the blocks of a partition's first seal stayed in the bucket for good if its proposal failed](d24-blocks-of-a-first-list-that-failed.md)
 - [D25: after two leaders had gone back, the earlier blocks stayed in the bucket](d25-salvage-forgets-the-predecessors.md)
 - [D26: a rescued point gave way to a later one with its timestamp](d26-rescued-points-come-last.md)
-- [D27: a majority that is given a copy of the bucket seals into the copy](d27-majority-with-a-copy-of-the-bucket.md)
+- [D27: a majority that is given a copy of the bucket seals into the copy **(open)**](d27-majority-with-a-copy-of-the-bucket.md)
 - [D28: a catalog that was kept from before a recovery could be overwritten](d28-kept-catalog-is-overwritten.md)
 - [D29: a stale leader or a failed salvage left blocks that no deletion reached](d29-uploads-under-an-unknown-id.md)
 - [D30: a damaged block kept a lost one from ever being given up](d30-damaged-block-stops-a-rescue.md)
@@ -446,7 +497,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
 - [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
-- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
+- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points **(open)**](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
@@ -465,17 +516,29 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S16: a restore did not replace settings, and could refuse a deleted tenant](s16-restore-keeps-settings.md)
 - [S17: a version 1 bucket could give a later tenant a deleted one's points](s17-version-1-bucket.md)
 - [T100: a replay lost a point whenever a series passed between two rules of one name](t100-replay-between-two-rules.md)
+- [T140: `tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read **(open)**](t140-used-metrics-called-unused.md)
 - [T141: `rules replay --record` reported points as added that the tenant's `keep` rule had thrown away](t141-replay-counts-dropped-points.md)
+- [T142: a replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file **(open)**](t142-replay-ignores-the-files-own-rules.md)
 - [T160: a replay's output met the rules that are meant for senders](t160-replay-meets-senders-rules.md)
 - [T163: a retention rule for one half of a pair deleted both, or neither](t163-a-retention-rule-for-one-half.md)
 - [T200: a deletion of one half of a pair changed its meaning when it was purged](t200-a-deletion-of-one-half-changes-its-meaning.md)
 - [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
 - [T231: a restore in the manual's order stored live series under two names](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
+- [T235: the migration from b60e70b renames every OTLP and InfluxDB series, and pages **(open)**](t235-migration-renames-series.md)
 - [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
 - [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
+- [T402: a backup with churn cannot be restored into a cluster of the size that it came from **(open)**](t402-restore-of-churn-never-ends.md)
+- [T403: a node that starts just before its bucket is mounted takes itself for a copy, so it seals nothing and deleted data stays **(open)**](t403-late-mount-stops-sealing-and-purging.md)
+- [T404: a retention rule that matches more series than `max_query_series` is never carried out **(open)**](t404-retention-rule-obeys-the-query-limit.md)
+- [T406: `export` cannot copy a tenant with many active series, though it is within its limits **(open)**](t406-a-large-tenant-cannot-be-exported.md)
 - [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
 - [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
+- [T409: with fewer than three replicas, a removal that leaves under three nodes is accepted and never ends **(open)**](t409-a-small-cluster-never-finishes-a-removal.md)
+- [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order **(open)**](t643-replay-record-stores-wrong-values.md)
+- [T646: backups that are taken `--since` a link cannot be restored once the link has moved **(open)**](t646-since-a-link-cannot-be-restored.md)
+- [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps **(open)**](t649-a-kept-half-loses-its-exemplars.md)
+- [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -486,7 +549,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Clocks
 
-- [C9: a silence that was made after a step of all clocks muted nothing](c9-a-silence-after-a-step-of-all-clocks.md)
+- [C9: a silence that was made after a step of all clocks muted nothing **(open)**](c9-a-silence-after-a-step-of-all-clocks.md)
 - [C49: after a step, a silence was left pending if its client read the clock after sending the headers](c49-a-silence-whose-start-follows-its-headers.md)
 - [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](k1-pagers-by-a-wrong-clock.md)
 - [K2: a node that was out of service for its clock answered 400 to good points](k2-good-points-rejected.md)
@@ -504,7 +567,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K16: a node with only the query role went by a wrong clock](k16-node-without-replicas.md)
 - [K17: a query that named no time was answered by a wrong clock](k17-query-by-a-wrong-clock.md)
 - [K18: a start with an old date revived expired tokens](k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end](k19-wrong-date-that-nobody-contradicts.md)
+- [K19: a wrong date that no sender contradicts is believed in the end **(open)**](k19-wrong-date-that-nobody-contradicts.md)
 - [K20: a hold after a correction of the date lost its pages](k20-hold-after-a-correction.md)
 - [K21: pagers stood still for ten minutes after a wrong date was set right](k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](k22-one-agent-vouches-for-an-old-date.md)
@@ -526,9 +589,29 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K504: a neighbour that was five minutes fast stopped a relay for an hour](k504-a-fast-neighbour-stops-a-relay.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
+- [T601: nodes without senders believe a wrong step of the clocks, outvote the node that has senders, and page **(open)**](t601-idle-nodes-believe-a-wrong-step.md)
+- [T602: with roles, two intakes that start with a wrong clock outvote all the storage nodes **(open)**](t602-two-intakes-outvote-the-cluster.md)
+- [T603: while a node's clock is slow, its pager resolves alerts with an `endsAt` before their `startsAt` **(open)**](t603-a-slow-clock-ends-an-alert-before-it-began.md)
+- [T604: after a small step back of the clock, a query lacks the line that was just acknowledged **(open)**](t604-a-small-step-back-hides-new-points.md)
 
 ## Tenants, strangers and overload
 
+- [A41: 30,000 tenants do not recover from a minute without the load balancer **(open)**](a41-30000-tenants-do-not-recover-from-a.md)
+- [A42: with too few cores a cluster stores almost nothing for minutes **(open)**](a42-with-too-few-cores-a-cluster-stores.md)
+- [A43: a query hung once for 60 s **(open)**](a43-a-query-hung-once-for-60-s.md)
+- [A44: a panic in applying the log stops every replica's node **(open)**](a44-a-panic-in-applying-the-log.md)
+- [A45: some memory is in no budget **(open)**](a45-some-memory-is-in-no-budget.md)
+- [A48: a node with a doubtful disk waits for an operator **(open)**](a48-a-node-with-a-doubtful-disk-waits.md)
+- [A51: a token outlasts the token or sign-in that made it **(open)**](a51-a-token-outlasts-the-token-or-signin.md)
+- [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding **(open)**](a54-without-an-admin-token-a-header-passes.md)
+- [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
+- [A56: writes failed for over 10 s as a mute node came back to 512 partitions **(open)**](a56-writes-failed-for-over-10-s-as.md)
+- [A57: with deletions and power cuts on small nodes, queries take over 10 s **(open)**](a57-with-deletions-and-power-cuts-on-small.md)
+- [A63: the UI can save a rule twice **(open)**](a63-the-ui-can-save-a-rule-twice.md)
+- [A64: four of six runs at a sixth of Harborlight did not finish **(open)**](a64-four-of-six-runs-at-a-sixth.md)
+- [A67: some failures of fault tests have no known cause **(open)**](a67-some-failures-of-fault-tests-have-no.md)
+- [A73: of two saves of a rule group or of receivers at one moment, one is lost **(open)**](a73-of-two-saves-of-a-rule-group.md)
+- [A76: a stored histogram makes Prometheus's arithmetic panic](a76-bucket-indexes-that-overflow.md)
 - [C1: with TLS, a fleet that reconnected never got in again](c1-rush-of-handshakes.md)
 - [C3: with TLS, a node at its budget of connections failed writes with no fault](c3-tls-not-in-keep-alive.md)
 - [C4: senders that ignored `Retry-After` never caught up](c4-senders-that-ignore-retry-after.md)
@@ -541,8 +624,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
 - [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
-- [F1120: a team could get past the administrator's limits](f1120-a-team-passed-its-ceilings.md)
-- [F1121: a replay missed an alert that keep_firing_for was holding](f1121-a-replay-missed-a-kept-alert.md)
+- [F1120: a team could get past the administrator's limits **(open)**](f1120-a-team-passed-its-ceilings.md)
+- [F1121: a replay missed an alert that keep_firing_for was holding **(open)**](f1121-a-replay-missed-a-kept-alert.md)
 - [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
@@ -557,7 +640,20 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S1: one tenant's long labels ran every leader out of memory](s1-long-labels-in-blocks.md)
 - [S11: one dense series took a snapshot past the node's memory](s11-dense-series.md)
 - [T122: a signing key that the OpenID provider has withdrawn still makes administrators](t122-a-withdrawn-key-stays-valid.md)
+- [T162: a matcher on `original___tenant_id__` gave the opposite answer](t162-a-matcher-on-the-original-tenant.md)
+- [T295: 11,000 tenants on one core do not recover from a minute without the load balancer **(open)**](t295-no-recovery-after-a-minutes-outage.md)
+- [T340: two small writes of one tenant crash a majority of the nodes](t340-two-small-writes-crash-most-nodes.md)
+- [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still **(open)**](t347-a-remote-read-takes-every-core.md)
+- [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions **(open)**](t349-delta-histograms-take-the-slowest-path.md)
+- [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop **(open)**](t350-reading-back-deltas-burns-the-cores.md)
+- [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series` **(open)**](t371-drop-rules-and-max-series.md)
 - [T373: a token that the provider issued to another client signs in](t373-another-clients-token-signs-in.md)
+- [T376: one team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series **(open)**](t376-external-labels-burst-every-replica.md)
+- [T378: a read of several tenants dropped the warning that points are late](t378-several-tenants-lose-their-warnings.md)
+- [T405: two replicas that each meet one bad page both give up their whole shard, and the partition stops **(open)**](t405-two-bad-pages-stop-a-partition.md)
+- [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority **(open)**](t600-a-later-tenant-reads-the-deleted-ones-points.md)
+- [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids **(open)**](t606-influxdb-1-names-the-nodes.md)
+- [T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages **(open)**](t641-restored-history-shuts-out-live-series.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -582,7 +678,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X27: a stranger's short bursts of handshakes held every tenant](x27-a-burst-holds-every-tenant.md)
 - [X28: a panic in a listing or a search kept the index's lock](x28-an-index-listing-keeps-its-lock.md)
 - [X29: a rule that crashed another node in its scan was never set aside](x29-another-nodes-rule-crashes-again.md)
-- [X30: a rule whose scan panicked stopped its whole group](x30-a-panic-in-a-scan-stopped-its-group.md)
+- [X30: a rule whose scan panicked stopped its whole group **(open)**](x30-a-panic-in-a-scan-stopped-its-group.md)
 - [X31: a scan that every replica had set aside stopped its rule's group](x31-a-scan-that-is-set-aside-stops-its-group.md)
 - [X32: a panic before the reading still stopped a rule's group](x32-a-panic-before-the-reading.md)
 - [X33: handshakes from ever new addresses shut out one that came again](x33-new-addresses-shut-out-an-old-one.md)
@@ -590,6 +686,21 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Queries, the UI and the commands
 
+- [A2: current points get 400 while most nodes' clocks are slow **(open)**](a2-current-points-get-400-while-most-nodes.md)
+- [A3: in its first second a node acknowledges points that have expired **(open)**](a3-in-its-first-second-a-node-acknowledges.md)
+- [A5: invalid exemplars, strings and service checks get 2xx and are dropped **(open)**](a5-invalid-exemplars-strings-and-service-checks-get.md)
+- [A7: with name translation, two spellings in separate requests become one series **(open)**](a7-with-name-translation-two-spellings-in-separate.md)
+- [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
+- [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
+- [A10: tenants from before 0.3.0 mix scopes and Influx buckets in one series **(open)**](a10-tenants-from-before-030-mix-scopes-and.md)
+- [A11: the warning of rejected series is missing at a node that is behind, and in remote read **(open)**](a11-the-warning-of-rejected-series-is-missing.md)
+- [A12: uneven or late halves of a pair are mixed in one answer **(open)**](a12-uneven-or-late-halves-of-a-pair.md)
+- [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
+- [A16: a lone node that is told to join another cluster serves its own data for a moment **(open)**](a16-a-lone-node-that-is-told-to.md)
+- [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
+- [A69: 13 second values in an upgrade were not traced **(open)**](a69-13-second-values-in-an-upgrade-were.md)
+- [A72: points that expire just after a retention was raised stay in a cached panel **(open)**](a72-points-that-expire-just-after-a-retention.md)
+- [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
@@ -620,9 +731,30 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q29: one short gap of a slow half made a false page last for several of its scrapes](q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md)
 - [Q30: a burst of series that had left memory still made a query of pairs exceed its memory](q30-a-burst-on-disk-refused-a-query-of-pairs.md)
 - [S15: an estimate did not say so to anyone who read it](s15-estimate-does-not-say-so.md)
+- [T102: a resource whose attributes were all promoted had no `target_info`](t102-no-target-info.md)
+- [T103: some translated names and values were not Prometheus's](t103-names-that-differ-from-prometheuss.md)
+- [T104: The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing **(open)**](t104-datadog-host-tags-are-discarded.md)
+- [T161: an alert on one half of a pair fires falsely, while its replay says that it would not](t161-replay-reads-halves.md)
 - [T201: when a label changed, a healthy pair showed the old series beside the new](t201-a-pair-shows-both-labels.md)
+- [T263: for ten seconds after a link is mended, one paused node marks every answer **(open)**](t263-a-mended-link-is-not-used.md)
+- [T341: an attribute called `instance` put all of a service's processes into one series](t341-an-attribute-called-instance.md)
 - [T344: with `anchored` or `smoothed`, deltas counted several times](t344-anchored-deltas-count-several-times.md)
 - [T345: with `anchored` or `smoothed`, a pair's rate lacked one interval](t345-an-anchored-rate-of-a-pair-is-short.md)
+- [T370: without a majority, a read of several tenants waits for each in turn, and takes 46 seconds **(open)**](t370-several-tenants-wait-in-turn.md)
+- [T491: an OTLP histogram without its last bucket was refused for good](t491-a-histogram-without-its-last-bucket.md)
+- [T503: typing a time applies each keystroke **(open)**](t503-typing-a-time-applies-each-keystroke.md)
+- [T504: a table becomes another panel on a dashboard **(open)**](t504-a-table-becomes-another-panel-on-a.md)
+- [T505: a variable without a name repeats a row **(open)**](t505-a-variable-without-a-name-repeats-a.md)
+- [T506: `label_values` with a space is taken as a list **(open)**](t506-labelvalues-with-a-space-is-taken-as.md)
+- [T508: the banner of an outage outlasts it **(open)**](t508-the-banner-of-an-outage-outlasts-it.md)
+- [T514: the UI names wrong causes for a wait **(open)**](t514-the-ui-names-wrong-causes-for-a.md)
+- [T515: the history misreads names and dates **(open)**](t515-the-history-misreads-names-and-dates.md)
+- [T516: a limit that is typed in Settings is lost **(open)**](t516-a-limit-that-is-typed-in-settings.md)
+- [T607: a graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus **(open)**](t607-a-quantile-of-zeros-has-the-other-sign.md)
+- [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would **(open)**](t622-a-failed-scrapes-report-beside-up-1.md)
+- [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error **(open)**](t626-increase-of-summed-deltas-is-zero.md)
+- [T627: with promoted attributes, the workers of one instance share a series **(open)**](t627-workers-of-one-instance-share-a-series.md)
+- [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
@@ -637,9 +769,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
-- [Y9: deltas of two streams that became one series were acknowledged, and only one counted](y9-deltas-of-one-series.md)
+- [Y9: deltas of two streams that became one series were acknowledged, and only one counted **(open)**](y9-deltas-of-one-series.md)
 - [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
-- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter](y640-two-versions-of-one-library.md)
+- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter **(open)**](y640-two-versions-of-one-library.md)
 
 ## Checking the fixes
 
@@ -703,7 +835,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q46: a pair with a wrong clock could show a burst too briefly, or never](q46-a-wrong-clock-hid-a-burst.md)
 - [Q47: an expired point could lead a pair's `rate` in](q47-an-expired-point-led-a-rate-in.md)
 - [Q48: a burst between two close scrapes of a pair was shown for less than an interval](q48-a-burst-between-two-close-scrapes.md)
-- [Q49: a pair shows a burst for longer than one server when a half takes over](q49-a-pair-shows-a-burst-for-longer.md)
+- [Q49: a pair shows a burst for longer than one server when a half takes over **(open)**](q49-a-pair-shows-a-burst-for-longer.md)
 - [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
 - [Q51: a pair can show a burst lower than one server when a half takes over](q51-a-pair-shows-a-burst-lower.md)
 - [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)
@@ -715,3 +847,4 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q515: a rule can miss a burst as a late half catches up](q515-a-late-half-catches-up.md)
 - [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
 - [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
+- [T147: statements in the documents that are false **(open)**](t147-false-statements-in-the-documents.md)

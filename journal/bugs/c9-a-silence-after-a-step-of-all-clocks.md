@@ -2,6 +2,16 @@
 
 Area: Clocks
 
+Harm: Lost pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+After a step of the clocks, amtool's silence begins early or late. No test shows it yet.
+
+## As it was closed
+
 **[What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).**
 
 ## How it showed

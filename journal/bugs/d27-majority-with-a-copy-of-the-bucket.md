@@ -2,6 +2,16 @@
 
 Area: Storage, backups and imports
 
+Harm: Lost data
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A majority that is given a copy of the bucket seals only into the copy. No test shows it yet.
+
+## As it was closed
+
 **What is left of this bug is a limit,** as the last section argues. It was left by the fix of [D13](d13-a-copy-of-the-bucket.md).
 
 ## How it shows

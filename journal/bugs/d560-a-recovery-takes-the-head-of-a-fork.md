@@ -2,6 +2,14 @@
 
 Area: Storage, backups and imports
 
+Harm: Lost data
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+Recovery from a newer disk drops its unsealed points if the old disks held the same elections. No test shows it yet.
+
 ## How it showed
 
 Two machines are rolled back, and go on while the third is down. When that returns its replicas halt, and the runbook says to choose a side and recover it. With a bucket, the chosen node then lost the very points for which it was chosen, if it had not sealed them.

@@ -2,6 +2,14 @@
 
 Area: Joining, replacing and recovering
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again. No test shows it yet.
+
 ## How it showed
 
 Every node of `--join` had lost its disk and lacked `--cluster-id`, and the other members ran. `init` succeeded. The new cluster answered as complete without the old points, and took writes that the first never saw. No partition need have lost its majority for that.

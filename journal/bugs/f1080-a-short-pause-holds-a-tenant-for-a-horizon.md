@@ -2,6 +2,12 @@
 
 Area: Late data
 
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+After a 5 s pause, a source that is heard elsewhere first is still held a horizon; `real-rolling` would fail on it. No test shows it yet.
+
 ## How it showed
 
 `real-rolling` failed with seed 1100006. After its pause of 5 s, one tenant of four had seven pages up to 90 s after their windows, where 27 are allowed. No request had failed, and no page was false or lost.

@@ -2,6 +2,14 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+Datadog Agents at one address whose uploads break off before the host is read share one hold, and the later ones page. No test shows it yet.
+
 ## How it showed
 
 The simulation of [Datadog's forwarder](../agents.md#datadogs-forwarder) had only one Agent fail at a time. We added four stories, in which Agents behind one address fail for three to four minutes. The bug was in no release.

@@ -2,6 +2,12 @@
 
 Area: Tenants, strangers and overload
 
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+`max_concurrent_queries` does not count the evaluation of a read of several tenants. No test shows it yet.
+
 ## How it showed
 
 Three ways, each tried on three local nodes. None was in a release.

@@ -2,6 +2,14 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+`rules replay` may start an alert too late if several series that take turns make one alert. No test shows it yet.
+
 ## How it showed
 
 A rule had `for: 3m` and `keep_firing_for: 3m`. Its series was present for six minutes, and then in every second minute, so it fired from minute 3 to 83.

@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A sender that keeps to a node that has ended or was lost earlier, or meets a new failure at each try for three horizons, pages. 8159ec6b waited in some of these. No test shows it yet.
+
+## As it was closed
+
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A sender whose every try meets an unseen failure is awaited for three retry horizons, whichever nodes fail, and for one if none of its series has been seen. Beyond that its record is that of a host which died as a crash loop began ([F45](f45-a-crash-loop-whose-ends-go-unseen.md)), whose page must come. `TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons` asserts both sides. The rest of this page is about version 8 and before.
 
 **It stayed open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. No fix is possible for those.

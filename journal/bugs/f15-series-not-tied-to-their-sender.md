@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+An alert passes a failed request that had an extra point or a new series of a host; or a host whose sender has several queues. No test shows it yet.
+
+## As it was closed
+
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). A request that broke off before it named anybody could have had a point of any series. To await that, one broken sender would have to stop every page of its tenant. `TestASeriesThatLooksWholeAwaitsNoRequestThatNamesNobody` asserts the limit. The rest of this page is about version 8 and before.
 
 **It stayed open in part:** see "What is left".

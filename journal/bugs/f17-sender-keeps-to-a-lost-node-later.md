@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A sender that keeps to a node that has ended or was lost earlier, or meets a new failure at each try for three horizons, pages. 8159ec6b waited in some of these. No test shows it yet.
+
+## As it was closed
+
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.
 
 **It stayed open.** It is part of what is left of [P14](p14-sender-keeps-to-a-cut-off-node.md).

@@ -2,6 +2,16 @@
 
 Area: Clocks
 
+Harm: Lost data
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+Clocks stepped forwards expire points up to 15 min early. A partition reset under a wrong date believes it, and its node hides other partitions' points. No test shows it yet.
+
+## As it was closed
+
 **What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-wrong-date). The sections after the next describe the probation that [running time](../running-time.md) replaced.
 
 ## How it was settled

@@ -2,6 +2,16 @@
 
 Area: Joining, replacing and recovering
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A recovery brings back deleted points and exemplars, and revoked tokens, that no survivor or bucket knew of. No test shows it yet.
+
+## As it was closed
+
 **What is left of this bug is a limit,** as the last section argues.
 
 ## How it showed

@@ -2,6 +2,14 @@
 
 Area: Joining, replacing and recovering
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again. No test shows it yet.
+
 ## How it showed
 
 A single node had grown to three, and its `--join` named only the second. All stopped. The first returned with a copy of its disk from when it was alone, and the second with an empty one.

@@ -2,6 +2,16 @@
 
 Area: Joining, replacing and recovering
 
+Harm: Lost data
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A volume rolled back with no progress file (every pod of the chart), while the third node is down, loses acknowledged writes, and answers are "complete". Likewise `--replicas 1`, or most disks old. No test shows it yet.
+
+## As it was closed
+
 **This is a [limit](../../docs/guarantees.md#6-a-node-comes-back-by-itself).** No fix is possible that keeps the brief's other promise.
 
 ## How it showed

@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A sender that keeps to a node that has ended or was lost earlier, or meets a new failure at each try for three horizons, pages. 8159ec6b waited in some of these. No test shows it yet.
+
+## As it was closed
+
 **This bug is fixed** for a node that may still be running, and **settled** for one that has ended, as a limit in [the guarantees](../../docs/guarantees.md). At first version 9 [waited only by sources](../waiting-by-sources.md), and paged for one sender that kept to a cut-off node. It now [awaits senders that no load balancer steers](../finishing-the-wait-by-sources.md#a-sender-that-keeps-to-a-cut-off-node-p14). The rest of this page is about version 8 and before.
 
 **It stayed open if the node has ended, or seems to have.**

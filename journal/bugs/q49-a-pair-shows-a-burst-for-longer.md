@@ -2,6 +2,16 @@
 
 Area: Checking the fixes
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+At a pair's takeover a burst shows longer, lower or not at all; a rate is off by the clocks' difference; a reset is missed; a slower half hides `up` of 0. No test shows it yet.
+
+## As it was closed
+
 **What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.
 
 ## How it was settled

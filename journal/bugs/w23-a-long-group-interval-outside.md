@@ -2,6 +2,16 @@
 
 Area: Rules and the pager
 
+Harm: Lost pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless an option is set. Of a long flapping alert only 5 to 10 min are replayed. No test shows it yet.
+
+## As it was closed
+
 **[A committed turn](../a-committed-turn.md) has replaced the fix below.** [What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).
 
 ## How it showed

@@ -2,6 +2,16 @@
 
 Area: Rules and the pager
 
+Harm: Lost pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A resolution that timed out ends a later page for 5 s, or 80 s before finalizing. No test shows it yet.
+
+## As it was closed
+
 **[What is left](#what-is-left) is a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed),** and is [undone within five seconds](../mending-a-late-resolution.md).
 
 ## How it showed

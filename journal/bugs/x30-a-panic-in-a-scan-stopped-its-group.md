@@ -2,6 +2,14 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Lost pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A rule loses a window if two replicas panic on its query while the third is behind. No test shows it yet.
+
 ## How it showed
 
 A second reader of [X29](x29-another-nodes-rule-crashes-again.md) built three real nodes with a panic in the scan of one metric. One rule read that metric. The same group had a healthy recording rule, and an alert on its total. That alert had not paged after 55 s, and no rule was said to be set aside.

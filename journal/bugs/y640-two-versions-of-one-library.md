@@ -2,6 +2,14 @@
 
 Area: Queries, the UI and the commands
 
+Harm: Wrong answers
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+Two versions of a library share a series if a batch is split between them (rate 10,071 for 10), and a series' labels depend on its request. No test shows it yet.
+
 ## How it showed
 
 We had written that such versions get 400. That needs two values in one millisecond. On a real node, two counters that were stamped a millisecond apart got 200, and their rate was 10,071 for a true 10.1. Two equal ones got 200 too, and counted half.

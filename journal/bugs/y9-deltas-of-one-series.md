@@ -2,6 +2,16 @@
 
 Area: Queries, the UI and the commands
 
+Harm: Lost data
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+Equal deltas of one series and time in two requests get 200 and count once, so a stock StatsD receiver undercounts unless `ignore_host` is set. No test shows it yet.
+
+## As it was closed
+
 **Fixed for deltas that differ, and settled for those that do not.** Deltas are now stored as [tallies](../tallies-of-deltas.md). Those that differ in value, start time or nanoseconds add up, whichever leader takes them, and so do equal ones in one request.
 The sections from "How it showed" on describe what cluster version 8 still does.
 

@@ -5,6 +5,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
+- [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)

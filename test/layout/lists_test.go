@@ -35,6 +35,8 @@ var areas = []string{
 // harms are the headings under which the README lists open bugs. A page names one in a line "Harm: ...".
 var harms = []string{"Lost data", "Wrong answers", "False pages", "Lost pages", "Access"}
 
+var anyLink = regexp.MustCompile(`\[([^\]]*)\]\([^)]*\)`)
+
 const untestedNote = "No test shows it yet."
 
 type page struct{ file, title, text string }
@@ -114,13 +116,14 @@ func listByArea(bugs []bug, item func(bug) string) (list string) {
 	return list
 }
 
-// listByHarm gives each harmful bug its title.
+// listByHarm gives the first sentence of each harmful bug's known issue.
 func listByHarm(bugs []bug) (list string) {
 	for _, harm := range harms {
 		var items string
 		for _, b := range bugs {
 			if b.harm == harm {
-				items += fmt.Sprintf("- [%s](journal/bugs/%s)%s\n", b.id(), b.file, strings.TrimPrefix(b.title, b.id()))
+				first, _, _ := strings.Cut(anyLink.ReplaceAllString(b.knownIssue, "$1")+" ", ". ")
+				items += fmt.Sprintf("- [%s](journal/bugs/%s): %s.\n", b.id(), b.file, first)
 			}
 		}
 		if items != "" {

@@ -1,0 +1,19 @@
+# A60: further cases of late pages
+
+Area: Late data
+
+**This bug is open.**
+
+## Known issue
+
+Further late pages: a new or uneven series after a node fails; a flapping uplink (345 s, notice after 160); a dark node alone in its zone; over 60 stuck senders or 64 silent sources; alerts on recorded series with a gap. No test shows it yet.
+
+## How it showed
+
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+
+The reviewer's opinion: Delays, which the brief allows.
+
+## What has been tried
+
+Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.

@@ -1,0 +1,38 @@
+# T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`
+
+Area: Tenants, strangers and overload
+
+**This bug is open.**
+
+## Known issue
+
+A second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`. It takes plain use. No test shows it yet.
+
+## How it showed
+
+An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control, which deletes the junk instead, passed 3 of 3.
+
+The administrator sets `max_series=1000`. The team has 100 healthy series.
+
+1. A bad deploy fills the tenant with `junk1`. The team drops that, as teams.md says, and has room again.
+2. `junk2` fills the room. The team drops that too, and gets 200.
+3. 15 s later, 300 healthy new series get 503: "may have 1000 active series and has 1000". Only 100 of the tenant's series are not dropped. By the manual, that sender is stuck until junk has been idle for 20 minutes.
+4. The team removes its drop rules while the junk is still being sent. Now 2,000 series take points under a limit of 1,000. Nothing ends that while they are sent.
+
+Step 4 needs only one burst: healthy series that took the freed room count as well. That variant was run once.
+
+## The cause, as the tester gave it
+
+I am sure of it. `droppedRoom` in internal/intake/limits/rejected.go lets off at most `max_series`. Its comment says so, but no page of the manual or the fine print does.
+
+Dropped series are only subtracted from the count. Their shards still have them as active, so they come back without asking for room.
+
+## The same mistake elsewhere, and a fix that would end its whole kind
+
+By reading, `max_series_per_metric` is passed in the same way, since `serveCensus` also leaves dropped series out.
+
+Make dropped series inactive in their shards. Then they need no discount, and are new when they return.
+
+## What has been tried
+
+No fix has been tried yet.

@@ -1,0 +1,41 @@
+# T402: a backup with churn cannot be restored into a cluster of the size that it came from
+
+Area: Storage, backups and imports
+
+**This bug is open.**
+
+## Known issue
+
+A backup with churn cannot be restored into a cluster of the size that it came from. It takes an operator's ordinary step. No test shows it yet.
+
+## How it showed
+
+An outside test of 1a1dfa2e found it. Shown: 2 of 2 runs of the script on real processes, and 3 of 3 variants; the control, with the same points in lasting series, passed 1 of 1.
+
+1. A tenant has 150,000 series, which are replaced daily, as those of pods are. After ten days it is backed up, in 61 MiB.
+2. Restore that into a node of 256 MiB, which has room for about a million active series.
+
+Expected: exit 0, however slowly.
+
+Got: exit 1 after five to six minutes, with `memory: a node is using 196 of the 256 MiB`. One metric had 28% and 51% of its points. Rules and pagers are loaded last, so no tenant has any, not even a neighbour with one series. The tenant's live senders mostly get 503 for a new series meanwhile.
+
+Running it again does not help. Nine attempts in a row failed over 47 minutes, and the node stayed at 1.10 of 1.5 million series.
+
+The script's source is larger only to save time. In one variant the source had 256 MiB too, and took 1.5 million series over 24 minutes, as the earlier ones fell idle. Its backup failed in the same way. So did 3 million series into 512 MiB.
+
+A restore thus needs memory for every series of the whole retention, while docs/capacity.md sizes a cluster by the active ones. The fine print warns only of `max_series`.
+
+## The cause, as the tester gave it
+
+By reading, and it fits the numbers. Three things meet:
+- A restored series is active for 20 minutes from its arrival, however old its points are.
+- `retryTimeout` in internal/backup/retry.go gives up after 5 minutes. `import` has 30 for just this reason (internal/transfer/cluster.go).
+- A restore notes no progress. The next attempt sends the same series first, which keeps them active.
+
+## The same mistake elsewhere, and a fix that would end its whole kind
+
+`--from-bucket` uses the same sender. Let a series that has only old backfill leave memory with the next snapshot, and not count as active. Or at least wait as `import` does, and note the partitions that are done. Load each tenant's rules once its own points are in.
+
+## What has been tried
+
+No fix has been tried yet.

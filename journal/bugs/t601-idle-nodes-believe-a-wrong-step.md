@@ -1,0 +1,36 @@
+# T601: nodes without senders believe a wrong step of the clocks, outvote the node that has senders, and page
+
+Area: Clocks
+
+Harm: False pages
+
+**This bug is open.**
+
+## Known issue
+
+Nodes without senders believe a wrong step of the clocks, outvote the node that has senders, and page. It takes an ordinary fault: the nodes' time source is wrong for over ten minutes, and the senders write to one node, as they may by docs/sending.md. No test shows it yet.
+
+## How it showed
+
+An outside test of the core under faults found it. Shown: 3 of 3 runs on real processes; the control, with a sender at each node, passed 2 of 2. It takes 15 minutes. `lib/machines.py` gives each unchanged process a clock of its own, and needs gcc.
+
+1. Three senders with the true time write to one of three nodes, once a minute.
+2. All three nodes' clocks jump an hour ahead. Every request contradicts that, and for ten minutes nothing moves.
+3. Then the whole cluster takes the wrong time. From about 614 s, `up` is empty and `"complete": true`.
+4. At 741 s, `absent_over_time(up[5m])` pages. No scrape was missed or refused.
+
+A sender that wrote each second got the empty answers, but no page in 800 s, since it passed for a backlog. With a step *back* of an hour (one run), writes got 503 from ten minutes on until the run ended, and all nodes stayed ready.
+
+The fine print says that a node without senders "follows one that has some, or else waits for 10 minutes". Here one has some, and it ends up following the others. A33 is about nodes that *start* with a wrong clock.
+
+## The cause, as the tester gave it
+
+`steadyClock.follow` in internal/heartbeat/clock.go believes a step after `stepTrialAlone`, and only the node's own senders restart that wait. `isSeconded` (K6) passes on other intakes' senders when they confirm a step, but never when they contradict it. `agreement.decide` then counts two voices against one, whatever their `senders` say. And `believed := outvoted` makes the busy node adopt the step that it had evidence against.
+
+## The same mistake elsewhere, and a fix that would end its whole kind
+
+T602 is the same vote. Let any voice with `sendersAgree` near the steady time restart the wait of the idle nodes. And ask `isVouchedFor` before the cluster's time leaps forwards, as is done before it goes back.
+
+## What has been tried
+
+No fix has been tried yet.

@@ -1,0 +1,40 @@
+# T630: one dead or stuck half holds pages that the other half has all the points for
+
+Area: Late data
+
+**This bug is open.**
+
+## Known issue
+
+One dead or stuck half holds pages that the other half has all the points for. It takes an ordinary fault. No test shows it yet.
+
+## How it showed
+
+An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes with a dead half, and 3 of 3 with a stuck one (`--stuck`). The control, a dead half in a shared source, passed 2 of 2.
+
+Two real Prometheus servers are a pair. One fails at second 0. At second 10 an incident begins, which the other delivers on time. These are the seconds at which the pages come:
+
+| Alert | Dead, one source (control) | Dead, a source for each server | Its uploads break off, one source |
+|---|---|---|---|
+| On one series | 43 | 43 | 43 |
+| `sum(rate(errors)) / sum(rate(requests))` | 38 | 129 | **none in 240 s** |
+| Sloth's burn rate, on recorded ratios | 48 | 138 | **none in 240 s** |
+| `histogram_quantile` of a recorded sum | 33 | **none in 900 s** | **none in 240 s** |
+| `absent(leader)` | 33 | **none in 900 s** | **none in 240 s** |
+| `TidemarkSourceSilent` | none | 103 | none |
+
+One run waited 900 s, and the others 240. The manual allows both setups: "Give each Prometheus server, pair or site a header of its own". By the documents, the dead half is awaited for `patience_seconds`, and the stuck one for as long as it fails.
+
+A59 is the last column for senders in general. But a pair is run for just this fault, and is promised the opposite.
+
+## The cause, as the tester gave it
+
+By reading. Only `CheckSeries` in internal/query/scan/lagging.go knows of pairs. The tenant's watermark, `Unseen` and `Strangers` wait for a half as for any sender. Every aggregate and absence goes by those, and so does every rule that docs/rules.md has wait for the tenant's watermark.
+
+## The same mistake elsewhere, and a fix that would end its whole kind
+
+A half with a backlog should do the same (not run). Let a trouble or a source carry its replica label, and have it hold only `up` (see T621) while a source with the other halves of its series is on time. At the least, tell users to give a pair one source, and correct sending.md.
+
+## What has been tried
+
+No fix has been tried yet.
