@@ -39,6 +39,45 @@ func WriteArchive(w io.Writer, state []byte, files []multiraft.ExportedFile) err
 	return archive.Close()
 }
 
+var errCut = errors.New("the archive breaks off")
+
+// wholeArchive passes on an archive that a node sends, and fails in place of its end unless that is the archive's own.
+// A proxy that speaks HTTP/1.0 to the node cannot tell a broken connection from the end of the answer.
+func wholeArchive(body io.ReadCloser) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() { w.CloseWithError(readToEndMarker(io.TeeReader(body, w))) }()
+	return checkedArchive{r, body}
+}
+
+type checkedArchive struct {
+	*io.PipeReader
+	body io.Closer
+}
+
+func (a checkedArchive) Close() error { return errors.Join(a.PipeReader.Close(), a.body.Close()) }
+
+func readToEndMarker(r io.Reader) error {
+	// Package tar also takes the end of its input for the end of the archive, if that comes between two files.
+	const markerBytes = 1024
+	var read byteCounter
+	for archive := tar.NewReader(io.TeeReader(r, &read)); ; {
+		read = 0
+		_, err := archive.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, archive)
+		}
+		switch {
+		case errors.Is(err, io.EOF) && read >= markerBytes:
+			_, err = io.Copy(io.Discard, r) // Only a connection that has been read to its end is used again.
+			return err
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+			return errCut
+		case err != nil:
+			return err
+		}
+	}
+}
+
 // readChecked is readArchive, and reads to the end to compare the checksum, unless that is nil.
 func readChecked(r io.Reader, checksum *string, dir vfs.FS, wanted func(name string) bool) (multiraft.Snapshot, error) {
 	sum := sha256.New()

@@ -12,7 +12,7 @@
 //   - Every archive is of the cluster whose catalog is in the manifest.
 //   - Whatever a backup or a restore leaves out, it names.
 //   - No request waits for ever.
-//   - No archive has a file that failed its checksum on the node that sent it.
+//   - No archive has a file that failed its checksum on the node that sent it, and none breaks off.
 //   - The manifest is written last, so a backup without one is not a backup.
 //   - No archive is read before its checksum has been compared with the manifest's.
 //   - A restore can be run again, because points are stored once.

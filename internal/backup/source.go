@@ -155,7 +155,7 @@ func (s source) openArchive(ctx context.Context, p model.Partition, omit ...stri
 		_ = body.Close()
 		return nil, nil, err
 	}
-	return body, strings.Fields(header.Get(LostHeader)), nil
+	return wholeArchive(body), strings.Fields(header.Get(LostHeader)), nil
 }
 
 func (s source) openReplica(ctx context.Context, p model.Partition) (*tempReplica, error) {

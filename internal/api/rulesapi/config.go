@@ -12,9 +12,11 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
+	"github.com/klauspost/compress/gzhttp"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -109,17 +111,28 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 	}
 	if len(groups) == 0 {
 		writeYAML(w, []byte("{}\n"))
+		return
 	}
-	for i, g := range groups {
-		var text []byte
-		var err error
-		first := i == 0 || groups[i-1].Namespace != g.Namespace
-		a.admission.withParser(r, tenant, func() { text, err = listEntry(g, first) })
-		if err != nil {
-			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
+	eachEntry := func(use func(text []byte)) {
+		for i, g := range groups {
+			var text []byte
+			var err error
+			first := i == 0 || groups[i-1].Namespace != g.Namespace
+			a.admission.withParser(r, tenant, func() { text, err = listEntry(g, first) })
+			if err != nil {
+				panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
+			}
+			use(text)
 		}
-		writeYAML(w, text)
 	}
+	// A list that breaks off is valid YAML. Under HTTP/1.0, which nginx speaks to its upstreams, only the length shows it.
+	if !r.ProtoAtLeast(1, 1) {
+		length := 0
+		eachEntry(func(text []byte) { length += len(text) })
+		w.Header().Set("Content-Length", strconv.Itoa(length))
+		w.Header().Set(gzhttp.HeaderNoCompression, "true")
+	}
+	eachEntry(func(text []byte) { writeYAML(w, text) })
 }
 
 // listEntry returns a group's part of the list. The first group of a namespace brings its heading.
