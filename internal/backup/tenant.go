@@ -33,8 +33,15 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 	if !ok {
 		return nil, fmt.Errorf("the cluster has no tenant %q", m.Tenant)
 	}
-	m.Catalog.Tenants = map[string]catalog.TenantRecord{m.Tenant: record}
-	m.Catalog.RuleGroups = map[string][]*catalog.RuleGroup{m.Tenant: m.Catalog.RuleGroups[m.Tenant]}
+	// The backup may be handed to the tenant, so a field that is not named here stays out.
+	all := m.Catalog
+	m.Catalog = catalog.Snapshot{
+		Format: all.Format, Version: all.Version, Versions: all.Versions, RulesVersion: all.RulesVersion,
+		InitialCluster: all.InitialCluster, Members: all.Members, Placements: all.Placements,
+		Template: all.Template, Pagers: all.Pagers, Tokens: map[string]catalog.Token{},
+		Tenants:    map[string]catalog.TenantRecord{m.Tenant: record},
+		RuleGroups: map[string][]*catalog.RuleGroup{m.Tenant: all.RuleGroups[m.Tenant]},
+	}
 	maps.DeleteFunc(m.Catalog.Pagers, func(id string, _ *catalog.Pager) bool { return id != m.Tenant })
 	maps.DeleteFunc(m.RetainedFrom, func(id string, _ int64) bool { return id != m.Tenant })
 	// These addresses are the operator's, and may hold passwords.
