@@ -41,6 +41,8 @@ type RestoreOptions struct {
 	Replace bool
 	// Recorder, unless it is nil, mends what rules have recorded without the points that a recovery had lost.
 	Recorder Recorder
+	// LoadOrder is rules.LoadOrder.
+	LoadOrder func(groups [][]byte) []int
 }
 
 type restore struct {
@@ -109,13 +111,14 @@ func (r *restore) run(ctx context.Context, partitions int, progress Progress) (R
 	if err := r.traceLineages(ctx); err != nil {
 		return Restored{}, err
 	}
-	if !r.namesTenants() {
+	withTemplate := r.takesTemplate()
+	if withTemplate {
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
 	}
 	err := r.load(ctx, partitions, progress)
-	if err == nil && !r.namesTenants() {
+	if err == nil && withTemplate {
 		err = r.saveBaseline(ctx, tenant.Template)
 	}
 	r.done.Tenants = len(r.tenants)
@@ -293,7 +296,13 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 	for _, g := range r.here.RuleGroups[id] {
 		updatedAt[catalog.GroupItem(g)] = g.UpdatedAt
 	}
-	for _, g := range r.catalog.RuleGroups(id) {
+	groups := r.catalog.RuleGroups(id)
+	var texts [][]byte
+	for _, g := range groups {
+		texts = append(texts, g.YAML)
+	}
+	for _, i := range r.how.LoadOrder(texts) {
+		g := groups[i]
 		item := catalog.GroupItem(g)
 		if !r.takes(id, item, edition{present[item], updatedAt[item]}, edition{backup[item], g.UpdatedAt}) {
 			continue

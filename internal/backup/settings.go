@@ -122,6 +122,29 @@ func (r *restore) pinInherited(t *tenant.Tenant, changes tenant.Overrides) error
 	return nil
 }
 
+// takesTemplate reports whether the cluster is to get the backup's defaults. Another cluster's would reconfigure the tenants
+// that are not in the backup, so then the restored tenants get them as their own.
+func (r *restore) takesTemplate() bool {
+	if r.namesTenants() {
+		return false
+	}
+	residents := slices.DeleteFunc(slices.Sorted(maps.Keys(r.here.Tenants)), func(id string) bool {
+		_, isRestored := r.Catalog.Tenants[id]
+		return isRestored
+	})
+	if len(residents) == 0 || r.how.Replace || r.lineages[tenant.Template].isRelated() {
+		return true
+	}
+	present := r.here.SumsOf(tenant.Template)
+	for item, sum := range r.Catalog.SumsOf(tenant.Template) {
+		if present[item] != sum {
+			r.leaveOut("%s of %s, since it would change tenant %s, which is not in the backup; give --replace if you want it for all tenants",
+				item, tenant.Template, residents[0])
+		}
+	}
+	return false
+}
+
 // restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
 func (r *restore) restoreTemplate(ctx context.Context) error {
 	tenants := r.here.Tenants

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 const placeHelp = `
@@ -103,7 +104,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
-	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, Recorder: recorder{*c}}
+	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, Recorder: recorder{*c}, LoadOrder: rules.LoadOrder}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {

@@ -128,9 +128,15 @@ func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 		return err
 	}
 	changes := wanted.changesFrom(running)
+	var texts [][]byte
+	for _, change := range changes {
+		texts = append(texts, []byte(change.After))
+	}
+	order := rules.LoadOrder(texts)
 	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
 	for _, deleting := range []bool{false, true} {
-		for _, change := range changes {
+		for _, i := range order {
+			change := changes[i]
 			if deleting != (change.After == "") {
 				continue
 			}
