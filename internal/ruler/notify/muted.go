@@ -147,9 +147,12 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 		}
 	}
 	switch {
-	case !shown || s.surveying != nil || mono >= s.surveyUntil:
+	case !shown || mono >= s.surveyUntil:
 		return maxBackoff
-	case mono >= s.surveyAt:
+	case mono < s.surveyAt: // Also if a survey is under way, since one that fails again wakes nobody.
+	case s.surveying != nil:
+		return maxBackoff
+	default:
 		d.survey(ctx, r, s, mono)
 	}
 	return s.surveyAt - mono
