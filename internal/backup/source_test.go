@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 )
 
 func TestAnArchiveIsTakenOnlyFromTheSameCluster(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAnArchiveIsTakenOnlyFromTheSameCluster(t *testing.T) {
 		t.Cleanup(server.Close)
 		return server.URL
 	}
-	// A node's archive is its cluster's ID. One of an earlier release tells that only in its catalog.
+	// The state in a node's archive is its cluster's ID. One of an earlier release tells that only in its catalog.
 	node := func(cluster uint64, earlierRelease bool) string {
 		return serve(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == catalogPath {
@@ -32,24 +32,24 @@ func TestAnArchiveIsTakenOnlyFromTheSameCluster(t *testing.T) {
 			if !earlierRelease {
 				w.Header().Set(ClusterHeader, blockstore.ClusterFolder(cluster))
 			}
-			fmt.Fprint(w, cluster)
+			_ = WriteArchive(w, fmt.Append(nil, cluster), nil) // The client hangs up on another cluster's.
 		})
 	}
 	refusing := serve(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
 	for _, earlierRelease := range []bool{false, true} {
 		s := &sources{named: client.Cluster{URL: refusing + "/named"}, cluster: blockstore.ClusterFolder(1)}
-		var got []byte
+		var got multiraft.Snapshot
 		replicas := []string{node(2, earlierRelease), refusing, node(1, earlierRelease)}
 		_, err := s.copy(t.Context(), 0, replicas, func(ctx context.Context, from source, p model.Partition) (Archive, error) {
 			body, _, err := from.openArchive(ctx, p)
 			if err == nil {
 				defer body.Close()
-				got, err = io.ReadAll(body)
+				got, err = readChecked(body, nil, nil, anyFile)
 			}
 			return Archive{}, err
 		})
 		require.NoError(t, err)
-		require.Equal(t, "1", string(got))
+		require.Equal(t, "1", string(got.State))
 	}
 }
 
