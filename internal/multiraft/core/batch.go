@@ -65,6 +65,15 @@ const (
 	kindCommitted
 )
 
+// A gauge is a figure about the sender that every batch carries. It travels as the index of a kindCommitAck for a group
+// that no node has, so a release that does not know the gauge ignores it.
+const (
+	syncTimeGroup = reportGroup - 1 // see Node.syncTicks
+
+	// gaugeBytes is what the gauges usually take.
+	gaugeBytes = 9
+)
+
 func appendMessageHeader(b []byte, g Group, kind byte, index uint64, flag bool) []byte {
 	return codec.AppendBool(codec.AppendUvarints(append(b, kind), uint64(g), index), flag)
 }

@@ -91,14 +91,14 @@ func (r *replica) electionTimeout() ticks {
 	rank := r.campaignRank()
 	timeout := rank*staggerTicks + r.failedTerms*backoffTicks
 	if r.failedTerms > 0 {
-		timeout += voteSyncs * r.n.syncTicks()
+		timeout += voteSyncs * max(r.n.ownSyncTicks(), r.awaitedSyncTicks())
 	}
 	// The first voter campaigns at once after a start. That does no harm, as voters with a leader ignore its
 	// pre-vote.
 	if r.sawElection || rank > 0 {
 		timeout += electionTicks
 	}
-	if m := &r.machine; r.n.health&cannotLead != 0 || m.state != machineOpen || (r.sawElection && !m.current) || r.hasHighLatency() {
+	if m := &r.machine; r.shouldNotLead() || m.state != machineOpen || (r.sawElection && !m.current) || r.hasHighLatency() {
 		timeout += poorLeaderTicks
 	}
 	return timeout

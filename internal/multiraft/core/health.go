@@ -29,9 +29,9 @@ const (
 	cpuStarved                       // they are often very late
 	catchingUp                       // some of its replicas are, after an absence
 
-	cannotAppend = diskFull | walFull | walBacklogged    // should not be sent entries
-	cannotLead   = diskStalled | diskFull | shuttingDown // should not lead
-	unhealthy    = cannotAppend | cannotLead
+	cannotAppend = diskFull | walFull | walBacklogged // should not be sent entries
+	cannotLead   = diskFull | shuttingDown            // should not lead, however the others fare
+	unhealthy    = cannotAppend | cannotLead | diskStalled
 )
 
 // updateHealth recomputes this node's health from the state of its WAL and the delay of its ticks.

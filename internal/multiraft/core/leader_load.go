@@ -57,7 +57,7 @@ func (h health) cpuShortage() int {
 func (l *leaderState) shed() bool {
 	n := l.r.n
 	b := &n.moveBudget
-	if b.moves < 1 || n.now-l.since < coolDownTicks || !l.transferToBest(n.couldRelieve) {
+	if b.moves < 1 || n.now-l.since < coolDownTicks || !l.transferIfCheap(n.couldRelieve) {
 		return false
 	}
 	b.moves--
@@ -80,7 +80,7 @@ func (l *leaderState) returnToPreferred() {
 		return
 	}
 	f := l.follower(r.targetVoters[0])
-	if f == nil || !l.couldLead(f) || !n.isReadyForGroups(f.peer) {
+	if f == nil || !l.couldLead(f) || !n.isReadyForGroups(f.peer) || !r.isCheapSuccessor(f.peer) {
 		return
 	}
 	b, shortage := &n.moveBudget, f.peer.health.cpuShortage()

@@ -64,24 +64,29 @@ func (l *leaderState) tickTransfer() {
 		return
 	}
 	switch starved := n.health&cpuStarved != 0; {
-	case n.health&cannotLead != 0 || !r.machine.replayed || r.machine.state != machineOpen:
+	case r.shouldNotLead() || !r.machine.replayed || r.machine.state != machineOpen:
 		l.transferToBest(anyPeer)
 	case starved && l.shed():
 	// A starved node's round trips are long too, whatever its link.
-	case !starved && r.hasHighLatency() && l.transferToBest(n.hasMuchLowerLatency):
+	case !starved && r.hasHighLatency() && l.transferIfCheap(n.hasMuchLowerLatency):
 		n.observe(LeaderLatencyHigh)
 	default:
 		l.returnToPreferred()
 	}
 }
 
-// isOverdue reports whether to give a transfer up. A node that is stopping has no second chance, and an election would
-// need the same syncs. So it allows for those, unless the successor is going too.
+// isOverdue reports whether to give a transfer up. It allows for the syncs that any successor would need, since one that
+// comes late ends this leadership and begins no other. A node that is stopping has no second chance, so it allows for its
+// own too. Neither is of use if the successor is going.
 func (l *leaderState) isOverdue(h *leaderTransfer) bool {
 	n := l.r.n
 	deadline := h.deadline
-	if to := n.peer(h.to); n.health&shuttingDown != 0 && to.health&shuttingDown == 0 && n.isActive(to) {
-		deadline += transferSyncs * n.syncTicks()
+	if to := n.peer(h.to); to.health&shuttingDown == 0 && n.isActive(to) {
+		sync := l.r.awaitedSyncTicks()
+		if n.health&shuttingDown != 0 {
+			sync = max(sync, n.ownSyncTicks())
+		}
+		deadline += transferSyncs * sync
 	}
 	return n.now >= deadline
 }
@@ -122,12 +127,17 @@ func (n *Node) hasMuchLowerLatency(peer *peerState) bool {
 	return n.latency.muchWorseThan(peer.latency)
 }
 
+// transferIfCheap is transferToBest for a leader that could also stay.
+func (l *leaderState) transferIfCheap(suitable func(*peerState) bool) bool {
+	return l.transferToBest(func(peer *peerState) bool { return suitable(peer) && l.r.isCheapSuccessor(peer) })
+}
+
 // transferToBest begins a transfer to a suitable voter that could lead, and reports whether there is one.
-// It prefers the earliest of the target voters, and takes one with high latency last.
+// It prefers the earliest of the target voters, and takes one with high latency or a lagging disk last.
 func (l *leaderState) transferToBest(suitable func(*peerState) bool) bool {
 	var best *follower
 	rank := func(f *follower) uint {
-		if f.peer.latency.muchWorseThan(l.r.n.latency) {
+		if f.peer.latency.muchWorseThan(l.r.n.latency) || l.r.lags(f.peer.syncTicks) {
 			return math.MaxUint
 		}
 		return min(uint(slices.Index(l.r.targetVoters, f.peer.id)), math.MaxUint-1)
