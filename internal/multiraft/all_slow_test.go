@@ -50,14 +50,13 @@ func TestAGroupReturnsToItsPreferredLeaderOnlyOnceThatIsQuick(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.bootstrapped(1, 1, 2, 3)
 		terms := c.terms(1)
-		c.crash(2)
-		c.slowDisks(time.Second, 1, 3)
+		c.slowDisks(time.Second, 1, 2, 3)
 		c.stream(1, 3*time.Second)
 		c.setTargetVoters(0, 3, 1, 2)
 		require.Zero(t, c.stream(1, 90*time.Second))
 		require.Equal(t, terms, c.terms(1))
 
-		c.slowDisks(0, 1, 3)
+		c.slowDisks(0, 1, 2, 3)
 		c.stream(1, 3*time.Second)
 		require.Equal(t, 1, c.led(1, 3))
 	})
