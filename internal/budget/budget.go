@@ -5,11 +5,14 @@
 // Work under way takes its memory from a [Pool], which is its whole Portion until half of the memory is in use, and then
 // shrinks with what is free.
 //
+// Series are judged by the [Fullness] of their fullest replica, and by each tenant's [Holding].
+//
 // Nothing waits here. Whoever is refused reports that to its client, or waits in package scheduler and tries again.
 package budget
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/clock"
 )
@@ -27,13 +30,17 @@ type Budget struct {
 	Results *Pool
 
 	limit int64
-	free  func() int64
+	// left is negative on a node that is over its limit.
+	left   func() int64
+	owed   atomic.Int64
+	census atomic.Pointer[census]
 	growth
 }
 
-// New returns a Budget of limit bytes. free says how many are left, and must be cheap.
-func New(c clock.Clock, limit int64, free func() int64) *Budget {
-	b := &Budget{limit: limit, free: free, growth: growth{clock: c, asked: map[string]float64{}}}
+// New returns a Budget of limit bytes. left says how many are left, or how many too many are in use, and must be cheap.
+func New(c clock.Clock, limit int64, left func() int64) *Budget {
+	b := &Budget{limit: limit, left: left, growth: growth{clock: c, asked: map[string]float64{}, granted: map[string]float64{}}}
+	b.census.Store(&census{})
 	// The points of existing series always have a way in, so the pools of writes never shrink to nothing.
 	floor := limit / 16
 	b.Bodies = b.newPool(bodies, floor)
@@ -45,6 +52,9 @@ func New(c clock.Clock, limit int64, free func() int64) *Budget {
 	b.Retries = b.newPool(retries, limit/2)
 	return b
 }
+
+func (b *Budget) free() int64 { return max(0, b.left()) }
+func (b *Budget) used() int64 { return b.limit - b.left() }
 
 // newPool returns a Pool that has a portion of the memory, which it never takes to be less than floor.
 func (b *Budget) newPool(portion Portion, floor int64) *Pool {

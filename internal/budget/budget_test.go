@@ -80,17 +80,17 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 		const limit = 1 << 30
 		n := newNode(limit)
 		n.used = limit / 4
-		require.NoError(t, n.MayCreate("burst", 500_000))
-		require.Error(t, n.MayCreate("burst", 100_000), "before the first have been measured")
+		require.NoError(t, n.MayCreate("burst", 500_000, 0))
+		require.Error(t, n.MayCreate("burst", 100_000, 0), "before the first have been measured")
 
 		n.used = limit / 10 * 8
-		require.ErrorContains(t, n.MayCreate("burst", 1), "tenant burst is creating the most series")
-		require.NoError(t, n.MayCreate("neighbour", 20_000))
+		require.ErrorContains(t, n.MayCreate("burst", 1, 0), "tenant burst is creating the most series")
+		require.NoError(t, n.MayCreate("neighbour", 20_000, 0))
 		require.NoError(t, n.MayBackfill())
 
 		n.used = limit / 100 * 95
 		neighbour := budget.Holder{Tenant: "neighbour"}
-		require.Error(t, n.MayCreate("neighbour", 1))
+		require.Error(t, n.MayCreate("neighbour", 1, 0))
 		require.Error(t, n.MayBackfill())
 		require.False(t, n.Writes.Take(neighbour, n.Writes.Most()))
 
@@ -101,20 +101,20 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 
 		n.used = limit / 2
 		time.Sleep(time.Second)
-		require.NoError(t, n.MayCreate("burst", 1))
+		require.NoError(t, n.MayCreate("burst", 1, 0))
 	})
 }
 
 func TestSeriesThatAreLongInComingCountUntilTheyHaveCome(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := newNode(1 << 30)
-		require.NoError(t, n.Reserve("burst", 500*mib))
+		require.NoError(t, n.Reserve("burst", 500*mib, 0))
 		time.Sleep(5 * time.Second)
-		require.Error(t, n.Reserve("burst", 500*mib))
+		require.Error(t, n.Reserve("burst", 500*mib, 0))
 		n.Unreserve(500 * mib)
-		require.Error(t, n.Reserve("burst", 500*mib), "before they have been measured")
+		require.Error(t, n.Reserve("burst", 500*mib, 0), "before they have been measured")
 		time.Sleep(5 * time.Second)
-		require.NoError(t, n.Reserve("burst", 500*mib))
+		require.NoError(t, n.Reserve("burst", 500*mib, 0))
 	})
 }
 

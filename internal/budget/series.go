@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// From tight, the tenants that have lately asked for the most new series get no more. From critical, nobody does.
-	// Both are fractions of the limit.
-	tight, critical = 0.75, 0.90
-
 	// BytesPerSeries is what a series costs, for judging whether a tenant's growth matters.
 	BytesPerSeries = 1000
 	growthHalfLife = time.Minute
@@ -29,6 +25,9 @@ type growth struct {
 	mu    sync.Mutex
 	asked map[string]float64 // series, fading
 	most  float64
+	// granted is the bytes that each tenant has been allowed since the last census, fading.
+	granted      map[string]float64
+	watchedUntil time.Duration
 	// promised is the memory of the series just allowed, which no measurement shows yet.
 	promised            float64
 	fadedAt, promisedAt time.Duration
@@ -36,13 +35,13 @@ type growth struct {
 	reserved int64
 }
 
-// MayCreate decides whether a tenant may create so many series on this node, and otherwise says why not. Refused
-// series count too, so a tenant that keeps trying stays the culprit.
-func (b *Budget) MayCreate(tenant string, series int) error {
+// MayCreate decides whether a tenant may create so many series in a partition that this node leads, and otherwise says why
+// not. follower is the fullest of its other replicas. Refused series count too, so a tenant that keeps trying stays the culprit.
+func (b *Budget) MayCreate(tenant string, series int, follower Fullness) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	bytes := float64(series * BytesPerSeries)
-	if err := b.judge(tenant, bytes); err != nil {
+	if err := b.judge(tenant, bytes, follower); err != nil {
 		return err
 	}
 	b.promised += bytes
@@ -51,10 +50,10 @@ func (b *Budget) MayCreate(tenant string, series int) error {
 
 // Reserve is MayCreate for series that will take so many bytes, and may be long in coming. Unless it fails, their memory
 // counts as used until Unreserve is called.
-func (b *Budget) Reserve(tenant string, bytes int64) error {
+func (b *Budget) Reserve(tenant string, bytes int64, follower Fullness) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.judge(tenant, float64(bytes)); err != nil {
+	if err := b.judge(tenant, float64(bytes), follower); err != nil {
 		return err
 	}
 	b.reserved += bytes
@@ -71,29 +70,34 @@ func (b *Budget) Unreserve(bytes int64) {
 }
 
 // judge is called with mu held.
-func (b *Budget) judge(tenant string, bytes float64) error {
+func (b *Budget) judge(tenant string, bytes float64, follower Fullness) error {
 	b.fade()
 	asked := b.asked[tenant] + bytes/BytesPerSeries
 	b.asked[tenant] = asked
 	b.most = max(b.most, asked)
 
-	used := b.usedFraction()
-	foreseen := used + (b.promised+float64(b.reserved)+bytes)/float64(b.limit)
-	// The tighter it gets, the less it takes to be a culprit, since many tenants may be growing at once.
-	leeway := min(1, max(0, (critical-used)/(critical-tight)))
-	culprit := asked >= b.most/2*math.Pow(leeway, 4) && asked*BytesPerSeries >= float64(b.limit)/100
-	switch {
-	case foreseen >= tight && culprit:
-		return b.Shortage("tenant " + tenant + " is creating the most series")
-	case used >= critical:
-		return b.Shortage("it creates no series for anyone")
+	fullest := max(b.Fullness(), follower)
+	if fullest >= watched {
+		b.watchedUntil = b.clock.Mono() + watchTime
 	}
+	foreseen := fullest + (b.promised+float64(b.reserved)+bytes)/float64(b.limit)
+	wouldHold := float64(b.census.Load().byTenant[tenant].Bytes) + b.granted[tenant] + bytes
+	// The tighter it gets, the less it takes to be a culprit, since many tenants may be growing at once.
+	leeway := min(1, max(0, (critical-fullest)/(critical-Tight)))
+	culprit := asked >= b.most/2*math.Pow(leeway, 4) && asked*BytesPerSeries >= float64(notable.Of(b.limit))
+	switch {
+	case foreseen >= Tight && culprit && !b.isModest(wouldHold, foreseen):
+		return b.shortageBeside(follower, "tenant "+tenant+" is creating the most series")
+	case fullest >= critical && !b.mayHoldWhenCritical(wouldHold, foreseen):
+		return b.shortageBeside(follower, "tenant "+tenant+" holds too much of it to create more series")
+	}
+	b.granted[tenant] += bytes
 	return nil
 }
 
 // MayBackfill decides whether history may be written now, and otherwise says why not.
 func (b *Budget) MayBackfill() error {
-	if b.usedFraction() >= critical {
+	if b.Fullness() >= critical {
 		return b.Shortage("it takes no backfill")
 	}
 	return nil
@@ -101,10 +105,20 @@ func (b *Budget) MayBackfill() error {
 
 // Shortage describes the node's memory, and what follows from that.
 func (b *Budget) Shortage(consequence string) error {
-	return fmt.Errorf("a node is using %d of the %d MiB that --memory allows, and %s", (b.limit-b.free())>>20, b.limit>>20, consequence)
+	owed := ""
+	if mib := b.owed.Load() >> 20; mib > 0 {
+		owed = fmt.Sprintf(", keeps %d more for its series' next points", mib)
+	}
+	return fmt.Errorf("a node is using %d of the %d MiB that --memory allows%s, and %s", b.used()>>20, b.limit>>20, owed, consequence)
 }
 
-func (b *Budget) usedFraction() float64 { return 1 - float64(b.free())/float64(b.limit) }
+// shortageBeside is Shortage for this node or its follower, whichever is fuller.
+func (b *Budget) shortageBeside(follower Fullness, consequence string) error {
+	if follower <= b.Fullness() {
+		return b.Shortage(consequence)
+	}
+	return fmt.Errorf("a replica's node needs %.0f%% of what --memory allows, and %s", 100*follower, consequence)
+}
 
 func (g *growth) fade() {
 	now := g.clock.Mono()
@@ -119,5 +133,9 @@ func (g *growth) fade() {
 	for tenant := range g.asked {
 		g.asked[tenant] *= keep
 	}
+	for tenant := range g.granted {
+		g.granted[tenant] *= keep
+	}
+	maps.DeleteFunc(g.granted, func(_ string, bytes float64) bool { return bytes < BytesPerSeries })
 	maps.DeleteFunc(g.asked, func(_ string, series float64) bool { return series < 1 })
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -17,6 +18,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	n.shares.Note(q)
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.LacksExternalURL = n.lacksExternalURL()
+	report.ShortOfMemory = n.budget.Fullness() >= budget.Tight
 	report.Detours = n.detours()
 	report.Awaits = n.host.DiskCheck().Awaited
 	report.DiskFreeBytes, _ = n.env.disk.Free()

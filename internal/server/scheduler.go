@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // A node measures its memory every measureEvery, and less often while no client asks anything of it.
@@ -18,7 +19,7 @@ const measureEvery, measureIdleEvery = 100 * time.Millisecond, 500 * time.Millis
 // assembleScheduler creates what shares the node's processors and memory between writes, queries and rules.
 func (n *node) assembleScheduler() {
 	machine := scheduler.NewProcess()
-	n.budget = budget.New(n.env.clock, n.cfg.MemoryBytes, n.memory.Free)
+	n.budget = budget.New(n.env.clock, n.cfg.MemoryBytes, func() int64 { return n.cfg.MemoryBytes - n.memory.Used() })
 	n.scheduler = scheduler.New(n.env.clock, machine, n.budget.Writes.Size)
 	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_processor_pressure",
@@ -34,6 +35,24 @@ func (n *node) assembleScheduler() {
 			interval = measureIdleEvery
 			if machine.InUse() {
 				interval = measureEvery
+			}
+		}
+		return nil
+	})
+}
+
+// chargeSeriesEvery is how often the budget learns what the series in memory cost.
+const chargeSeriesEvery = time.Second
+
+// chargeSeries keeps the budget told of that. It is apart from measuring the memory, which must not wait for a shard's lock.
+func (n *node) chargeSeries(store *shard.Store) {
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		for clock.Poll(ctx, chargeSeriesEvery) {
+			n.budget.SetOwed(store.Owed())
+			if n.budget.NeedsHoldings() {
+				n.budget.SetHoldings(store.Holdings())
+			} else {
+				n.budget.SetHoldings(nil)
 			}
 		}
 		return nil

@@ -119,6 +119,7 @@ func (a *appender) appendSome(t *tenant, next int) int {
 	a.tenant, a.head, a.unseenMaxT = t, a.heads[len(a.heads)-1], max(t.forgottenMaxT, a.evictedMaxT.Load())
 	a.written, a.points, a.minT, a.maxT = 0, 0, math.MaxInt64, math.MinInt64
 	a.last.taken = false
+	bytesBefore := a.head.PointBytes()
 	var buf [PrefetchBatch]uint32
 	var slots []uint32
 	for spent := 0; spent < budget && next < len(a.batch); next, slots = next+1, slots[1:] {
@@ -140,9 +141,9 @@ func (a *appender) appendSome(t *tenant, next int) int {
 		t.newest = max(t.newest, a.maxT)
 		t.noteChange(a.clock.Load(), a.minT)
 		t.written += a.written - 1 // Each series counts as a change.
-		a.head.count(t.number, a.points)
+		a.head.count(t.number, a.points, a.head.PointBytes()-bytesBefore)
 	}
-	a.unsaved = a.unsavedBeforeCut + max(0, a.head.PointBytes()-int64(a.table.Len())*firstPointsBytes)
+	a.unsaved = a.unsavedBeforeCut + a.surplus(a.head)
 	return next
 }
 

@@ -319,7 +319,7 @@ func (c *snapshot) mergeHeads() {
 	c.sh.changing(func() {
 		earlier.Absorb(later.Head)
 		for number, points := range later.points {
-			earlier.count(uint32(number), points)
+			earlier.count(uint32(number), points, later.bytes[number])
 		}
 		c.sh.heads = slices.Delete(c.sh.heads, n-1, n)
 	})

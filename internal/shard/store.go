@@ -259,14 +259,13 @@ type Stats struct {
 // Stats adds up all shards and indexes.
 func (s *Store) Stats() (st Stats) {
 	s.mu.RLock()
-	shards := slices.DeleteFunc(slices.Clone(s.shards), func(sh *Shard) bool { return sh == nil })
 	indexes := slices.Collect(maps.Values(s.indexes))
 	s.mu.RUnlock()
 	st.IndexBytes = s.keeper.Bytes()
 	for _, ix := range indexes {
 		st.IndexBytes += ix.Bytes()
 	}
-	for _, sh := range shards {
+	for _, sh := range s.openShards() {
 		sh.mu.RLock()
 		st.Series += sh.table.Len()
 		st.SeriesTableBytes += sh.table.Bytes()

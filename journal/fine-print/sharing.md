@@ -73,7 +73,7 @@ Work under way takes its memory from pools, which tenants share by the rule abov
 | [Answers kept for a refresh](../../docs/querying.md#refreshed-panels) | a 64th | The answer is not kept. |
 | A [pager's](../../docs/pager.md) notifications under way | a 16th, and a 32nd for those that have failed before | The notification waits a second. |
 
-The pools of writes never shrink below a sixteenth of their size, so points of existing series always have a way in, in small requests. [Connections](../../docs/sharing.md#connections) are also bounded by what is free, and the log's entries under way by an eighth of `--memory`.
+The pools of writes never shrink below a sixteenth of their size, so points of existing series have a way in, in small requests. From 90%, a tenant waits while its unsaved points, beyond 80 bytes a series, take 1% of `--memory`. What its rules write never waits. [Connections](../../docs/sharing.md#connections) are also bounded by what is free, and the log's entries under way by an eighth of `--memory`.
 
 What tenants keep beside their series is bounded for all of them together. Exemplars, descriptions of metrics, dashboards, and the pagers' alerts, silences and notification logs each have a 16th of `--memory`.
 Of each a tenant may keep as much as it leaves free, up to its own limit, and always 16 KiB ([a pager has more](../../docs/pager.md#limits)). Beyond that its oldest exemplars and descriptions make room, and the others are refused.
@@ -81,6 +81,11 @@ Of each a tenant may keep as much as it leaves free, up to its own limit, and al
 Pending and firing alerts have an eighth, kept selections a 64th, and parsed rules two fifths. All of these shares are ceilings, and nothing is set aside for them, so they add up to more than `--memory`.
 
 A new series counts as 1,000 bytes, or more if its labels are long or few other series share them. That excess counts once for each replica, until the series exists.
+Once it exists, it counts as what it takes, and 112 bytes for its unsaved points count as taken even while they are free.
+
+From 75%, a tenant holds *little beside the largest* if it has under an eighth as much, and no more than half of what is left below 90%. At 90% a tenant may grow to half of the largest, and that falls to nothing at 95%.
+Those under a 200th of `--memory` go on at any level, until together they hold a 16th. A leader knows how full its followers are, but judges tenants by what they hold on its own node.
+
 After a burst of new series, their memory comes back 20 to 30 minutes after they fall idle.
 
 ## Connections

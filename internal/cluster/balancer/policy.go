@@ -131,7 +131,8 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 	inService := 0
 	for _, m := range v.members {
 		n := placementNode(m)
-		_, answered := v.reports[m.ID]
+		report, answered := v.reports[m.ID]
+		n.ShortOfMemory = report.ShortOfMemory
 		n.Retiring = m.State != catalog.Active || !m.Has(catalog.Storage)
 		n.Unreachable = !answered
 		nodes = append(nodes, n)

@@ -50,6 +50,8 @@ type Report struct {
 	Detours          []Detour  `json:"detours,omitempty"`
 	// Awaits are the silent nodes without whose word it cannot tell whether its disk is old.
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
+	// ShortOfMemory says that its memory is budget.Tight, or fuller.
+	ShortOfMemory bool `json:"short_of_memory,omitempty"`
 	// LacksExternalURL says that the node is open to other machines, and has not been told how senders reach it.
 	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
 }

@@ -42,10 +42,16 @@ func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, da
 		s.serials, unknown = replica.Shard().Identify(p.Tenant, p.Series, s.serials)
 	}
 	if unlabelled := slices.DeleteFunc(slices.Clone(unknown), func(i int) bool { return p.Series[i].Labels != nil }); len(unlabelled) > 0 {
-		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unlabelled)); err != nil {
+		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unlabelled), replica.Status().FullestFollower); err != nil {
 			return &Ack{Outcome: NoMemory, Series: unlabelled, Detail: err.Error()}
 		}
 		return &Ack{Outcome: UnknownSeries, Series: unlabelled}
+	}
+	// What rules write is little, and pages wait for it.
+	if class != Derived && !p.Empty() {
+		if err := h.cfg.Memory.MayAppend(p.Tenant); err != nil {
+			return &Ack{Outcome: Throttled, Detail: err.Error()}
+		}
 	}
 	*t = admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
 	t.data, t.minT, t.maxT = data, p.MinT, p.MaxT
@@ -57,8 +63,9 @@ func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, da
 	t.bytes = bytes
 	if further := furtherBytes(p, unknown); further > 0 {
 		// The leaders of this node's other replicas may be allowing as much just now, which it will have to store too.
-		further *= int64(max(1, len(replica.Status().Voters)))
-		if err := h.cfg.Memory.Reserve(p.Tenant, further); err != nil {
+		status := replica.Status()
+		further *= int64(max(1, len(status.Voters)))
+		if err := h.cfg.Memory.Reserve(p.Tenant, further, status.FullestFollower); err != nil {
 			return &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
 		}
 		t.reserved = further

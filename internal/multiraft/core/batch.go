@@ -69,9 +69,10 @@ const (
 // that no node has, so a release that does not know the gauge ignores it.
 const (
 	syncTimeGroup = reportGroup - 1 // see Node.syncTicks
+	memoryGroup   = reportGroup - 2 // see Config.Fullness
 
 	// gaugeBytes is what the gauges usually take.
-	gaugeBytes = 9
+	gaugeBytes = 2 * 9
 )
 
 func appendMessageHeader(b []byte, g Group, kind byte, index uint64, flag bool) []byte {

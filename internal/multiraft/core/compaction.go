@@ -82,7 +82,7 @@ func (n *Node) planSnapshots() {
 				next = r
 			}
 		}
-		if limit := n.cfg.Limits.UnsavedBytes; next == nil && largest != nil && limit > 0 && unsaved > limit {
+		if limit := n.unsavedLimit(); next == nil && largest != nil && limit > 0 && unsaved > limit {
 			next = largest
 			largest.machine.forMemory = true
 		}

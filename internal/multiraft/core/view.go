@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -31,6 +32,8 @@ type Status struct {
 	// Unannounced are the newest Voters while they may be of no help if the leader fails: during a joint membership, and
 	// on the leader until enough voters have heard that their promotion is committed. It is shared, like Voters.
 	Unannounced []rpc.NodeID
+	// FullestFollower is how full the memory of the fullest other replica is, if this node leads.
+	FullestFollower budget.Fullness
 	// HaltedAt is the committed entry that the machine could not apply, or 0.
 	HaltedAt uint64
 }
@@ -198,6 +201,7 @@ func (r *replica) publish() {
 	if r.leading != nil {
 		v.status.TermStart, v.status.Terms = r.leading.termStart, r.leading.terms
 		v.status.Unannounced = r.leading.unannounced()
+		v.status.FullestFollower = r.leading.fullestFollower.fullness()
 	}
 	if founder := r.members.Founder(); founder != 0 {
 		v.status.Unannounced = slices.DeleteFunc(slices.Clone(r.members.Voters), func(id rpc.NodeID) bool { return id == founder })

@@ -11,6 +11,7 @@ package head
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
@@ -48,6 +49,9 @@ const (
 	// positionBytes is the size of a timeline's number and a count, in the piece that ends a segment.
 	positionBytes = 4 + 2
 )
+
+// SeriesBytes is what a Head takes for each series, apart from PointBytes.
+const SeriesBytes = int64(unsafe.Sizeof(series{}))
 
 // New returns an empty Head.
 func New(pool *slab.Pool) *Head { return &Head{pool: pool} }
