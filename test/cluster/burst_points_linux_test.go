@@ -82,3 +82,28 @@ func TestABurstsLaterPointsShutOutNoNeighbour(t *testing.T) {
 		require.Equal(t, 2, a.status/100, "the series that got in are refused without end: %s", a.body)
 	})
 }
+
+// Among many equal nodes, one may follow more of a burst than any of its leaders holds. Of three, a smaller one is in that place.
+func TestABurstIsStoppedByItsFullestReplica(t *testing.T) {
+	t.Parallel()
+	const limit = 192 << 20
+	args := func(node int) []string {
+		return []string{fmt.Sprint("--memory=", []int{8 * limit, 8 * limit, limit}[node])}
+	}
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 3, Partitions: 16, Args: args})
+	base, small := c.Nodes[0].URL, c.Nodes[2]
+	decode[any](t, call("PUT", base+"/admin/tenants/burst", `{"max_series": 0, "max_new_series_per_second": 0, "max_points_per_second": 0}`))
+	// Hosts go to different partitions, so this many are refused in a row only if every leader refuses.
+	for host, refusals := 0, 0; refusals < 30; host++ {
+		if a := scrapeBurstHost(base, host, 1); a.status/100 == 2 {
+			refusals = 0
+		} else if strings.Contains(a.body, "tenant burst") && strings.HasPrefix(a.body, "memory: ") {
+			refusals++
+		}
+		// On a starved machine, a follower can fall any way behind.
+		eventually(t, func(t *assert.CollectT) {
+			require.InDelta(t, ownMetric(c.Nodes[0], "tidemark_shard_series"), ownMetric(small, "tidemark_shard_series"), 10_000)
+		})
+		require.Less(t, ownMetric(small, "tidemark_memory_used_bytes"), float64(limit))
+	}
+}
