@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -16,6 +17,9 @@ func TestARulesNewSeriesIsLeftOutWhenMemoryIsShort(t *testing.T) {
 		team := c.configure("team", func(*tenant.Settings) {})
 		c.post("team", hosts("up", 0, 1, time.Now(), 1)).is(t, 204, "")
 		c.used.Store(memory / 100 * 91)
+		for _, n := range c.nodes {
+			n.memory.SetHoldings(map[string]budget.Holding{"team": {Bytes: memory / 100 * 80}})
+		}
 		time.Sleep(time.Second)
 		c.post("team", hosts("up", 0, 1, time.Now(), 0)).is(t, 204, "")
 
