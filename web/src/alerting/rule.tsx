@@ -1,6 +1,6 @@
 import { useRef, useState } from "preact/hooks";
 import { Link, go, page, param } from "../address";
-import { Failure, type Labels } from "../api";
+import { Failure } from "../api";
 import { Editor } from "../explore/editor";
 import { duration, seconds } from "../format";
 import { useLeavingGuard } from "../leaving";
@@ -9,6 +9,7 @@ import { DurationInput, Input, Refused } from "../forms";
 import { Await } from "../parts";
 import { Backtest } from "./backtest";
 import type { Edit, Place, Rule } from "./groups";
+import { Pairs, pairsToSave } from "./pairs";
 
 /** The YAML library is fetched only by those who edit rules. */
 const groups = () => import("./groups");
@@ -33,6 +34,11 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
     old ?? { alert: "", expr: param("query"), for: "5m", labels: { severity: "page" }, annotations: { summary: "" } },
   );
   const [rule, setRule] = useState(initial);
+  const [initialPairs] = useState({
+    labels: Object.entries(initial.labels ?? {}),
+    annotations: Object.entries(initial.annotations ?? {}),
+  });
+  const [pairs, setPairs] = useState(initialPairs);
   const [place, setPlace] = useState(initialPlace);
   const [newInterval, setNewInterval] = useState(defaultInterval);
   const { value: existing } = useLive(JSON.stringify(place), 0, async () => (await groups()).loadRule(place, 0));
@@ -40,15 +46,22 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   const { run, busy, failure } = useAction();
   const change = (changes: Partial<Rule>) => setRule({ ...rule, ...changes });
   const recording = rule.record !== undefined;
-  useLeavingGuard(rule !== initial && !busy);
+  useLeavingGuard((rule !== initial || pairs !== initialPairs) && !busy);
   const durations = { For: rule.for, "Keep firing for": rule.keep_firing_for, "The new group runs every": interval };
   const [unclearField] = Object.entries(durations).find(([, text = ""]) => duration(text) === undefined) ?? [];
   const sent = useRef<Edit["sent"]>([]);
-  const store = (rule?: Rule) =>
+  const edited = (): Rule => {
+    if (unclearField) throw new Failure(400, `“${unclearField}” needs a duration like 30s, 5m or 2h`);
+    return {
+      ...rule,
+      labels: pairsToSave("label", pairs.labels, old?.labels),
+      annotations: pairsToSave("annotation", pairs.annotations, old?.annotations),
+    };
+  };
+  const store = (wanted: () => Rule | undefined) =>
     run(
       async (tenant) => {
-        if (rule && unclearField) throw new Failure(400, `“${unclearField}” needs a duration like 30s, 5m or 2h`);
-        await (await groups()).saveRule(tenant, place, { old, rule, sent: sent.current }, interval);
+        await (await groups()).saveRule(tenant, place, { old, rule: wanted(), sent: sent.current }, interval);
       },
       () => go(page("/alerts")),
     );
@@ -68,18 +81,8 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
           {old && <small>{`${place.namespace} / ${place.group}`}</small>}
         </h1>
         <span class="spacer" />
-        {old && <button onClick={() => confirm("Delete this rule?") && store(undefined)}>Delete</button>}
-        <button
-          class="primary save"
-          disabled={busy}
-          onClick={() =>
-            store({
-              ...rule,
-              labels: filled(rule.labels, old?.labels),
-              annotations: filled(rule.annotations, old?.annotations),
-            })
-          }
-        >
+        {old && <button onClick={() => confirm("Delete this rule?") && store(() => undefined)}>Delete</button>}
+        <button class="primary save" disabled={busy} onClick={() => store(edited)}>
           Save
         </button>
       </div>
@@ -131,41 +134,15 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
       </div>
       {!recording && rule.expr && !unclearField && <Backtest expr={rule.expr} timing={timing} />}
       <div class="pairs">
-        <Pairs what="Label" pairs={rule.labels} set={(labels) => change({ labels })} />
+        <Pairs what="Label" rows={pairs.labels} set={(labels) => setPairs({ ...pairs, labels })} />
         {!recording && (
-          <Pairs what="Annotation" pairs={rule.annotations} set={(annotations) => change({ annotations })} />
+          <Pairs
+            what="Annotation"
+            rows={pairs.annotations}
+            set={(annotations) => setPairs({ ...pairs, annotations })}
+          />
         )}
       </div>
     </>
-  );
-}
-
-/** Leaves out the blank rows. A value that was empty before stays, since it takes a label off the alert. */
-function filled(pairs: Labels = {}, before: Labels = {}) {
-  const kept = Object.entries(pairs).filter(([name, value]) => name && (value || before[name] === ""));
-  return kept.length > 0 ? Object.fromEntries(kept) : undefined;
-}
-
-/** There is always a blank row for one more. Clearing a name removes its row. */
-function Pairs({ what, pairs = {}, set }: { what: string; pairs?: Labels; set: (pairs: Labels) => void }) {
-  const rows = Object.entries({ ...pairs, "": pairs[""] ?? "" });
-  const change = (i: number, row: [string, string]) =>
-    set(Object.fromEntries(rows.with(i, row).filter(([name], j) => name || j === rows.length - 1)));
-  return (
-    <div class="pair-list">
-      <h3>{what}s</h3>
-      {rows.map(([name, value], i) => (
-        <>
-          <Input label={`${what} name`} placeholder="Name" value={name} set={(name) => change(i, [name, value])} />
-          <textarea
-            rows={1}
-            aria-label={`${what} value`}
-            placeholder="Value"
-            value={value}
-            onInput={(e) => change(i, [name, e.currentTarget.value])}
-          />
-        </>
-      ))}
-    </div>
   );
 }

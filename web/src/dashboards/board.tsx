@@ -1,7 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import { Link, go, here, numberParam, page, params } from "../address";
 import { Failure, unlessMissing } from "../api";
-import { seconds } from "../format";
+import { seconds, sentence } from "../format";
 import { gridOf, stepFor } from "../graph/result";
 import { TimeControls } from "../graph/time";
 import { useLeavingGuard } from "../leaving";
@@ -12,7 +12,7 @@ import { SettingsForm } from "./forms";
 import type { Dashboard, Row } from "./model";
 import { Pickers, ShortOptions } from "./pickers";
 import { RowOf, editorOf } from "./rows";
-import { load, remove, unsaved, useSave, type Versioned } from "./store";
+import { Conflict, load, remove, unsaved, useSave, type Versioned } from "./store";
 import { resolve, sharedName, type Resolved } from "./variables";
 
 interface Props {
@@ -110,12 +110,12 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
     go(id ? here({ id, new: "", add: "", view: "" }) : page("/dashboards"), "replaceState");
   };
   const save = useSave();
-  const store = (version: Versioned, overwrite = false) =>
+  const store = (version: Versioned) =>
     run(
       async (tenant) => {
         const name = sharedName(draft.variables);
         if (name) throw new Failure(400, `two variables are named ${name}; rename one in Settings`);
-        return save(tenant, version, overwrite);
+        return save(tenant, version);
       },
       (stored) => {
         setSaved(stored);
@@ -125,7 +125,7 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const edited = { ...saved, dashboard: draft };
   // After a conflict, the version that was opened is no longer the saved one.
   const discard = () =>
-    failure?.status === 412
+    failure instanceof Conflict
       ? run(
           () => load(saved.id).catch(unlessMissing),
           (theirs) => {
@@ -134,15 +134,34 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
           },
         )
       : leave(saved.id);
-  const erase = () =>
-    confirm(`Delete “${draft.title}” for everyone?`) &&
+  const erase = (version: Versioned) =>
     run(
-      () => remove(saved),
+      (tenant) => remove(tenant, version),
       () => leave(""),
+    );
+  // Each choice is for the version that the user was told of, so a still later one is a conflict again.
+  const choices = ({ refused, theirs }: Conflict) =>
+    refused === "deletion" ? (
+      <button class="insist" onClick={() => erase(theirs!)}>
+        Delete it with their changes
+      </button>
+    ) : (
+      <>
+        <button class="copy" onClick={() => store(unsaved({ ...draft, title: `${draft.title} (copy)` }))}>
+          Save mine as a copy
+        </button>
+        <button class="insist" onClick={() => store({ ...edited, etag: theirs?.etag ?? "" })}>
+          {theirs ? "Replace theirs" : "Bring it back as mine"}
+        </button>
+      </>
     );
   return (
     <>
-      {saved.id && <button onClick={erase}>Delete</button>}
+      {saved.id && (
+        <button onClick={() => confirm(`Delete “${saved.dashboard.title}” for everyone?`) && erase(saved)}>
+          Delete
+        </button>
+      )}
       <button class="settings-button" onClick={() => setSettingsOpen(true)}>
         Settings
       </button>
@@ -154,15 +173,10 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
       </button>
       {failure && (
         <div class="whole">
-          {failure.status === 412 ? (
-            <Notice tone="bad" title="Someone else has changed this dashboard since you opened it.">
-              Nothing of theirs has been touched.
-              <span class="row actions">
-                <button class="copy" onClick={() => store(unsaved({ ...draft, title: `${draft.title} (copy)` }))}>
-                  Save mine as a copy
-                </button>
-                <button onClick={() => store(edited, true)}>Replace theirs</button>
-              </span>
+          {failure instanceof Conflict ? (
+            <Notice tone="bad" title={`${sentence(failure.message)}.`}>
+              Your {failure.refused} has not been carried out.
+              <span class="row actions">{choices(failure)}</span>
             </Notice>
           ) : (
             <Refused failure={failure} />

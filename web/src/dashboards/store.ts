@@ -1,5 +1,5 @@
 import { useRef } from "preact/hooks";
-import { request, unlessMissing } from "../api";
+import { Failure, request, unlessMissing } from "../api";
 import type { Dashboard } from "./model";
 
 /** A dashboard, and the version that it was loaded from. That is empty for one that has never been saved. */
@@ -28,10 +28,25 @@ export async function list(signal: AbortSignal) {
   return { data, stale: isStale(response) };
 }
 
-/** Fails with 412 if someone else has saved it meanwhile, unless it is told to overwrite that. */
-async function save(tenant: string, { id, etag, dashboard }: Versioned, overwrite: boolean): Promise<Versioned> {
-  const headers = overwrite ? {} : condition(etag);
-  const response = await request(path(id), { method: "PUT", headers, body: JSON.stringify(dashboard) }, tenant);
+/** A save or a deletion that was refused, because the dashboard is no longer the version that it was meant for. */
+export class Conflict extends Failure {
+  constructor(
+    readonly refused: "save" | "deletion",
+    /** What is stored instead, or nothing if the dashboard has been deleted. */
+    readonly theirs?: Versioned,
+  ) {
+    super(412, `someone else has ${theirs ? "changed" : "deleted"} this dashboard since you opened it`);
+  }
+}
+
+const loadIfAny = (tenant: string, id: string) => load(id, undefined, tenant).catch(unlessMissing);
+
+/** Fails with a Conflict unless the stored version is that of the etag. */
+async function save(tenant: string, { id, etag, dashboard }: Versioned): Promise<Versioned> {
+  const put = { method: "PUT", headers: condition(etag), body: JSON.stringify(dashboard) };
+  const response = await request(path(id), put, tenant).catch(async (failure: Failure) => {
+    throw failure.status === 412 ? new Conflict("save", await loadIfAny(tenant, id)) : failure;
+  });
   return { id, etag: response.headers.get("ETag") ?? "", dashboard };
 }
 
@@ -41,18 +56,25 @@ async function save(tenant: string, { id, etag, dashboard }: Versioned, overwrit
  */
 export function useSave() {
   const tries = useRef({ newID: "", sent: new Set<string>() }).current;
-  return async (tenant: string, { id, etag, dashboard }: Versioned, overwrite = false) => {
+  return async (tenant: string, { id, etag, dashboard }: Versioned) => {
     id ||= tries.newID ||= idFor(dashboard);
-    const stored = tries.sent.size > 0 && (await load(id, undefined, tenant).catch(unlessMissing));
+    const stored = tries.sent.size > 0 && (await loadIfAny(tenant, id));
     if (stored && tries.sent.has(JSON.stringify(stored.dashboard))) etag = stored.etag;
     tries.sent.add(JSON.stringify(dashboard));
-    return save(tenant, { id, etag, dashboard }, overwrite);
+    return save(tenant, { id, etag, dashboard });
   };
 }
 
 export const unsaved = (dashboard: Dashboard): Versioned => ({ id: "", etag: "", dashboard });
 
-export const remove = ({ id, etag }: Versioned) => request(path(id), { method: "DELETE", headers: condition(etag) });
+/** Fails with a Conflict if another version is stored than that of the etag. */
+export async function remove(tenant: string, { id, etag }: Versioned) {
+  await request(path(id), { method: "DELETE", headers: condition(etag) }, tenant).catch(async (failure: Failure) => {
+    if (failure.status !== 412) throw failure;
+    const theirs = await loadIfAny(tenant, id);
+    if (theirs) throw new Conflict("deletion", theirs);
+  });
+}
 
 /** Gives a new dashboard an id that reads well in an address, and is unlikely to be taken. */
 function idFor(dashboard: Dashboard) {

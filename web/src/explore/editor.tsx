@@ -4,6 +4,8 @@ import {
   autocompletion,
   closeBrackets,
   closeBracketsKeymap,
+  closeCompletion,
+  completionKeymap,
 } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap, insertNewlineAndIndent } from "@codemirror/commands";
 import { HighlightStyle, bracketMatching, ensureSyntaxTree, syntaxHighlighting } from "@codemirror/language";
@@ -35,10 +37,17 @@ function promQL(lint: boolean) {
   });
   return [
     language,
-    autocompletion({ override: [(context) => helper.getComplete().promQL(fullyParsed(context))], icons: false }),
+    autocompletion({
+      override: [(context) => helper.getComplete().promQL(fullyParsed(context))],
+      icons: false,
+      defaultKeymap: false,
+    }),
     linter((view) => (lint && view.state.doc.length ? helper.getLinter().promQL()(view) : [])),
   ];
 }
+
+/** CodeMirror's own keys for the list of completions outrank all others, and would give Enter to the list. */
+const completionKeys = completionKeymap.filter(({ key }) => key !== "Enter");
 
 const look = [
   syntaxHighlighting(
@@ -90,9 +99,13 @@ export function Editor({ query, run, field, template, children }: Props) {
   const latest = useRef(run);
   latest.current = run;
   const typed = () => view.current!.state.doc.toString().trim();
-  const submit = () => (latest.current(typed()), true);
+  const submit = () => {
+    closeCompletion(view.current!);
+    latest.current(typed());
+    return true;
+  };
   // Whatever the user goes on to click must act on the query that is shown.
-  const submitChanges = () => typed() !== query && submit();
+  const submitChanges = () => typed() !== query && latest.current(typed());
 
   useLayoutEffect(() => {
     // In a shadow root CodeMirror styles itself without a <style> element, which the policy would refuse.
@@ -107,11 +120,12 @@ export function Editor({ query, run, field, template, children }: Props) {
         closeBrackets(),
         bracketMatching(),
         EditorView.lineWrapping,
-        placeholder("PromQL: Enter runs it, Shift+Enter starts a new line"),
+        placeholder("PromQL: Enter runs it, Tab completes, Shift+Enter starts a new line"),
         EditorView.contentAttributes.of({ "aria-label": "Query" }),
         keymap.of([
           { key: "Enter", run: submit, shift: insertNewlineAndIndent },
           { key: "Tab", run: acceptCompletion },
+          ...completionKeys,
           ...closeBracketsKeymap,
           ...defaultKeymap,
           ...historyKeymap,
