@@ -9,6 +9,7 @@
 //   - Only the hash of a token is stored. It is random, so a fast hash is enough.
 //   - A token is called wrong only by a node whose catalog is current, because
 //     senders drop their data on a 401.
+//   - A token is taken only by a node that would have heard of its revocation. See [catalog.Catalog.CheckTokenLease].
 //   - A token is signed, and names its tenant. So a node that has yet to learn of a token knows
 //     whose watermark to hold, and a made-up token holds nobody's. The signature grants nothing.
 package access
@@ -46,10 +47,13 @@ type Catalog interface {
 	Cluster() catalog.Cluster
 	Token(id string) (catalog.Token, bool)
 	Tokens() []catalog.Token
+	Revoked(id string) bool
 	Generation(tenant string) uint64
 	tenant.Judge
 	Sync(ctx context.Context) error
 	Apply(ctx context.Context, change catalog.Change) error
+	CheckTokenLease() error
+	BindRevocations(ctx context.Context) error
 }
 
 // An Authorizer checks a request's token against the scope that its route needs.
@@ -95,6 +99,8 @@ type Denial struct {
 	Reason string
 	// expired is the token, if it has expired or probably has. Its retries must not hold all of its tenant's alerts.
 	expired *catalog.Token
+	// doubted is the token, if the node knows it but cannot tell whether it has been revoked.
+	doubted *catalog.Token
 }
 
 func deny(status int, format string, args ...any) *Denial {
@@ -131,7 +137,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		switch expired := denial.expired; {
 		case need != rest.Write || rest.IsBackfill(r):
 		case expired == nil && denial.Status == http.StatusServiceUnavailable:
-			a.reportRetry(r, named, denial.Reason)
+			a.reportRetry(r, named, denial)
 		case expired != nil && a.OnExpiry != nil && slices.Contains(expired.Scopes, string(rest.Write)):
 			a.OnExpiry(r, *expired)
 		}
@@ -176,11 +182,16 @@ func (a *Authorizer) Bind(r *http.Request, c Caller, need rest.Scope) *http.Requ
 }
 
 // reportRetry reports a write that will be sent again, unless its token is made up.
-func (a *Authorizer) reportRetry(r *http.Request, named, why string) {
-	owner, signed := a.verify(credential(r))
+func (a *Authorizer) reportRetry(r *http.Request, named string, denial *Denial) {
+	owner, genuine := a.verify(credential(r))
+	if known := denial.doubted; known != nil {
+		// A token that was imported, or issued under another administrator's token, has no valid signature.
+		owner = known.Tenant
+		genuine = slices.Contains(known.Scopes, string(rest.Write)) || slices.Contains(known.Scopes, string(rest.Admin))
+	}
 	id := cmp.Or(owner, named, tenant.Default)
-	if signed && a.OnLookupFailure != nil && tenant.CheckID(id) == nil {
-		a.OnLookupFailure(id, r.RemoteAddr, why)
+	if genuine && a.OnLookupFailure != nil && tenant.CheckID(id) == nil {
+		a.OnLookupFailure(id, r.RemoteAddr, denial.Reason)
 	}
 }
 
@@ -207,12 +218,20 @@ func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (c
 	}
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
 	token, known := a.catalog.Token(id)
+	if subtle.ConstantTimeCompare(sum, token.Hash) == 1 && !token.ExpiredAt(a.Latest()) {
+		err := a.catalog.CheckTokenLease()
+		// The lease may have come with the token's revocation.
+		if token, known = a.catalog.Token(id); known && err != nil {
+			return catalog.Token{}, &Denial{Status: http.StatusServiceUnavailable, Reason: err.Error(), doubted: new(token)}
+		}
+	}
 	if !known && strings.HasPrefix(offered, prefix) {
 		if _, signed := a.verify(offered); !signed {
 			conntrack.MarkSeen(r.Context())
 		}
 		// A client that hangs up must not make the catalog look unreachable.
-		if err := a.sync(context.WithoutCancel(r.Context())); err != nil {
+		// The sender of a token that is known to be revoked must not be awaited.
+		if err := a.sync(context.WithoutCancel(r.Context())); err != nil && !a.catalog.Revoked(id) {
 			return catalog.Token{}, deny(http.StatusServiceUnavailable, "this node does not know the token, and %v", err)
 		}
 		token, _ = a.catalog.Token(id)

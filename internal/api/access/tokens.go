@@ -213,13 +213,19 @@ func (a *Authorizer) revokeOf(w http.ResponseWriter, r *http.Request, owner stri
 		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no token %q, and %v", id, err)
 		return
 	}
-	if !known {
-		rest.Fail(w, http.StatusNotFound, "there is no token %q; tidemark token list shows them", id)
-		return
+	if known {
+		err = a.catalog.Apply(r.Context(), catalog.Change{Revoke: id})
 	}
-	if err := a.catalog.Apply(r.Context(), catalog.Change{Revoke: id}); err != nil {
+	// An earlier try may have revoked the token, and have got no further.
+	if err == nil && a.catalog.Revoked(id) {
+		err = a.catalog.BindRevocations(r.Context())
+	}
+	switch {
+	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-		return
+	case !known:
+		rest.Fail(w, http.StatusNotFound, "there is no token %q; tidemark token list shows them", id)
+	default:
+		w.WriteHeader(http.StatusNoContent)
 	}
-	w.WriteHeader(http.StatusNoContent)
 }

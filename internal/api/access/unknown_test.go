@@ -21,6 +21,7 @@ import (
 type unreachableCatalog struct{ Catalog }
 
 func (unreachableCatalog) Token(string) (catalog.Token, bool) { return catalog.Token{}, false }
+func (unreachableCatalog) Revoked(string) bool                { return false }
 func (unreachableCatalog) Sync(context.Context) error         { return context.DeadlineExceeded }
 
 func (unreachableCatalog) Cluster() catalog.Cluster { return catalog.Cluster{ID: 7} }

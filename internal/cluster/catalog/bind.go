@@ -34,6 +34,8 @@ type bindRequest struct {
 	Partitions []model.Partition `json:"partitions"`
 	// Fetch has a node that cannot reach the catalog take the caller's copy.
 	Fetch bool `json:"fetch,omitempty"`
+	// Vouch asks for the version of the node's copy as Bound, and for an error if its disk may be an old one. See revocation.go.
+	Vouch bool `json:"vouch,omitempty"`
 }
 
 type bindReply struct {
@@ -68,12 +70,20 @@ func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, b
 		defer mu.Unlock()
 		bound = max(bound, req.Version)
 		rep := bindReply{Bound: bound, Terms: map[model.Partition]uint64{}, Led: map[model.Partition][]rpc.NodeID{}}
+		serving := false
 		for _, p := range req.Partitions {
 			s, _ := status(multiraft.Group(p))
+			serving = serving || s.Serving
 			rep.Terms[p] = s.Term
 			if s.Leading {
 				rep.Led[p] = s.Voters
 			}
+		}
+		if req.Vouch {
+			if !serving {
+				return bindReply{}, errNotServing
+			}
+			rep.Bound = c.Version()
 		}
 		return rep, nil
 	})
@@ -102,9 +112,14 @@ func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error 
 
 // bind asks the replicas of a request's partitions until they are all bound. placements is as in binding.
 func (c *Catalog) bind(ctx context.Context, req bindRequest, placements map[model.Partition]Placement) error {
+	return c.askReplicas(ctx, req, &binding{placements: placements})
+}
+
+// askReplicas sends a request to the replicas of its partitions, again and again, until b has enough answers.
+func (c *Catalog) askReplicas(ctx context.Context, req bindRequest, b *binding) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	b := binding{replicas: map[model.Partition][]rpc.NodeID{}, replies: map[rpc.NodeID]bindReply{}, placements: placements}
+	b.replicas, b.replies = map[model.Partition][]rpc.NodeID{}, map[rpc.NodeID]bindReply{}
 	held := map[rpc.NodeID][]model.Partition{}
 	for _, p := range req.Partitions {
 		b.replicas[p] = c.Replicas(p)
@@ -116,7 +131,7 @@ func (c *Catalog) bind(ctx context.Context, req bindRequest, placements map[mode
 	for node, own := range held {
 		askers.Go(func() {
 			for ok := true; ok; ok = clock.Sleep(ctx, bindAgainAfter) {
-				rep, err := rpc.CallJSON[bindReply](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{req.Version, own, req.Fetch})
+				rep, err := rpc.CallJSON[bindReply](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{req.Version, own, req.Fetch, req.Vouch})
 				if err == nil && b.confirm(node, rep) {
 					cancel()
 				}
@@ -124,7 +139,7 @@ func (c *Catalog) bind(ctx context.Context, req bindRequest, placements map[mode
 		})
 	}
 	askers.Wait()
-	if len(b.replicas) > 0 {
+	if len(b.replicas) > b.spare {
 		return ErrNotBinding
 	}
 	return nil
@@ -138,9 +153,11 @@ type binding struct {
 	replies  map[rpc.NodeID]bindReply
 	// placements is set for a change that is read from most voters, and not acted on by the leader.
 	placements map[model.Partition]Placement
+	// spare is how many of the partitions may stay unbound.
+	spare int
 }
 
-// confirm notes an answer, and reports whether all partitions are now bound.
+// confirm notes an answer, and reports whether enough partitions are now bound.
 func (b *binding) confirm(node rpc.NodeID, rep bindReply) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -150,7 +167,7 @@ func (b *binding) confirm(node rpc.NodeID, rep bindReply) bool {
 			delete(b.replicas, p)
 		}
 	}
-	return len(b.replicas) == 0
+	return len(b.replicas) <= b.spare
 }
 
 // binds reports whether all of a partition's replicas have confirmed, or else a leader and most voters in its term.

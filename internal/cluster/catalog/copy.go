@@ -40,6 +40,8 @@ type Catalog struct {
 	syncTook atomic.Int64
 	// leaseUntil is by the monotonic clock. See lease.go.
 	leaseUntil atomic.Int64
+	// tokensUntil is by the monotonic clock. See revocation.go.
+	tokensUntil atomic.Int64
 	// inheritances has an element for each partition.
 	inheritances []inheritance
 	// retentionsBound has, for each partition, a version that BindRetentions has brought most of its voters up to.

@@ -75,7 +75,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 			// A copy that was away for long may know none of today's replicas, so it looks for them.
 			sources = []rpc.NodeID{members[rand.IntN(len(members))].ID}
 		}
-		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, longPoll(len(c.Members()))+time.Second)
+		err := c.poll(ctx, sources, turn)
 		if err != nil {
 			clock.Sleep(ctx, pause)
 			pause = min(2*pause, time.Second)
@@ -90,6 +90,25 @@ func (c *Catalog) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// poll waits for changes at the source whose turn it is. This node hears of none while it waits at a silent one, so it
+// passes those over, and leaves one that falls silent, unless all are.
+func (c *Catalog) poll(ctx context.Context, sources []rpc.NodeID, turn int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source := sources[turn%len(sources)]
+	isSilent := func(id rpc.NodeID) bool { return !c.cfg.Network.Reachable(id) }
+	if answering := slices.DeleteFunc(slices.Clone(sources), isSilent); len(answering) > 0 {
+		source = answering[turn%len(answering)]
+		go func() {
+			defer cancel()
+			for clock.Poll(ctx, time.Second) && !isSilent(source) {
+			}
+		}()
+	}
+	_, err := c.exchange(ctx, source, request{}, longPoll(len(c.Members()))+time.Second)
+	return err
 }
 
 func longPoll(members int) time.Duration {
@@ -155,6 +174,7 @@ func (c *Catalog) Sync(ctx context.Context) error {
 			rep, err := c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
 			if err == nil && !rep.Redirected {
 				c.leaseUntil.Store(int64(began + lease))
+				c.extendTokenLease(began)
 				c.syncTook.Store(int64(min(c.cfg.Clock.Mono()-began, attemptTimeout)))
 			}
 			return rep, err
@@ -175,14 +195,18 @@ func (c *Catalog) Confirm(ctx context.Context) bool {
 	if int64(c.cfg.Clock.Mono()) < c.unconfirmedUntil.Load() {
 		return false
 	}
-	// A Sync may have to wait for the one before it.
-	syncing, cancel := context.WithTimeout(ctx, confirmTimeout+2*time.Duration(c.syncTook.Load()))
-	defer cancel()
-	err := c.Sync(syncing)
-	if err != nil && ctx.Err() == nil {
+	synced := c.syncBriefly(ctx)
+	if !synced && ctx.Err() == nil {
 		c.unconfirmedUntil.Store(int64(c.cfg.Clock.Mono() + confirmPause))
 	}
-	return err == nil
+	return synced
+}
+
+func (c *Catalog) syncBriefly(ctx context.Context) bool {
+	// A Sync may have to wait for the one before it.
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout+2*time.Duration(c.syncTook.Load()))
+	defer cancel()
+	return c.Sync(ctx) == nil
 }
 
 // ConfirmPatiently is Confirm for a caller whose other course is to refuse or to mark its answer. It waits out an
