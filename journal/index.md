@@ -162,6 +162,7 @@
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
 - [What 30,000 tenants cost, in health and without a zone](thirty-thousand-tenants.md)
+- [A bound on revocation that does not stop partitions](token-lease.md)
 - [A transport of our own](transport.md)
 - [Requests that a starved node has not read](unread-requests.md)
 - [What if a node cannot read its data?](unreadable-data.md)

@@ -99,6 +99,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Old copies of the catalog, and late calls
 
+- [A50: a cut-off node takes a revoked token without end](a50-a-cut-off-node-takes-a-revoked-token.md)
 - [L5: a late copy of a call brought deleted points back, or undid a dashboard](l5-late-copies.md)
 - [L6: a deleted tenant's token reached the next tenant of the name](l6-later-tenant.md)
 - [P10: a silence or an alert was acknowledged for a deleted pager, and dropped](p10-deleted-pager.md)
@@ -108,6 +109,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P20: a save that got 503 replaced a later one that got 200](p20-save-after-503.md)
 - [P21: a tenant's settings were shown from two versions of the catalog](p21-settings-from-two-versions.md)
 - [S2: history was dropped, or left out, by a retention that had been raised](s2-old-retention.md)
+- [T375: one paused node delays changes of the catalog at the others](t375-a-paused-replica-delays-revocations.md)
 - [U8: the lists of tokens, tenants and usage were short, and said nothing](u8-short-lists.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](w15-overtaken-group.md)
 - [Z1: settings were read from an old copy, and writing them back lowered the retention](z1-old-settings.md)
@@ -535,9 +537,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
 - [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
 - [T409: with fewer than three replicas, a removal that leaves under three nodes is accepted and never ends **(open)**](t409-a-small-cluster-never-finishes-a-removal.md)
+- [T640: behind a stock nginx, an archive that broke off passed for a backup](t640-a-cut-archive-passed.md)
+- [T642: a restore changed the settings of tenants that were not in the backup](t642-restore-changed-other-tenants.md)
 - [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order **(open)**](t643-replay-record-stores-wrong-values.md)
 - [T646: backups that are taken `--since` a link cannot be restored once the link has moved **(open)**](t646-since-a-link-cannot-be-restored.md)
+- [T648: a restore that stalled among its rule groups paged for series whose recorders it had yet to load](t648-readers-before-recorders.md)
 - [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps **(open)**](t649-a-kept-half-loses-its-exemplars.md)
+- [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
 - [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
@@ -641,6 +647,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S11: one dense series took a snapshot past the node's memory](s11-dense-series.md)
 - [T122: a signing key that the OpenID provider has withdrawn still makes administrators](t122-a-withdrawn-key-stays-valid.md)
 - [T162: a matcher on `original___tenant_id__` gave the opposite answer](t162-a-matcher-on-the-original-tenant.md)
+- [T290: one host's burst takes a follower far over its memory](t290-a-burst-overfills-a-follower.md)
+- [T292: when all disks are slow, leaders keep deposing themselves](t292-slow-disks-depose-their-leaders.md)
+- [T294: a burst that was stopped grows on with its next points, and shuts out every neighbour](t294-a-bursts-next-points-shut-out-neighbours.md)
 - [T295: 11,000 tenants on one core do not recover from a minute without the load balancer **(open)**](t295-no-recovery-after-a-minutes-outage.md)
 - [T340: two small writes of one tenant crash a majority of the nodes](t340-two-small-writes-crash-most-nodes.md)
 - [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still **(open)**](t347-a-remote-read-takes-every-core.md)
@@ -742,11 +751,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T345: with `anchored` or `smoothed`, a pair's rate lacked one interval](t345-an-anchored-rate-of-a-pair-is-short.md)
 - [T370: without a majority, a read of several tenants waits for each in turn, and takes 46 seconds **(open)**](t370-several-tenants-wait-in-turn.md)
 - [T491: an OTLP histogram without its last bucket was refused for good](t491-a-histogram-without-its-last-bucket.md)
+- [T500: Enter adds a completion to a query instead of running it](t500-enter-spoils-a-query.md)
+- [T501: a refused deletion of a dashboard offers to overwrite it](t501-delete-offers-to-replace.md)
 - [T503: typing a time applies each keystroke **(open)**](t503-typing-a-time-applies-each-keystroke.md)
 - [T504: a table becomes another panel on a dashboard **(open)**](t504-a-table-becomes-another-panel-on-a.md)
 - [T505: a variable without a name repeats a row **(open)**](t505-a-variable-without-a-name-repeats-a.md)
 - [T506: `label_values` with a space is taken as a list **(open)**](t506-labelvalues-with-a-space-is-taken-as.md)
 - [T508: the banner of an outage outlasts it **(open)**](t508-the-banner-of-an-outage-outlasts-it.md)
+- [T510: the rule editor saves a rule without its severity](t510-a-rule-loses-its-severity.md)
 - [T514: the UI names wrong causes for a wait **(open)**](t514-the-ui-names-wrong-causes-for-a.md)
 - [T515: the history misreads names and dates **(open)**](t515-the-history-misreads-names-and-dates.md)
 - [T516: a limit that is typed in Settings is lost **(open)**](t516-a-limit-that-is-typed-in-settings.md)

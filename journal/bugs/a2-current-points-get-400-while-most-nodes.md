@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-With most nodes' clocks over 10 min slow, current points get 400 and senders drop them: at once if any sender of any tenant shares that clock, else for one minute after the first. The design before this one waited an hour. No test shows it yet.
+With most nodes' clocks over 10 minutes slow, current points get 400 and senders drop them. That happens at once if any sender shares that clock, and otherwise a minute after the first. No test shows it yet.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A lost head and a late write make a healthy partition set blocks aside. Those are never deleted, and a restore brings back deleted points from them. No test shows it yet.
+A restore brings back deleted points from blocks that were set aside. A lost head and a late write make a healthy partition set blocks aside, and those are never deleted. No test shows it yet.
 
 ## How it showed
 

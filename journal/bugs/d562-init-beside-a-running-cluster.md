@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again. No test shows it yet.
+`tidemark init`, as Argo CD or `helm rollback` can run it again, founds a second database on an empty member that has no `--join` or `--cluster-id`. No test shows it yet.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A sender that keeps to a node that has ended or was lost earlier, or meets a new failure at each try for three horizons, pages. 8159ec6b waited in some of these. No test shows it yet.
+A sender that keeps to a node that was lost earlier looks like a dead host, and pages. No test shows it yet.
 
 ## As it was closed
 

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A volume rolled back with no progress file (every pod of the chart), while the third node is down, loses acknowledged writes, and answers are "complete". Likewise `--replicas 1`, or most disks old. No test shows it yet.
+A volume that is rolled back with no progress file, as in every pod of the chart, loses acknowledged writes if the third node is down. Answers are "complete". No test shows it yet.
 
 ## As it was closed
 

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A volume rolled back with no progress file (every pod of the chart), while the third node is down, loses acknowledged writes, and answers are "complete". Likewise `--replicas 1`, or most disks old. No test shows it yet.
+With `--replicas 1`, or if most disks are old, a rolled-back volume loses acknowledged writes, and answers are "complete". No test shows it yet.
 
 ## As it was closed
 

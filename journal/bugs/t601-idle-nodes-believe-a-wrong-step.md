@@ -12,7 +12,7 @@ Nodes without senders believe a wrong step of the clocks, outvote the node that 
 
 ## How it showed
 
-An outside test of the core under faults found it. Shown: 3 of 3 runs on real processes; the control, with a sender at each node, passed 2 of 2. It takes 15 minutes. `lib/machines.py` gives each unchanged process a clock of its own, and needs gcc.
+An outside test of the core under faults found it. Shown: 3 of 3 runs on real processes; the control, with a sender at each node, passed 2 of 2. It takes 15 minutes. The tester's harness gives each unchanged process a clock of its own, and needs gcc.
 
 1. Three senders with the true time write to one of three nodes, once a minute.
 2. All three nodes' clocks jump an hour ahead. Every request contradicts that, and for ten minutes nothing moves.

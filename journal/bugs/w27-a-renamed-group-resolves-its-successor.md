@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-A resolution that timed out ends a later page for 5 s, or 80 s before finalizing. No test shows it yet.
+A resolution that timed out can end a later page for 5 s. No test shows it yet.
 
 ## As it was closed
 

@@ -35,4 +35,5 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [Waiting by sources](waiting-by-sources.md)
+- [The test of a rule's series on a full node](who-is-refused-on-a-full-node.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)
