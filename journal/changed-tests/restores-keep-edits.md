@@ -13,3 +13,5 @@ A restore used to replace whatever had been edited since its backup, which was [
 `TestARestoreGoesOnPastWhatTheClusterRefuses` has its two restores in the other order, with the same assertions. A group that the cluster has already is no longer sent, since that could undo an edit of that moment, and so it could not be refused.
 
 The nodes of `TestAnArchiveIsTakenOnlyFromTheSameCluster` now send their cluster's ID inside a real archive, since anything else is [refused as cut](../bugs/t640-a-cut-archive-passed.md). It asserts the same ID.
+
+`TestAReplayFillsInChainedRulesUpToTheLiveOnes` creates its reading group before `rules apply`, which [now loads recorders first](../bugs/t648-readers-before-recorders.md). That had swapped the groups' phases, and moved the alert by a second. Its assertions are the same.

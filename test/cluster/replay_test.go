@@ -87,9 +87,10 @@ func TestAReplayFillsInChainedRulesUpToTheLiveOnes(t *testing.T) {
 	m, sh := team{t, c.Nodes[0].URL, "a"}, shell{node: c.Nodes[0], dir: t.TempDir(), env: []string{"TIDEMARK_TENANT=a"}}
 	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	// The readers come before the rules that they read.
+	const readers = `{name: a, interval: 1s, rules: [{alert: Burning, expr: "slo:burn > 10", for: 1m}, {record: "slo:burn", expr: "slo:ratio / 0.01"}]}`
 	require.NoError(t, os.WriteFile(filepath.Join(sh.dir, "slo.yml"), []byte(`
 groups:
-- {name: a, interval: 1s, rules: [{alert: Burning, expr: "slo:burn > 10", for: 1m}, {record: "slo:burn", expr: "slo:ratio / 0.01"}]}
+- `+readers+`
 - {name: b, interval: 1s, rules: [{record: "slo:ratio", expr: "sum(http_errors) / sum(http_total)"}]}
 `), 0o600))
 	began := time.Now().Add(-time.Hour).Truncate(time.Minute)
@@ -105,6 +106,8 @@ groups:
 		a := call("POST", m.url+"/api/v2/write", lines.String(), "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
 		require.Equal(t, http.StatusNoContent, a.status, a.body)
 	})
+	// The order of creation sets the groups' phases, and with them the second in which the alert fires.
+	m.must("POST", "/prometheus/config/v1/rules/slo", readers)
 	sh.run(t, "rules apply slo.yml", 0)
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, m.instant("count_over_time(slo:burn[1h]) > 2"), `"value"`)
