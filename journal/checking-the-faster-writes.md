@@ -39,6 +39,6 @@ The reads were raw, so they did not check downsampled rows, and no run was long 
 
 **Seed 7100202 of the log's simulation fails**, with "no healing: group 1 takes no writes". It loses nothing. The seed offers a group 50 points a second, on disks that sync in 40 ms, and lets it have 4 KiB of proposals under way.
 So one proposal in six gets `ErrBusy`, and some point is always over two seconds old. At 3650af9d that seed has the same latency of about 135 ms and nearly as many refusals, but passes.
-The simulation's `capacity` leaves out `PendingBytes`. Adding that would lighten a fault test's load, which needs a second reader, so the test is unchanged.
+The simulation's `capacity` left out `PendingBytes`. See [A65](bugs/a65-a-seed-that-takes-no-writes.md).
 
 A restore still brings back a drop rule that has been removed since the backup, as it does any setting. That deletes nothing that is stored, but the rule's series are dropped again.

@@ -42,3 +42,6 @@ A node of the last release tells no time and counts as quick, so the fix is whol
 ## The tests
 
 `all_slow_test.go` in `multiraft` has both sides, on simulated time: `TestLeadersStayPutWhileEveryMajorityHasASlowDisk`, `TestALeaderWhoseDiskIsFarTheSlowestHandsOverOnce`, `TestAGroupReturnsToItsPreferredLeaderOnlyOnceThatIsQuick` and `TestACandidateWaitsForTheDisksOfItsVoters`.
+
+The fault test's `fan-out` passed on four cores. It failed in both runs that shared those cores with another fault run, around the return of the mute node, as in A56.
+In one of them the other run was the build before this fix, which failed too: 44 stalled writes against 2. So that is not a matter of disks, and this fix does not cure it.

@@ -77,7 +77,7 @@ func (w *world) startClients() {
 	}
 	for _, g := range w.groups {
 		w.Every(w.pace, func() {
-			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < max(w.capacity(g), least) {
+			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < min(max(w.capacity(g), least), w.pendingCapacity()) {
 				w.sendPoint(g)
 			} else {
 				w.held = true
@@ -91,23 +91,38 @@ func (w *world) startClients() {
 	}
 }
 
-// capacity is the most points a second that a group may get if its replicas are to catch up in time.
-// Beyond that the seed's limits and disks carry less than is written, and it could never heal.
-func (w *world) capacity(g *group) float64 {
-	const (
-		pointBytes = 220 // on average, in the log
-		otherBytes = 250 // each second, of ticks and windows
-	)
-	var sync time.Duration
+// pointBytes is the average size of a point in the log.
+const pointBytes = 220
+
+func (w *world) roundTrip() time.Duration { return 2*w.net.latency + 3*ms }
+
+func (w *world) slowestSync() (sync time.Duration) {
 	for _, n := range w.nodes {
 		sync = max(sync, n.syncTime)
 	}
+	return sync
+}
+
+// pendingCapacity is the most points a second that fit a group's bound on proposals under way, with a third to spare for
+// their uneven sizes and times. Beyond that, some point has always just been refused as busy, as it should be.
+func (w *world) pendingCapacity() float64 {
+	const overhead = 256 // of each proposal
+	// A proposal waits for the sync under way and for its own, and takes a round trip to be stored and one to be known.
+	underWay := 2*w.slowestSync() + 2*w.roundTrip()
+	return float64(w.limits.PendingBytes/8) * 2 / 3 / (pointBytes + overhead) / underWay.Seconds()
+}
+
+// capacity is the most points a second that a group may get if its replicas are to catch up in time.
+// Beyond that the seed's limits and disks carry less than is written, and it could never heal.
+func (w *world) capacity(g *group) float64 {
+	const otherBytes = 250 // each second, of ticks and windows
+	sync := w.slowestSync()
 	points := 0
 	for _, g := range w.groups {
 		points = max(points, g.history[g.acknowledged].points)
 	}
 	// Reading or writing a file takes three syncs' time.
-	message, trip := float64(w.limits.MessageBytes), 2*w.net.latency+3*ms
+	message, trip := float64(w.limits.MessageBytes), w.roundTrip()
 	// Replicas that are behind take turns, and get one message for each read of the log, sync and round trip.
 	owed, behind := 0.0, 0.0
 	for _, id := range g.wanted {
