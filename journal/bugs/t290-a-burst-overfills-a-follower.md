@@ -17,7 +17,7 @@ The rule that was broken is that of [T294](t294-a-bursts-next-points-shut-out-ne
 
 ## The fix
 
-Every message batch of the log says how full its sender's memory is. A leader judges a new series by the fullest of the partition's replicas that it hears from, learners included.
+Every message batch of the log says how full its sender's memory is. A leader judges a new series by the fullest of the partition's replicas that it hears from, learners included. One that is away during the burst is [T760](t760-a-burst-overfills-a-follower-that-was-away.md).
 
 The balancer had the same blind spot: it counts series, so a node that is full of long labels can look empty. A node from 75% now says so in its status. It gets no replica to even out the load, and is the last choice for a rebuild.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -83,16 +84,23 @@ func TestABurstsLaterPointsShutOutNoNeighbour(t *testing.T) {
 	})
 }
 
-// Among many equal nodes, one may follow more of a burst than any of its leaders holds. Of three, a smaller one is in that place.
-func TestABurstIsStoppedByItsFullestReplica(t *testing.T) {
-	t.Parallel()
-	const limit = 192 << 20
+const smallFollowerMemory = 192 << 20
+
+// startWithSmallFollower stands in for many equal nodes, of which one follows more of a burst than any of its leaders holds.
+// The last of its three nodes has less memory than the others.
+func startWithSmallFollower(t *testing.T) *localcluster.Cluster {
 	args := func(node int) []string {
-		return []string{fmt.Sprint("--memory=", []int{8 * limit, 8 * limit, limit}[node])}
+		return []string{fmt.Sprint("--memory=", []int{8, 8, 1}[node]*smallFollowerMemory)}
 	}
 	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 3, Partitions: 16, Args: args})
+	decode[any](t, call("PUT", c.Nodes[0].URL+"/admin/tenants/burst", `{"max_series": 0, "max_new_series_per_second": 0, "max_points_per_second": 0}`))
+	return c
+}
+
+func TestABurstIsStoppedByItsFullestReplica(t *testing.T) {
+	t.Parallel()
+	c := startWithSmallFollower(t)
 	base, small := c.Nodes[0].URL, c.Nodes[2]
-	decode[any](t, call("PUT", base+"/admin/tenants/burst", `{"max_series": 0, "max_new_series_per_second": 0, "max_points_per_second": 0}`))
 	// Hosts go to different partitions, so this many are refused in a row only if every leader refuses.
 	for host, refusals := 0, 0; refusals < 30; host++ {
 		if a := scrapeBurstHost(base, host, 1); a.status/100 == 2 {
@@ -104,6 +112,27 @@ func TestABurstIsStoppedByItsFullestReplica(t *testing.T) {
 		eventually(t, func(t *assert.CollectT) {
 			require.InDelta(t, ownMetric(c.Nodes[0], "tidemark_shard_series"), ownMetric(small, "tidemark_shard_series"), 10_000)
 		})
-		require.Less(t, ownMetric(small, "tidemark_memory_used_bytes"), float64(limit))
+		require.Less(t, ownMetric(small, "tidemark_memory_used_bytes"), float64(smallFollowerMemory))
 	}
+}
+
+func TestABurstDoesNotOverfillAFollowerThatWasAway(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T760", "the follower passed its memory") {
+		return
+	}
+	c := startWithSmallFollower(t)
+	small := c.Nodes[2]
+	small.Kill()
+	// On a starved machine any write can run out of time, and is sent again.
+	for host := 0; host < 500; {
+		if a := scrapeBurstHost(c.Nodes[0].URL, host, 1); a.status/100 == 2 || strings.HasPrefix(a.body, "memory: ") {
+			host++
+		}
+	}
+	require.NoError(t, small.Start())
+	require.Eventually(t, func() bool {
+		return ownMetric(small, "tidemark_shard_series") >= max(1, ownMetric(c.Nodes[0], "tidemark_shard_series"))
+	}, 5*time.Minute, 200*time.Millisecond)
+	require.Less(t, ownMetric(small, "tidemark_memory_used_bytes"), float64(smallFollowerMemory), "the follower passed its memory")
 }
