@@ -228,6 +228,11 @@ func (a api) check(group *catalog.RuleGroup) error {
 	if err != nil {
 		return err
 	}
+	if !group.Exempt { // A restore brings back whatever was stored.
+		if err := checkResultTypes(g); err != nil {
+			return err
+		}
+	}
 	group.Name = g.Name
 	group.Rules = max(len(g.Rules), 1) // An empty group is scheduled too, so max_rules must bound those.
 	group.Bytes = g.Bytes
