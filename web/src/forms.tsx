@@ -119,13 +119,15 @@ export function Menu({ title, children }: Titled) {
 export function Dialog({ title, close, closing = "Done", children }: Titled & { close: () => void; closing?: string }) {
   const dialog = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => dialog.current!.showModal(), []);
+  // A field that is marked invalid holds an edit that closing would lose.
+  const mayClose = () => [...dialog.current!.querySelectorAll("textarea")].every((area) => area.reportValidity());
   return (
-    <dialog ref={dialog} onClose={close}>
+    <dialog ref={dialog} onClose={close} onCancel={(e) => mayClose() || e.preventDefault()}>
       <div class="stack">
         <div class="row">
           <h2>{title}</h2>
           <span class="spacer" />
-          <button class="done" onClick={close}>
+          <button class="done" onClick={() => mayClose() && close()}>
             {closing}
           </button>
         </div>

@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { tenantID } from "./address";
-import { call, now, type Failure } from "./api";
+import { Failure, call, now } from "./api";
 
 /** The last good value stays beside a later failure, so that a page can show it as stale. */
 export interface Live<T> {
@@ -27,14 +27,25 @@ export function useLive<T>(
   useEffect(() => {
     const ended = new AbortController();
     let timer = 0;
+    let lastTook = 0;
+    const markOld = () =>
+      setState((old) =>
+        old.key === key && old.value
+          ? { ...old, failure: old.failure ?? new Failure(0, "the node has yet to answer") }
+          : old,
+      );
     const tick = async () => {
       await wanted?.();
       if (ended.signal.aborted) return;
       const began = performance.now();
+      // A heavy query may take minutes, so an overdue call goes on while the value is shown as old.
+      const overdue = setTimeout(markOld, Math.max(10_000, Math.min(30_000, 2 * lastTook)));
       const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(timeoutFor(every))])).then(
         (value) => ({ value, at: now(), took: (performance.now() - began) / 1000, failure: undefined }),
         (failure: Failure) => ({ failure }),
       );
+      clearTimeout(overdue);
+      lastTook = performance.now() - began;
       if (ended.signal.aborted) return;
       setState((old) => ({ ...(old.key === key ? old : blank), ...outcome }));
       const hopeless = [400, 401, 403, 422].includes(outcome.failure?.status ?? 0);

@@ -192,7 +192,7 @@ function Groups({
               rule={r}
               suppression={suppression}
               held={!!g.tidemark.waiting_for}
-              editor={page("/rule", { namespace: g.file, group: g.name, index: r.index })}
+              editor={page("/rule", { namespace: g.file, group: g.name, index: r.index, name: r.name })}
             />
           ))}
         </Panel>

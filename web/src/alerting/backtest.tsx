@@ -3,12 +3,14 @@ import { page } from "../address";
 import { now } from "../api";
 import { clock, count, duration, plural, seconds, span } from "../format";
 import { DurationInput, Input } from "../forms";
-import { ask, gridOf, maxSteps, remarksOf, type Result, type Series } from "../graph/result";
+import { askInParts, gridOf, maxSteps, remarksOf, type Result, type Series } from "../graph/result";
 import { useLive } from "../live";
 import { Await, Incomplete, Notice, Panel, SeriesName } from "../parts";
 
 const day = 86400;
 const maxSeries = 500;
+/** A period that would need more queries than this is judged at only some of its windows. */
+const maxQueries = 16;
 const rowsShown = 30;
 
 /** In seconds. */
@@ -58,8 +60,8 @@ async function backtest(expr: string, timing: Timing, period: Period, signal: Ab
   const from = to - period.length;
   // It starts early enough for an alert to be firing when the period begins.
   const range = period.length + timing.pendingFor;
-  const step = timing.interval * Math.ceil(range / maxSteps / timing.interval);
-  const result = await ask(expr, gridOf(range, to, step), false, maxSeries, signal);
+  const step = timing.interval * Math.ceil(range / (maxQueries * maxSteps) / timing.interval);
+  const result = await askInParts(expr, gridOf(range, to, step), maxSeries, signal);
   const until = Math.min(result.grid.end, result.answer.tidemark.watermark);
   const alerts = result.series
     .map((s) => {
@@ -109,7 +111,8 @@ function Outcome({ expr, timing, period }: { expr: string; timing: Timing; perio
       {({ result: { answer, cut, grid }, from, to, until, alerts }) => {
         const fired = alerts.reduce((sum, a) => sum + a.fired, 0);
         const losses = remarksOf(answer).filter((remark) => /^(expired|rejected):/.test(remark));
-        const sure = answer.tidemark.complete && losses.length === 0 && !cut && until > from;
+        const skips = grid.step > timing.interval;
+        const sure = answer.tidemark.complete && !skips && losses.length === 0 && !cut && until > from;
         const verdict =
           fired > 0 ? `It would have fired ${plural(fired, "time")} ${when}` : `It would not have fired ${when}`;
         return (
@@ -123,6 +126,11 @@ function Outcome({ expr, timing, period }: { expr: string; timing: Timing; perio
             {cut && (
               <Notice tone="warn" title={`Only the first ${maxSeries} series`}>
                 More met the condition, so it may have fired more often.
+              </Notice>
+            )}
+            {skips && (
+              <Notice tone="warn" title="Not every window was judged.">
+                It may have fired more or less often. Try a shorter period.
               </Notice>
             )}
             <Panel

@@ -25,8 +25,15 @@ export interface Edit {
   sent: (Rule | undefined)[];
 }
 
-const root = ({ namespace }: Place) => `/prometheus/config/v1/rules/${encodeURIComponent(namespace)}`;
-const path = (place: Place) => `${root(place)}/${encodeURIComponent(place.group)}`;
+/** A browser reads the names . and .. as steps in a path, however they are escaped, and would ask for another group. */
+function segment(name: string) {
+  if (name === "." || name === "..")
+    throw new Failure(400, `a browser cannot reach a group or namespace named “${name}”; use another name`);
+  return encodeURIComponent(name);
+}
+
+const root = ({ namespace }: Place) => `/prometheus/config/v1/rules/${segment(namespace)}`;
+const path = (place: Place) => `${root(place)}/${segment(place.group)}`;
 
 // The failsafe schema keeps every value as the text that it is, as Prometheus does.
 const parse = (text: string): Document => parseDocument(text, { schema: "failsafe", merge: true });
@@ -41,7 +48,7 @@ const rulesOf = (group?: Document): Rule[] => group?.toJS().rules ?? [];
 /** Gives the group's interval, and the rule at an index if there is one. */
 export async function loadRule(place: Place, index: number) {
   const group = await fetchGroup(place);
-  return { interval: (group?.get("interval") as string) ?? "", rule: rulesOf(group).at(index) };
+  return { interval: (group?.get("interval") as string) ?? "", rule: rulesOf(group).find((_, i) => i === index) };
 }
 
 const changedMeanwhile = () =>

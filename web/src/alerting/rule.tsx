@@ -1,5 +1,5 @@
 import { useRef, useState } from "preact/hooks";
-import { Link, go, page, param } from "../address";
+import { Link, go, here, page, param } from "../address";
 import { Failure } from "../api";
 import { Editor } from "../explore/editor";
 import { duration, seconds } from "../format";
@@ -16,14 +16,18 @@ const groups = () => import("./groups");
 
 const defaultInterval = "1m";
 
-/** Edits the rule that the address names by namespace, group and index, or a new one for its query. */
+const nameOf = (rule: Rule) => rule.alert ?? rule.record;
+
+/** Edits the rule that the address gives by namespace, group, index and name, or a new one for its query. */
 export function RuleEditor() {
   const place = { namespace: param("namespace") || "main", group: param("group") || "alerts" };
   const index = param("index");
-  const live = useLive(JSON.stringify([place, index]), 0, async () => {
+  const name = param("name");
+  const live = useLive(JSON.stringify([place, index, name]), 0, async () => {
     if (!index) return {};
     const { rule } = await (await groups()).loadRule(place, +index);
-    if (!rule) throw new Failure(404, "there is no such rule; it may have been deleted");
+    if (!rule || (name && nameOf(rule) !== name))
+      throw new Failure(404, "there is no such rule; it may have been moved or deleted");
     return { rule };
   });
   return <Await live={live}>{({ rule }) => <Form old={rule} initialPlace={place} />}</Await>;
@@ -61,9 +65,15 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   const store = (wanted: () => Rule | undefined) =>
     run(
       async (tenant) => {
-        await (await groups()).saveRule(tenant, place, { old, rule: wanted(), sent: sent.current }, interval);
+        const rule = wanted();
+        await (await groups()).saveRule(tenant, place, { old, rule, sent: sent.current }, interval);
+        return rule;
       },
-      () => go(page("/alerts")),
+      (saved) => {
+        // Back must not open the rule that has moved up to this index, which may have the same name.
+        if (!saved) history.replaceState(null, "", here({ index: "deleted" }));
+        go(page("/alerts"));
+      },
     );
   const timing = {
     interval: seconds(interval) || 60,
@@ -77,11 +87,13 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
           <Link class="muted" to={page("/alerts")}>
             Rules /
           </Link>{" "}
-          {old ? (old.alert ?? old.record) : "New alert"}
+          {old ? nameOf(old) : "New alert"}
           {old && <small>{`${place.namespace} / ${place.group}`}</small>}
         </h1>
         <span class="spacer" />
-        {old && <button onClick={() => confirm("Delete this rule?") && store(() => undefined)}>Delete</button>}
+        {old && (
+          <button onClick={() => confirm(`Delete the rule “${nameOf(old)}”?`) && store(() => undefined)}>Delete</button>
+        )}
         <button class="primary save" disabled={busy} onClick={() => store(edited)}>
           Save
         </button>
@@ -91,7 +103,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
       <div class="fields">
         <Input
           label="Name"
-          value={rule.alert ?? rule.record}
+          value={nameOf(rule)}
           set={(name) => change(recording ? { record: name } : { alert: name })}
         />
         {!recording && (

@@ -6,7 +6,7 @@ import { units } from "../graph/units";
 import { Check, Dialog, DurationInput, Input, Select } from "../forms";
 import { Notice, type Tone } from "../parts";
 import { isOverTime, type View } from "./data";
-import { columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
+import { checkShape, columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
 import { Tile } from "./tile";
 import { sharedName, type Resolved } from "./variables";
 
@@ -249,13 +249,23 @@ function VariableFields({
 function AsJSON<T>({ summary, value, set }: { summary: string; value: T; set: (value: T) => void }) {
   const [mistake, setMistake] = useState("");
   const area = useRef<HTMLTextAreaElement>(null);
-  useLayoutEffect(() => void (area.current!.value = JSON.stringify(value, null, 2)), [value]);
+  const mark = (mistake: string) => {
+    area.current!.setCustomValidity(mistake);
+    setMistake(mistake);
+  };
+  const reset = () => {
+    area.current!.value = JSON.stringify(value, null, 2);
+    mark("");
+  };
+  useLayoutEffect(reset, [value]);
   const parse = () => {
     try {
-      set({ ...JSON.parse(area.current!.value) });
-      setMistake("");
+      const parsed = JSON.parse(area.current!.value);
+      checkShape(parsed);
+      set(parsed);
+      mark("");
     } catch (error) {
-      setMistake((error as Error).message);
+      mark((error as Error).message);
     }
   };
   return (
@@ -265,8 +275,8 @@ function AsJSON<T>({ summary, value, set }: { summary: string; value: T; set: (v
         <textarea ref={area} rows={18} spellcheck={false} aria-label="JSON" onChange={parse} />
       </details>
       {mistake && (
-        <Notice tone="bad" title="Not JSON">
-          {mistake}
+        <Notice tone="bad" title="The JSON has a mistake">
+          {mistake} <button onClick={reset}>Undo this edit</button>
         </Notice>
       )}
     </>

@@ -95,6 +95,19 @@ export const newPanel = (expr = "", view = ""): Panel => ({
   legend: [],
 });
 
+/** Throws if a dashboard or a panel has a shape that its editor could not show. */
+export function checkShape(part: unknown, name = "the JSON") {
+  if (typeof part !== "object" || !part || Array.isArray(part)) throw new Error(`${name} must be an object, like {…}`);
+  for (const [key, value] of Object.entries(part)) {
+    const ofObjects = ["variables", "rows", "panels", "queries", "thresholds", "overrides"].includes(key);
+    if ((ofObjects || key === "options" || key === "initial") && !Array.isArray(value))
+      throw new Error(`“${key}” must be a list, like […]`);
+    if (ofObjects) for (const item of value) checkShape(item, `each of “${key}”`);
+    if (["title", "name", "expr", "interval"].includes(key) && typeof value !== "string")
+      throw new Error(`“${key}” must be text in quotes`);
+  }
+}
+
 /** A regular expression from a dashboard. One that is not valid matches nothing. */
 export function regexOf(source: string) {
   const [, body = source, flags] = source.match(/^\/(.*)\/(i?)[gms]*$/) ?? [];

@@ -90,6 +90,35 @@ export async function ask(
   return { query, answer, series: series.slice(0, most), cut: series.length > most, grid };
 }
 
+/** Like ask, for a grid of any number of steps. The answer is as trustworthy as the worst of its parts. */
+export async function askInParts(query: string, grid: Grid, most: number, signal: AbortSignal): Promise<Result> {
+  const next = grid.start + maxSteps * grid.step;
+  if (next > grid.end) return ask(query, grid, false, most, signal);
+  const parts = [
+    await ask(query, { ...grid, end: next - grid.step }, false, most, signal),
+    await askInParts(query, { ...grid, start: next }, most, signal),
+  ];
+  const joined = new Map<string, Series>();
+  for (const { metric, values = [], histograms = [] } of parts.flatMap((part) => part.series)) {
+    const key = JSON.stringify(metric);
+    const before = joined.get(key);
+    joined.set(key, {
+      metric,
+      values: [...(before?.values ?? []), ...values],
+      histograms: [...(before?.histograms ?? []), ...histograms],
+    });
+  }
+  const answers = parts.map((part) => part.answer);
+  const answer = {
+    ...answers[0],
+    warnings: [...new Set(answers.flatMap((a) => a.warnings ?? []))],
+    infos: [...new Set(answers.flatMap((a) => a.infos ?? []))],
+    tidemark: { ...answers[0].tidemark, complete: answers.every((a) => a.tidemark.complete) },
+  };
+  const cut = joined.size > most || parts.some((part) => part.cut);
+  return { query, answer, series: [...joined.values()].slice(0, most), cut, grid };
+}
+
 /** An answer's warnings and notes, except those that the pages show in a way of their own. */
 export const remarksOf = ({ warnings = [], infos = [] }: Answer<unknown>) =>
   [...warnings, ...infos].filter((w) => !/^(incomplete:|results truncated)/.test(w));
