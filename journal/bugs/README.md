@@ -656,6 +656,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions **(open)**](t349-delta-histograms-take-the-slowest-path.md)
 - [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop **(open)**](t350-reading-back-deltas-burns-the-cores.md)
 - [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series` **(open)**](t371-drop-rules-and-max-series.md)
+- [T372: a team's limit vanishes, or becomes the administrator's **(open)**](t372-a-teams-limit-vanishes.md)
 - [T373: a token that the provider issued to another client signs in](t373-another-clients-token-signs-in.md)
 - [T376: one team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series **(open)**](t376-external-labels-burst-every-replica.md)
 - [T378: a read of several tenants dropped the warning that points are late](t378-several-tenants-lose-their-warnings.md)
@@ -663,6 +664,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority **(open)**](t600-a-later-tenant-reads-the-deleted-ones-points.md)
 - [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids **(open)**](t606-influxdb-1-names-the-nodes.md)
 - [T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages **(open)**](t641-restored-history-shuts-out-live-series.md)
+- [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -753,15 +755,21 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T491: an OTLP histogram without its last bucket was refused for good](t491-a-histogram-without-its-last-bucket.md)
 - [T500: Enter adds a completion to a query instead of running it](t500-enter-spoils-a-query.md)
 - [T501: a refused deletion of a dashboard offers to overwrite it](t501-delete-offers-to-replace.md)
+- [T502: a mistake in a dashboard's JSON loses the edit or the draft](t502-a-mistake-in-json-loses-a-draft.md)
 - [T503: typing a time applies each keystroke **(open)**](t503-typing-a-time-applies-each-keystroke.md)
 - [T504: a table becomes another panel on a dashboard **(open)**](t504-a-table-becomes-another-panel-on-a.md)
 - [T505: a variable without a name repeats a row **(open)**](t505-a-variable-without-a-name-repeats-a.md)
 - [T506: `label_values` with a space is taken as a list **(open)**](t506-labelvalues-with-a-space-is-taken-as.md)
+- [T507: a graph from a paused node looks current](t507-a-frozen-graph-looks-current.md)
 - [T508: the banner of an outage outlasts it **(open)**](t508-the-banner-of-an-outage-outlasts-it.md)
 - [T510: the rule editor saves a rule without its severity](t510-a-rule-loses-its-severity.md)
+- [T511: a rule tried on 14 days fires less often than on one hour](t511-a-longer-trial-finds-fewer-firings.md)
+- [T512: a second rule in the group `.` erases the first](t512-a-group-named-dot.md)
+- [T513: Back after a deletion opens the next rule](t513-back-opens-another-rule.md)
 - [T514: the UI names wrong causes for a wait **(open)**](t514-the-ui-names-wrong-causes-for-a.md)
 - [T515: the history misreads names and dates **(open)**](t515-the-history-misreads-names-and-dates.md)
 - [T516: a limit that is typed in Settings is lost **(open)**](t516-a-limit-that-is-typed-in-settings.md)
+- [T517: the rule `up[5m]` is stored, and always fails](t517-a-rule-that-can-never-run.md)
 - [T607: a graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus **(open)**](t607-a-quantile-of-zeros-has-the-other-sign.md)
 - [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would **(open)**](t622-a-failed-scrapes-report-beside-up-1.md)
 - [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error **(open)**](t626-increase-of-summed-deltas-is-zero.md)
@@ -787,6 +795,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Checking the fixes
 
+- [A65: a seed of the log's simulation takes no writes](a65-a-seed-that-takes-no-writes.md)
 - [C8: the stall of `lagging-partition` sometimes missed every series that a rule reads](c8-a-stall-that-missed-the-rules.md)
 - [C16: `recover-reset` asked nothing of the answers after its restore](c16-a-story-that-read-only-marked-answers.md)
 - [C20: a test killed the catalog's only replica](c20-a-test-that-killed-the-catalogs-only-replica.md)
