@@ -42,7 +42,7 @@ The log has by then settled any race, and a later leader finds the same. Nothing
 A batch has no labels, and only the indexes know a series' earlier incarnations. Deltas used to search all of the tenant's series for any point over ten minutes old, which was measured at 5 ms for 50,000. For every batch of a backlog or an import, that is too much.
 So a shard lists once when the tenant's forgotten series ended, at 8 bytes each, and keeps the list until it next forgets any. Only a batch that reaches into such a series, or that a tombstone names, pays for the search.
 
-Blocks that only the bucket has are not read, except for deltas. Otherwise late data would get 503 while the bucket is down, and an import would download the history beside it. That is a limit in the guarantees.
+At first, blocks that only the bucket has were read only for deltas, so that late data would not get 503 while the bucket is down. That gave wrong answers to writes, which were [A1](bugs/a1-a-second-value-is-acknowledged.md) and [T260](bugs/t260-a-refused-value-is-taken-for-the-first.md).
 
 ## Wrong guesses
 
@@ -81,6 +81,6 @@ These are the author's doubts. They come from reasoning, unless a run is named.
 
 - A retry costs the leader about 1.3 µs for each point. A large second import searches all the tenant's series for each batch, which was not measured. `evictedMaxT` is one for each shard, so evicted points with future dates make all its writes read back.
 - Reading back is limited for each tenant, and not for each node. Its memory, up to 32 MiB and a copy of the head's stream, is in no budget. Nothing ran with 30,000 tenants, and no flood of large requests on a large node.
-- No test restores a backup of version 8 and checks that the two label settings stay off. None covers `import --label NAME=`, or the skipping of blocks that are not local.
+- No test restores a backup of version 8 and checks that the two label settings stay off. None covers `import --label NAME=`.
 - Two versions of one library shared a scope's name, which was [Y640](bugs/y640-two-versions-of-one-library.md).
 - Each stored MiB of exemplars still costs a retry two round trips (D37).

@@ -65,6 +65,8 @@ type builder struct {
 	writers      map[block.Window]*block.Writer
 	points, part chunk.Points
 	meter        chunk.Meter
+	// firsts is for the tenant that is being sealed, and nil in any other work.
+	firsts *firstValues
 }
 
 func (b *builder) run(tenants []*tenant, into *history) error {
@@ -108,6 +110,7 @@ func (b *builder) addTenant(t *tenant) error {
 		return err
 	}
 	list.sort()
+	b.firsts = b.newFirstValues(t, &list)
 	stones := b.tombstones.overlapping(t.name, minT, maxT)
 	var deleted tombstones
 	for i := range list.series {
@@ -159,6 +162,11 @@ func (b *builder) copySeries(t *tenant, s *listedSeries, minT, maxT int64) error
 	b.points.Reset()
 	b.points.Meter = &b.meter
 	err := b.from.read(b.ctx, t, s, minT, maxT, &b.points)
+	if err == nil {
+		b.points.Normalize()
+		b.points.Clip(minT, maxT)
+		err = b.dropSecondValues(t, s)
+	}
 	if errors.Is(err, errSliceTooLarge) {
 		middle := minT + int64(uint64(maxT-minT)/2)
 		if err := b.copySeries(t, s, minT, middle); err != nil {
@@ -172,8 +180,6 @@ func (b *builder) copySeries(t *tenant, s *listedSeries, minT, maxT int64) error
 	if err := b.recordLoss(t, s); err != nil {
 		return err
 	}
-	b.points.Normalize()
-	b.points.Clip(minT, maxT)
 	return b.addSeries(t, &s.Series)
 }
 
@@ -210,6 +216,8 @@ type periodSource struct {
 	reader reader
 	// lost has the ends of each span of time in which the last read could not get its series' points.
 	lost chunk.Points
+	// earlier, if set, has the blocks of all the periods before this one.
+	earlier *earlierBlocks
 }
 
 func (p *periodSource) periods() block.Periods { return block.Periods{First: p.period, Last: p.period} }

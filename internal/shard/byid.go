@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -40,9 +41,7 @@ func (s *idSearch) add(series *model.Series, position int) {
 
 // selection selects all the tenant's series that may be among those wanted.
 func (s *idSearch) selection(p model.Partition, minT, maxT int64) Selection {
-	sel := Selection{
-		Tenant: s.tenant, Partitions: []model.Partition{p}, MinT: minT, MaxT: maxT, onlyLocalBlocks: !s.deltas,
-	}
+	sel := Selection{Tenant: s.tenant, Partitions: []model.Partition{p}, MinT: minT, MaxT: maxT}
 	if s.deltas {
 		sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.TemporalityLabel, Value: model.Delta}}
 	}
@@ -118,8 +117,9 @@ func (sh *Shard) hasPast(ctx context.Context, s *idSearch, stones tombstones) (b
 	case s.minT > max(t.forgottenMaxT, sh.evictedMaxT.Load()):
 		return false, nil
 	}
-	ends, err := t.forgotten.list(sh, s)
-	return slices.ContainsFunc(s.series, ends.mayReach), err
+	list, err := t.forgotten.list(sh, s)
+	isNeeded := func(m *block.Meta) bool { return m.Overlaps(t.number, s.minT, s.maxT) }
+	return slices.ContainsFunc(list.unread, isNeeded) || slices.ContainsFunc(s.series, list.ends.mayReach), err
 }
 
 // forgottenSeries says when each of a tenant's forgotten series ended, for the few runs of days that batches have
@@ -127,7 +127,15 @@ func (sh *Shard) hasPast(ctx context.Context, s *idSearch, stones tombstones) (b
 // backlog, thus causes one search every few minutes, and not one for each batch.
 type forgottenSeries struct {
 	mu    sync.Mutex
-	lists map[forgottenKey]seriesEnds
+	lists map[forgottenKey]forgottenList
+}
+
+// A forgottenList is made from this disk alone. It covers more time than the batch that asked for it, and must not
+// make that batch wait for blocks in the bucket that have nothing to do with it.
+type forgottenList struct {
+	ends seriesEnds
+	// unread are the blocks of those days whose series are not listed.
+	unread []*block.Meta
 }
 
 type forgottenKey struct {
@@ -150,31 +158,32 @@ func (all seriesEnds) mayReach(s model.Series) bool {
 	return found && all[i].last >= seriestable.Between(bounds(&s)).First
 }
 
-func (fs *forgottenSeries) list(sh *Shard, s *idSearch) (seriesEnds, error) {
+func (fs *forgottenSeries) list(sh *Shard, s *idSearch) (forgottenList, error) {
 	// A day is 19 hours here, since a shift rounds the times before 1970 down too.
 	const dayBits, mostLists = 26, 8
 	key := forgottenKey{s.minT >> dayBits, s.maxT >> dayBits, s.deltas}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if ends, ok := fs.lists[key]; ok {
-		return ends, nil
+	if list, ok := fs.lists[key]; ok {
+		return list, nil
 	}
 	// The search outlives a request that gives up, or else a long one would fail at every retry.
-	ends, err := sh.findForgotten(sh.lifetime, s.selection(sh.partition, key.firstDay<<dayBits, s.maxT|(1<<dayBits-1)))
+	list, err := sh.findForgotten(sh.lifetime, s.selection(sh.partition, key.firstDay<<dayBits, s.maxT|(1<<dayBits-1)))
 	if err != nil {
-		return nil, err
+		return forgottenList{}, err
 	}
 	if fs.lists == nil || len(fs.lists) == mostLists {
-		fs.lists = map[forgottenKey]seriesEnds{}
+		fs.lists = map[forgottenKey]forgottenList{}
 	}
-	fs.lists[key] = ends
-	return ends, nil
+	fs.lists[key] = list
+	return list, nil
 }
 
-func (sh *Shard) findForgotten(ctx context.Context, sel Selection) (seriesEnds, error) {
+func (sh *Shard) findForgotten(ctx context.Context, sel Selection) (list forgottenList, _ error) {
+	sel.passOver = func(m *block.Meta) { list.unread = append(list.unread, m) }
 	f, err := sh.store.match(ctx, sel)
 	if err != nil {
-		return nil, err
+		return forgottenList{}, err
 	}
 	defer sh.store.release(f)
 	var ends seriesEnds
@@ -190,11 +199,12 @@ func (sh *Shard) findForgotten(ctx context.Context, sel Selection) (seriesEnds, 
 			return nil
 		})
 		if err := cmp.Or(inMemory, onDisk); err != nil {
-			return nil, err
+			return forgottenList{}, err
 		}
 	}
 	slices.SortFunc(ends, func(a, b seriesEnd) int {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.last, a.last))
 	})
-	return slices.Clone(slices.CompactFunc(ends, func(a, b seriesEnd) bool { return a.hash == b.hash })), nil
+	list.ends = slices.Clone(slices.CompactFunc(ends, func(a, b seriesEnd) bool { return a.hash == b.hash }))
+	return list, nil
 }

@@ -67,8 +67,8 @@ func (c *Conflicts) note(position int, t int64, isNumber bool) {
 
 // ReadBack compares some series of an appended batch, given by their positions, with what the shard has for them.
 //
-// It waits for the bucket only for deltas, since a delta that does not count is missing from every sum. Other points
-// are compared with what is on this disk, so that late data can be written while the bucket is down.
+// It reads every block that may have an earlier value, from the bucket if need be, and fails if it cannot. Without one
+// of them it would acknowledge a value that no query returns, or take a refused value for the first.
 func (sh *Shard) ReadBack(
 	ctx context.Context, tenant string, batch []model.Series, positions []int,
 ) (Conflicts, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/index"
@@ -53,8 +54,8 @@ type Selection struct {
 
 	needsOnlyNames bool
 	withoutBlocks  bool
-	// onlyLocalBlocks passes over the blocks whose points are only in the bucket, or lost.
-	onlyLocalBlocks bool
+	// passOver, if set, is told of the blocks whose points are only in the bucket, or lost, and those are not read.
+	passOver func(*block.Meta)
 	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.
 	narrow bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
@@ -62,8 +63,9 @@ type Selection struct {
 }
 
 func (sel *Selection) skips(b *sealedBlock) bool {
-	if sel.onlyLocalBlocks {
-		return b.LossRecord || !b.bytes.IsLocal()
+	if sel.passOver != nil && (b.LossRecord || !b.bytes.IsLocal()) {
+		sel.passOver(b.Meta)
+		return true
 	}
 	return sel.withoutBlocks
 }

@@ -16,6 +16,16 @@ func sealValue(t *testing.T, r []bucketUser, at int64, value float64) {
 		each.Append("a", Origin{At: start}, []model.Series{point("a", at, value, "__name__", "m")})
 		each.Cut(each.period.number)
 	}
+	sealKeepingSecondValues(t, r, at)
+}
+
+// sealKeepingSecondValues seals a period with one point as earlier releases did, whose blocks a rescue must still put in order.
+func sealKeepingSecondValues(t *testing.T, r []bucketUser, at int64) {
+	if slices.ContainsFunc(r[0].served.Blocks, func(m *block.Meta) bool { return m.MinT <= at && at <= m.MaxT }) {
+		c, _ := r[0].newCompaction(t.Context(), start, publishTo(t, r))
+		require.NoError(t, c.sealBehind(nil))
+		return
+	}
 	_, err := lead(t, r...)
 	require.NoError(t, err)
 }

@@ -353,8 +353,7 @@ func rescueFromDifferentLists(t *testing.T, other int64) {
 			each.Append("a", Origin{At: start}, []model.Series{point("a", at, value, "__name__", "m")})
 			each.Cut(period)
 		}
-		_, err := lead(t, r...)
-		require.NoError(t, err)
+		sealKeepingSecondValues(t, r, at)
 	}
 	seal(1, other, 1)
 	require.NoError(t, r[2].Adopt(t.Context()))

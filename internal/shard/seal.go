@@ -231,8 +231,13 @@ func (c *compaction) seal() error {
 	case isFirst:
 		return c.checkHead()
 	}
+	return c.sealBehind(c.newEarlierBlocks())
+}
+
+// sealBehind leaves out the points that have lost to a value in the earlier blocks, if those are given.
+func (c *compaction) sealBehind(earlier *earlierBlocks) error {
 	c.next.Sealed++
-	built, err := c.build("seal", &periodSource{Shard: c.Shard, period: c.next.Sealed})
+	built, err := c.build("seal", &periodSource{Shard: c.Shard, period: c.next.Sealed, earlier: earlier})
 	if err != nil {
 		return err
 	}

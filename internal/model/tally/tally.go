@@ -269,6 +269,23 @@ func sumHistograms(tally []byte) ([]byte, error) {
 	return model.AppendHistogram(nil, sum.Compact(2)), nil
 }
 
+// KeepCounted returns a tally without the deltas that do not count behind an earlier one, or nil if none is left.
+func KeepCounted(later, earlier []byte) (kept []byte) {
+	counts := map[identity]bool{}
+	for d := range counted(Join([][]byte{earlier, later})) {
+		counts[d.identity()] = true
+	}
+	for d := range deltas(later) {
+		if counts[d.identity()] {
+			kept = d.append(kept)
+		}
+	}
+	if kept == nil {
+		return nil
+	}
+	return append([]byte{marker}, kept...)
+}
+
 // Find looks for the deltas that were sent in the tally that is stored. It reports whether all of them count, and
 // whether any has come more than once. Zeros and stale markers are passed over, since nothing is lost with them.
 func Find(sent, stored []byte) (allCount, repeated bool) {
