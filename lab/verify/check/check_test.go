@@ -224,6 +224,9 @@ func wrongService() []forgery {
 		}, breaks(check.WritesStalled)},
 		{"a write is refused briefly", func(s *story) { s.refuse(midway, since(time.Second), 5) }, nil},
 		{"a write is refused for long", func(s *story) { s.refuse(midway, since(time.Minute), 5) }, breaks(check.WritesStalled)},
+		{"an old point cannot be compared while the bucket fails", refuseWithoutBucket(time.Second, cannotCompare), nil},
+		{"a recent one cannot", refuseWithoutBucket(time.Hour, cannotCompare), breaks(check.WritesStalled)},
+		{"an old one is refused for another reason", refuseWithoutBucket(time.Second, "no leader"), breaks(check.WritesStalled)},
 		{"its tenant is over a limit", func(s *story) { fault(s, 0, record.Fault{Tenants: []int{0}}); s.refuse(midway, since(time.Minute), 5) }, nil},
 		{"a neighbour is over a limit", func(s *story) {
 			fault(s, 0, record.Fault{Tenants: []int{1}})
@@ -512,4 +515,14 @@ func TestTheHealthyDelayLeavesOutWhatFollowsAFault(t *testing.T) {
 	report := s.judge()
 	require.Equal(t, s.w.Lateness, report.HealthyDelay)
 	require.Equal(t, s.w.Lateness+time.Second, report.LongestDelay)
+}
+
+const cannotCompare = "partition 0 cannot check just now whether it has other values for the same times"
+
+// refuseWithoutBucket has a write fail for a minute in which the bucket is down, and the nodes' disks reach so far back.
+func refuseWithoutBucket(recent time.Duration, why string) func(*story) {
+	return func(s *story) {
+		s.add(0, record.Event{Fault: &record.Fault{Bucket: true, Recent: recent}})
+		s.refuse(midway, record.Attempt{Since: midway - time.Minute, Status: 503, Error: why}, 5)
+	}
 }

@@ -156,9 +156,18 @@ func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool 
 
 // bucketExcuses reports whether a read may have been slow or marked because the bucket is failing, or was until lately.
 func (c *Checker) bucketExcuses(r *record.Read) bool {
+	return c.bucketHasLatelyFailed() && !c.isRecent(r)
+}
+
+// bucketExcusesRefusal is bucketExcuses for a write that a node says it cannot compare with what is stored.
+func (c *Checker) bucketExcusesRefusal(w *record.Write) bool {
+	age := c.now - c.w.Offset(c.w.Timestamp(w.Host, w.From))
+	return c.bucketHasLatelyFailed() && age >= c.faults.recentRange && strings.Contains(w.Error, "whether it has other values for the same times")
+}
+
+func (c *Checker) bucketHasLatelyFailed() bool {
 	fs := &c.faults
-	lately := fs.bucketChanged > 0 && c.now-fs.bucketChanged < maxWait
-	return (lately || fs.bucketFailing()) && !c.isRecent(r)
+	return fs.bucketFailing() || (fs.bucketChanged > 0 && c.now-fs.bucketChanged < maxWait)
 }
 
 func (fs *faults) bucketFailing() bool {

@@ -107,7 +107,7 @@ func (c *Checker) refused(w *record.Write) {
 	if c.unnoticed() {
 		c.broke(Disturbed, "%s failed at node %d: %d %s", c.point(w.Host, 0, w.From), w.Node, w.Status, w.Error)
 	}
-	if c.faults.overdue(w.Attempt, tenant, c.now) {
+	if c.faults.overdue(w.Attempt, tenant, c.now) && !c.bucketExcusesRefusal(w) {
 		c.suspect(WritesStalled, w.Node, tenant, "%s, first sent at %s, still failed at node %d with a live majority: %d %s",
 			c.point(w.Host, 0, w.From), seconds(w.Since), w.Node, w.Status, w.Error)
 	}
