@@ -46,6 +46,16 @@ func loseABlock(t *testing.T) (c *localcluster.Cluster, bucket, name string, los
 	return c, bucket, filepath.Base(lost[0]), lostAt
 }
 
+// resendLostPoints sends what loseABlock has lost, as a restore does. The points are stored, but cannot be acknowledged
+// while the block, which may have other values, can still be put back.
+func resendLostPoints(t *testing.T, n *localcluster.Node, lostAt time.Time) {
+	eventually(t, func(t *assert.CollectT) {
+		a := post(n.URL, pointOfEachHost("old", 3, lostAt), "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
+		require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+		require.Contains(t, a.body, "whether it has other values for the same times")
+	})
+}
+
 func TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints(t *testing.T) {
 	t.Parallel()
 	bucket := t.TempDir()
@@ -131,8 +141,7 @@ func TestOneLostBlockDoesNotStopARuleGroupForGood(t *testing.T) {
 	t.Parallel()
 	c, bucket, name, lostAt := loseABlock(t)
 	n := c.Nodes[0]
-	// The operator sends the lost points again, as a restore of a backup does.
-	writeHosts(t, n, "a", "old", 3, lostAt)
+	resendLostPoints(t, n, lostAt)
 	a := team{t, n.URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
@@ -150,7 +159,7 @@ func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
 	t.Parallel()
 	c, _, _, lostAt := loseABlock(t)
 	n := c.Nodes[0]
-	writeHosts(t, n, "a", "old", 3, lostAt)
+	resendLostPoints(t, n, lostAt)
 	a := team{t, n.URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
@@ -164,7 +173,7 @@ func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
 func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup(t *testing.T) {
 	t.Parallel()
 	c, _, _, lostAt := loseABlock(t)
-	writeHosts(t, c.Nodes[0], "a", "old", 3, lostAt)
+	resendLostPoints(t, c.Nodes[0], lostAt)
 	a := team{t, c.Nodes[0].URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one)"}, {alert: Always, expr: "vector(1)"}]}`

@@ -13,16 +13,22 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
-// writeHosts has one point of a metric acknowledged, for each of so many hosts.
-func writeHosts(t *testing.T, n *localcluster.Node, tenant, metric string, hosts int, at time.Time) {
-	t.Helper()
+// pointOfEachHost returns the body of a remote write.
+func pointOfEachHost(metric string, hosts int, at time.Time) string {
 	series := make([]prompb.TimeSeries, hosts)
 	for i := range series {
 		series[i].Labels = []prompb.Label{{Name: "__name__", Value: metric}, {Name: "host", Value: fmt.Sprint(i)}}
 		series[i].Samples = []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 1}}
 	}
+	return remoteWrite(series...)
+}
+
+// writeHosts has one point of a metric acknowledged, for each of so many hosts.
+func writeHosts(t *testing.T, n *localcluster.Node, tenant, metric string, hosts int, at time.Time) {
+	t.Helper()
+	body := pointOfEachHost(metric, hosts, at)
 	eventually(t, func(t *assert.CollectT) {
-		a := post(n.URL, remoteWrite(series...), "X-Scope-OrgID", tenant)
+		a := post(n.URL, body, "X-Scope-OrgID", tenant)
 		require.Equal(t, 2, a.status/100, a.body)
 	})
 }

@@ -146,7 +146,10 @@ func TestARestoreBringsBackDeletedThingsUnlessItFillsInALostBlock(t *testing.T) 
 	m.must("DELETE", "/admin/tenants/gone", "")
 	edited := m.edits()
 	block := blocksIn(root)[0]
+	// The first restore has compared its points with the block, which is not lost while the cache has it.
+	n.Stop()
 	require.NoError(t, os.Remove(block))
+	require.NoError(t, n.Restart(t.Context()))
 	require.Equal(t, http.StatusNoContent, giveUp(t, filepath.Base(block), n))
 	shell{node: n}.run(t, "restore "+place, 0, "kept: the removal of tenant gone", "kept: the removal of the rule group")
 	require.Equal(t, edited, m.edits())
