@@ -109,3 +109,36 @@ func TestRulesThatAreLoadedTogetherSeeNoneOfTheirInputsAbsent(t *testing.T) {
 		})
 	}
 }
+
+func TestARunningRecorderGoesOnWhenItIsGivenANewInput(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.load(`{name: records, interval: 5s, rules: [{record: all, expr: up}]}`, 0)
+		w.load(`{name: alerts, interval: 5s, rules: [{alert: Down, expr: all == 0}, {alert: Few, expr: sum(all) == 0}]}`, 1)
+		w.send(`up{host="a"} 0-400=1`)
+		at := w.runPastWindowOfNextGroup(slowRecorder, 30)
+		w.send(fmt.Sprintf(`up{host="b"} %d-%d=0`, at+20, at+40) + "\n" + fmt.Sprintf(`up{host="c"} %d-%d=-1`, at+20, at+40))
+		w.load(slowRecorder, 0)
+		w.load(`{name: records, interval: 5s, rules: [{record: all, expr: up or mean}]}`, 0)
+		pages := w.runTo(at + 70)
+		assert.Contains(t, pages, `Down{host="b"} fires`)
+		assert.Contains(t, pages, `Few{} fires`)
+	})
+}
+
+func TestNewRulesOnSingleSeriesDoNotWaitForAnotherRecorderOfTheMetric(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const added = `{name: added, interval: 5m, rules: [{record: ratio, expr: sum(errors), labels: {slo: new}}]}`
+		w := newWorld(t, "http://a")
+		w.send(`errors{} 0-1000=1`)
+		w.load(`{name: running, interval: 5s, rules: [{record: ratio, expr: sum(errors), labels: {slo: old}}]}`, 0)
+		at := w.runPastWindowOfNextGroup(added, 60)
+		w.load(added, 0)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: Burns, expr: ratio > 0}, {record: twice, expr: 2 * ratio},
+			{alert: Twice, expr: twice > 1}, {alert: NotBoth, expr: sum(twice) < 4}]}`, 1)
+		pages := w.runTo(at + 40)
+		assert.Contains(t, pages, `Burns{slo="old"} fires`)
+		assert.Contains(t, pages, `Twice{slo="old"} fires`)
+		assert.NotContains(t, pages+w.runTo(at+360), "NotBoth", "a false page")
+	})
+}

@@ -18,6 +18,10 @@ import (
 // its alerts and series stay as they were. A recording rule that is passed over has not begun either, so the same goes
 // for its readers. All other rules are evaluated, in the same group too.
 //
+// Passing a rule over also blinds it to the series that are there. So a running recorder that is given a new input is
+// evaluated all the same, and so is a new rule whose every output depends on one series. Their readers still know
+// that a part of their output has not begun.
+//
 // Nobody waits for a group that is slower than the lookback, whose series are absent most of the time, or for one in
 // its own cycle, since one of them must begin.
 
@@ -49,6 +53,9 @@ type ruleWindow struct {
 	group  uint64
 	key    rulestate.RuleKey
 	window int64
+	// isRecorder and keepsSeriesApart are set when the question is whether to evaluate the rule, and not whether all
+	// of its output has begun.
+	isRecorder, keepsSeriesApart bool
 }
 
 type selectorWindow struct {
@@ -85,7 +92,7 @@ func (b *Beginnings) precedesInput(ctx context.Context, store Querier, state *ru
 	if err != nil {
 		return false, err
 	}
-	at := ruleWindow{state.GroupID(), r.Key, state.Next}
+	at := ruleWindow{state.GroupID(), r.Key, state.Next, r.Recording, r.analysis.keepsSeriesApart()}
 	return b.passesOver(ctx, store, reader{ruleWindow: at, reads: r.lookups(), addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt})
 }
 
@@ -129,9 +136,11 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 			lacks, err = b.hasLapsed(ctx, store, s, p.fixed, p.changedAt, r.window)
 		case p.changedAt <= r.addedAt+firstWindowKnows:
 			// Both are new. The reader awaits each such input, unless a sender or an older rule has been writing its series.
-			lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
+			if !r.keepsSeriesApart {
+				lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
+			}
 		case len(in.running) > 0:
-		case p.changedAt <= r.changedAt+firstWindowKnows:
+		case p.changedAt <= r.changedAt+firstWindowKnows && !r.isRecorder:
 			// The reader may have been turned to a new input.
 			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
 		default:
@@ -169,7 +178,7 @@ func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lo
 			pending := id != r.group && !in.hasRun
 			if !pending {
 				last := (&Group{Interval: f.Interval}).WindowFrom(id, r.window+1) - f.Interval.Milliseconds()
-				itself := reader{ruleWindow: ruleWindow{id, key, last}, reads: in.reads, addedAt: past.addedAt(key), changedAt: past.ChangedAt}
+				itself := reader{ruleWindow: ruleWindow{group: id, key: key, window: last}, reads: in.reads, addedAt: past.addedAt(key), changedAt: past.ChangedAt}
 				if pending, err = b.passesOver(ctx, store, itself); err != nil {
 					return inputs{}, err
 				}
