@@ -34,8 +34,6 @@ type agent struct {
 	// steered says that it is the load balancer which sends it there each time.
 	steered          bool
 	movedToFirstZone bool
-	// besideBalancer says that it does so from the load balancer's own address.
-	besideBalancer bool
 	// source is its X-Tidemark-Source, if it has one of its own.
 	source string
 	// breaker, unless nil, takes the place of each batch's own backoff.

@@ -91,12 +91,11 @@ func TestRestartsDoNotEndAnOutageThatADirectWriterHides(t *testing.T) {
 }
 
 // The load balancer's packets to one node are lost for 40 s. Four tenants are behind it, and the fifth writes straight to that node.
-// It does so from the load balancer's address, so only the number of those that stop tells.
 func TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 5, byChecks, false, likePrometheus, func(w *world) {
 		for _, a := range w.teams[4].agents {
-			a.direct, a.besideBalancer, a.every = true, true, sec
+			a.direct, a.every = true, sec
 		}
 		w.Pass(time.Minute)
 		w.nodes[0].unreachedUntil = w.Now + 40*sec
@@ -106,7 +105,7 @@ func TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode(t *testing.T)
 
 // loseTheWayToANode has the load balancer's packets to the first node lost for 40 s.
 // The last tenant writes straight to that node. If it is the only one, just one of its agents does.
-func loseTheWayToANode(t *testing.T, tenants int, every time.Duration, besideBalancer bool) {
+func loseTheWayToANode(t *testing.T, tenants int, every time.Duration) {
 	playOutage(t, 3, tenants, byChecks, false, likePrometheus, func(w *world) {
 		for _, team := range w.teams {
 			for _, a := range team.agents {
@@ -118,7 +117,7 @@ func loseTheWayToANode(t *testing.T, tenants int, every time.Duration, besideBal
 			direct = direct[:1]
 		}
 		for _, a := range direct {
-			a.direct, a.besideBalancer, a.every = true, besideBalancer, sec
+			a.direct, a.every = true, sec
 		}
 		w.Pass(4 * time.Minute)
 		w.nodes[0].unreachedUntil = w.Now + 40*sec
@@ -139,7 +138,7 @@ func TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loseTheWayToANode(t, c.tenants, c.every, false)
+			loseTheWayToANode(t, c.tenants, c.every)
 		})
 	}
 }
@@ -162,11 +161,6 @@ func TestATenantsOwnHostsDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
 		w.Pass(3 * time.Minute)
 		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 	})
-}
-
-func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *testing.T) {
-	t.Parallel()
-	loseTheWayToANode(t, 3, scrapeEvery, true)
 }
 
 // The load balancer loses a node for only 5 s. One host's request hangs meanwhile, until

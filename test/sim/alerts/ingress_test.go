@@ -10,14 +10,12 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// A sign is what the intakes can tell an outage of the load balancer by.
+// A sign is what the intakes can tell an outage of the load balancer by. Without one, a run has two tenants and no --external-url.
 type sign int
 
 const (
-	// unwatched is for runs with two tenants and no --external-url, in which the monitors would have nothing to go by.
-	unwatched sign = iota
 	// byProbe has --external-url.
-	byProbe
+	byProbe sign = iota + 1
 	// bySilence has six tenants instead.
 	bySilence
 	// byChecks has neither, but the nodes see the load balancer's health checks.
