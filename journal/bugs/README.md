@@ -334,6 +334,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage **(open)**](t647-info-does-not-wait-for-a-recorded-target-info.md)
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
+- [T803: a running recording rule stopped for up to five minutes when it was given a new input](t803-an-edited-recorder-stopped-recording.md)
+- [T804: one new recorder of a shared metric blinded a new alert to all the running ones](t804-a-new-recorder-blinded-a-new-alert.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -429,6 +431,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Storage, backups and imports
 
+- [A1: a second value gets 2xx and is not kept, if only the bucket has the first](a1-a-second-value-is-acknowledged.md)
 - [A49: a restore brings back deleted points from blocks that were set aside **(open)**](a49-a-restore-brings-back-deleted-points-from.md)
 - [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear **(open)**](a52-backup-sends-the-admin-token-to-whatever.md)
 - [A53: deleted points stay in the bucket after a node has moved **(open)**](a53-deleted-points-stay-in-the-bucket-after.md)
@@ -528,6 +531,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T231: a restore in the manual's order stored live series under two names](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
 - [T235: the migration from b60e70b renames every OTLP and InfluxDB series, and pages **(open)**](t235-migration-renames-series.md)
+- [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)
 - [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
 - [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
 - [T402: a backup with churn cannot be restored into a cluster of the size that it came from **(open)**](t402-restore-of-churn-never-ends.md)
@@ -537,6 +541,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
 - [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
 - [T409: with fewer than three replicas, a removal that leaves under three nodes is accepted and never ends **(open)**](t409-a-small-cluster-never-finishes-a-removal.md)
+- [T605: after a lost block is given up, answers have a value that got 400 **(open)**](t605-a-refused-value-is-answered.md)
 - [T640: behind a stock nginx, an archive that broke off passed for a backup](t640-a-cut-archive-passed.md)
 - [T642: a restore changed the settings of tenants that were not in the backup](t642-restore-changed-other-tenants.md)
 - [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order **(open)**](t643-replay-record-stores-wrong-values.md)
@@ -545,6 +550,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps **(open)**](t649-a-kept-half-loses-its-exemplars.md)
 - [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
 - [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
+- [T750: a delta that got 400 counts after a merge **(open)**](t750-a-refused-delta-counts-after-a-merge.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)

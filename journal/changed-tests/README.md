@@ -21,10 +21,13 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of a verdict for each sender](judging-the-date.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
+- [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
 - [The tests of the loops that one controller replaced](one-admission-controller.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
+- [Points that are sent over a lost block](points-sent-over-a-lost-block.md)
+- [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
