@@ -34,6 +34,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
+- [When a removed rule's pages end](the-ends-of-removed-rules.md)
 - [The harness of CI](the-harness-of-ci.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)

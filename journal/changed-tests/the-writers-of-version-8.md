@@ -7,7 +7,7 @@
 | Those of `heartbeat/ingress`, of origins, and of what is refused or not sent until version 9 | Deleted with their code | Nothing is left to cover |
 | `TestFaults`, the four stories "at version 8" | Deleted | The same stories at the present version, with the bounds that they had |
 | In the simulation: `TestFinalizing`, `TestAWaitSurvivesFinalizing`, and the other stories that began at version 8 | Deleted, since the simulation's nodes cannot begin there | `Promises/full-stop` under load, and the open hold in each release's fixture, both with the old programs |
-| In the simulation: stories that gave health checks to version 8's monitor | The calls were taken out. They had done nothing at version 9. Three stories then had no fault left, or equalled another, and were deleted | The stories that remain |
+| In the simulation: stories that gave health checks to version 8's monitor | The calls were taken out. They had done nothing at version 9. Four stories then had no fault left, or equalled another, and were deleted | The stories that remain |
 | `Promises/upgrade` | Starts from 1a1dfa2e, and no longer excuses an acknowledged second value | Only `full-stop` has that excuse |
 | `TestAnUpgradeStaysAtVersion8WhileTheBucketIgnoresConditions` | Replaced, since such an upgrade is now refused | `TestAFullStopIsRefusedUntouchedWhileTheBucketIgnoresConditions` |
 | The tests of a full stop with an old disk, an empty node and a recovery | Start from version 8, the newest that needs one | |

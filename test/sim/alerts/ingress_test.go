@@ -10,12 +10,14 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// A sign is what the intakes can tell an outage of the load balancer by. Without one, a run has two tenants and no --external-url.
+// A sign is what the intakes can tell an outage of the load balancer by.
 type sign int
 
 const (
+	// unwatched is for runs with two tenants and no --external-url.
+	unwatched sign = iota
 	// byProbe has --external-url.
-	byProbe sign = iota + 1
+	byProbe
 	// bySilence has six tenants instead.
 	bySilence
 	// byChecks has neither, but the nodes see the load balancer's health checks.
@@ -60,10 +62,10 @@ const balancerAddress = "balancer"
 
 // externalURL is known in the stories that had only health checks to go by, since version 9 asks for it.
 func (w *world) externalURL() string {
-	if w.sign == byProbe || w.sign == byChecks {
-		return "http://" + balancerAddress
+	if w.sign == unwatched || w.sign == bySilence {
+		return ""
 	}
-	return ""
+	return "http://" + balancerAddress
 }
 
 // newProbe returns one that fares as an agent's request does.
