@@ -30,6 +30,7 @@ func newNaming(before, now tenant.Settings, from int64) naming {
 func (n naming) undo(ls model.Labels) (_ model.Labels, telltale string) {
 	return decode.Rename(ls, decode.Rules{
 		ReplicaLabel: n.now.HAReplicaLabel, ScopeLabels: n.now.OTLPScopeLabels, BucketLabel: n.now.InfluxBucketLabel,
+		Translation: decode.Translation{OldLabels: !n.now.OTLPExactLabels && slices.Contains(n.changed, "otlp_exact_labels")},
 	})
 }
 
@@ -76,6 +77,10 @@ func (f family) selector() string {
 // isOpaque reports whether a series may be misnamed although its labels do not show it.
 func (n naming) isOpaque() bool {
 	return slices.ContainsFunc(n.changed, func(name string) bool {
+		if name == "otlp_exact_labels" {
+			return n.now.OTLPExactLabels || n.now.OTLPTranslationStrategy != tenant.NoTranslation ||
+				!slices.Contains(n.now.OTLPPromoteResourceAttributes, tenant.AllAttributes)
+		}
 		return name != "ha_replica_label" && (name != "otlp_scope_labels" || n.now.OTLPScopeLabels) &&
 			(name != "influx_bucket_label" || n.now.InfluxBucketLabel)
 	})

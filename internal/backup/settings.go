@@ -201,12 +201,14 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	here.setRetentionRules(o, rules)
 	r.suspendRetentionRules(t.ID, o, rules)
 	// The tenant may be older than these labels, and its senders must go on with the series that are restored.
-	if here.OTLPScopeLabels != t.Settings.OTLPScopeLabels || o["otlp_scope_labels"] != nil {
-		o["otlp_scope_labels"] = json.RawMessage(fmt.Sprint(t.Settings.OTLPScopeLabels))
+	keep := func(name string, present, wanted bool) {
+		if present != wanted || o[name] != nil {
+			o[name] = json.RawMessage(fmt.Sprint(wanted))
+		}
 	}
-	if here.InfluxBucketLabel != t.Settings.InfluxBucketLabel || o["influx_bucket_label"] != nil {
-		o["influx_bucket_label"] = json.RawMessage(fmt.Sprint(t.Settings.InfluxBucketLabel))
-	}
+	keep("otlp_scope_labels", here.OTLPScopeLabels, t.Settings.OTLPScopeLabels)
+	keep("influx_bucket_label", here.InfluxBucketLabel, t.Settings.InfluxBucketLabel)
+	keep("otlp_exact_labels", here.OTLPExactLabels, t.Settings.OTLPExactLabels)
 	r.note(func() { r.configured[t.ID] = true })
 	now, err := r.change(ctx, t.ID, o)
 	if err != nil && !isOutage(err) {

@@ -117,7 +117,6 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
 		Reserve: reserve, Verbatim: r.Verbatim,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
-		Naming:    in.v9Names.naming(in.version(), in.clock.Mono()),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

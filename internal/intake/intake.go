@@ -135,7 +135,6 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 	spellings     decode.Spellings
-	v9Names       v9Names
 	workspaces    pools[workspace]
 
 	containment  Containment

@@ -60,6 +60,9 @@ type Settings struct {
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
 	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
 	InfluxBucketLabel bool `json:"influx_bucket_label"`
+	// OTLPExactLabels keeps both values of a name that a point shares with its resource, and follows Prometheus's names
+	// to the letter where the tenant has those. Without it, series have the labels that release 0.3.0 gave them.
+	OTLPExactLabels bool `json:"otlp_exact_labels"`
 	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
 	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
 	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
@@ -131,6 +134,7 @@ func Defaults() Settings {
 		HAReplicaLabel:        defaultReplicaLabel,
 		OTLPScopeLabels:       true,
 		InfluxBucketLabel:     true,
+		OTLPExactLabels:       true,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		PatienceSeconds:       7200,

@@ -14,7 +14,7 @@ The broken rule: under Prometheus's names, a join with `target_info` finds what 
 
 ## The fix
 
-From cluster version 10 on, a resource gets the series if it has any attribute beside those of its `job` and `instance`. At any version it also gets a point at a request's last time, and before each gap that the lookback would not bridge. That costs such a resource one series, and a request with several times one more point.
+With [`otlp_exact_labels`](t825-finalizing-paged-for-renamed-series.md), a resource gets the series if it has any attribute beside those of its `job` and `instance`. With or without that, it also gets a point at a request's last time, and before each gap that the lookback would not bridge. That costs such a resource one series, and a request with several times one more point.
 
 ## The tests
 

@@ -16,7 +16,7 @@ The broken rule: under Prometheus's names, a series has the labels that it has t
 
 All of these now follow Prometheus for a tenant that translates names, and the values also for one that only promotes some attributes. Other tenants' series stay as they are. Two spellings with different values are still joined, where Prometheus keeps the last, since either may tell two resources apart.
 
-The series are renamed when the upgrade to cluster version 10 is finalized, as [T341's](t341-an-attribute-called-instance.md#what-it-costs) are.
+An older tenant must ask for these labels, as for [T341's](t341-an-attribute-called-instance.md#what-it-costs).
 
 ## The test
 

@@ -24,8 +24,8 @@ Letting the resource win everywhere would have been one rule. But it would chang
 
 ## What it costs
 
-Such series are renamed, from cluster version 10 on. For ten minutes after a node has seen the upgrade finalized, it reads each OTLP request twice and without shortcuts, and writes a stale marker for each old name. So no sum doubles. A node that took no write before finalizing does not, and its senders' old series end with the lookback. A renamed delta that is retried across that moment counts twice.
+Such series have other labels than in 0.3.0. So a tenant that is older than cluster version 10 gets them only with `otlp_exact_labels`. Until it asks, its processes can still share a series, and their senders are warned. We first renamed the series at finalizing, which [paged](t825-finalizing-paged-for-renamed-series.md).
 
 ## The tests
 
-`TestTwoProcessesNeverShareASeries` draws resources and points with clashing attributes, under each setting. Its first oracle also told apart two resources that give the same `instance` and no ID. We take that for the sender's word that they are one. `TestAPointsJobAndInstanceMakeWayOnlyUnderPrometheussNames` has the names, and `TestASeriesThatFinalizingRenamesIsEndedAsItsSuccessorBegins` the upgrade.
+`TestTwoProcessesNeverShareASeries` draws resources and points with clashing attributes, under each setting. Its first oracle also told apart two resources that give the same `instance` and no ID. We take that for the sender's word that they are one. `TestAPointsJobAndInstanceMakeWayOnlyUnderPrometheussNames` has the names, and `TestFinalizingLeavesEachTenantItsOTLPLabels` the upgrade.

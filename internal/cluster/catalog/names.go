@@ -5,8 +5,15 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Release 0.3.0 gives series labels that earlier ones did not. That would rename each running series, and page its
-// absence. So a tenant that is older than cluster version 9 gets those labels only once its settings ask for them.
+// Releases 0.3.0 and 0.4.0 give series labels that earlier ones did not. That would rename running series, and page their
+// absence. So a tenant that is older than such a release's cluster version gets its labels only once its settings ask.
+
+// KeptNames says which of those versions a tenant is older than.
+type KeptNames struct {
+	// KeepsSeriesNames is for cluster version 9, and KeepsOTLPLabels for version 10.
+	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
+	KeepsOTLPLabels  bool `json:"keeps_otlp_labels,omitempty"`
+}
 
 // defaults returns what applies to a tenant where neither it nor the template names a setting.
 func (s *state) defaults(r TenantRecord) tenant.Settings {
@@ -14,13 +21,18 @@ func (s *state) defaults(r TenantRecord) tenant.Settings {
 	if r.KeepsSeriesNames || s.Versions.Current < release.V9 {
 		settings.OTLPScopeLabels, settings.InfluxBucketLabel = false, false
 	}
+	if r.KeepsOTLPLabels || s.Versions.Current < release.V10 {
+		settings.OTLPExactLabels = false
+	}
 	return settings
 }
 
-// keepSeriesNames marks the tenants that exist as the cluster reaches version 9.
+// keepSeriesNames marks the tenants that exist as the cluster reaches its target version.
 func (s *state) keepSeriesNames() {
+	reaches := func(v release.Version) bool { return s.Versions.Current < v && v <= s.Versions.Target }
 	for id, record := range s.Tenants {
-		record.KeepsSeriesNames = true
+		record.KeepsSeriesNames = record.KeepsSeriesNames || reaches(release.V9)
+		record.KeepsOTLPLabels = record.KeepsOTLPLabels || reaches(release.V10)
 		s.Tenants[id] = record
 	}
 }

@@ -35,3 +35,36 @@ func TestOnlyTenantsFromAfterTheUpgradeGetTheNewLabels(t *testing.T) {
 	applyAll(t, s, Change{Configure: &ask})
 	require.Equal(t, [2]bool{true, false}, labelled("old"))
 }
+
+func TestFinalizingLeavesEachTenantItsOTLPLabels(t *testing.T) {
+	last, this := release.Range{Oldest: release.V9, Newest: release.V9}, release.Supported()
+	s := foundedBy(t, last, last, last)
+	applyAll(t, s, Change{Configure: &Configure{Tenant: "old"}})
+	before := s.tenants["old"].Settings
+	require.True(t, before.OTLPScopeLabels && !before.OTLPExactLabels)
+
+	for _, confirmed := range []release.Version{release.V9, release.V10} {
+		applyAll(t, s, running(1, this, confirmed), running(2, this, confirmed), running(3, this, confirmed))
+		applyAll(t, s, Change{Finalize: release.V10})
+	}
+	applyAll(t, s, Change{Configure: &Configure{Tenant: "new"}})
+	saved, err := json.Marshal(s.Snapshot)
+	require.NoError(t, err)
+	s, err = decodeState(saved)
+	require.NoError(t, err)
+	require.Equal(t, before, s.tenants["old"].Settings)
+
+	for _, value := range []string{"true", "null"} {
+		applyAll(t, s, Change{Configure: &Configure{Tenant: tenant.Template, Overrides: tenant.Overrides{settingOfV10: []byte(value)}}})
+		require.Equal(t, value == "true", s.tenants["old"].Settings.OTLPExactLabels)
+		require.True(t, s.tenants["new"].Settings.OTLPExactLabels)
+	}
+}
+
+func TestTheLastReleaseIsSentNoSettingThatItLacks(t *testing.T) {
+	c, err := Configure{Overrides: tenant.Overrides{settingOfV10: []byte("false"), "max_series": []byte("1")}}.withoutSettingOfV10()
+	require.NoError(t, err)
+	require.Equal(t, tenant.Overrides{"max_series": []byte("1")}, c.Overrides)
+	_, err = Configure{Overrides: tenant.Overrides{settingOfV10: []byte("true")}}.withoutSettingOfV10()
+	require.ErrorContains(t, err, "until the upgrade is finalized")
+}

@@ -76,8 +76,7 @@ type TenantRecord struct {
 	Rejections tenant.Rejections `json:"rejections,omitempty"`
 	// TokensMade counts the tokens that the team has made itself.
 	TokensMade int `json:"tokens_made,omitempty"`
-	// KeepsSeriesNames says that the tenant is older than cluster version 9. See names.go.
-	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
+	KeptNames
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.

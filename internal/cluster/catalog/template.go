@@ -25,15 +25,15 @@ func (s *state) configureTemplate(c Configure) error {
 	if c.Overrides["retention_days"] != nil && template["retention_days"] != nil && !c.Restored {
 		s.UnconfirmedRetentions = false
 	}
-	inherited := map[bool]*tenant.Settings{} // by KeepsSeriesNames
-	for _, keeps := range []bool{false, true} {
-		settings, _ := s.settings(TenantRecord{KeepsSeriesNames: keeps}) // They have just been checked.
-		inherited[keeps] = &settings
+	inherited := map[KeptNames]*tenant.Settings{}
+	for _, kept := range []KeptNames{{false, false}, {false, true}, {true, false}, {true, true}} {
+		settings, _ := s.settings(TenantRecord{KeptNames: kept}) // They have just been checked.
+		inherited[kept] = &settings
 	}
 	var t tenant.Tenant
 	for id, old := range s.tenants {
 		t = *old
-		from := inherited[s.Tenants[id].KeepsSeriesNames]
+		from := inherited[s.Tenants[id].KeptNames]
 		if t.Settings.LowersAny(c.Overrides) {
 			from = from.WithLimitsOf(&t.Settings)
 		}

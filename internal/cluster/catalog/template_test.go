@@ -28,7 +28,7 @@ func TestAChangeOfTheTemplateLeavesWhatAFreshCopyHas(t *testing.T) {
 	names := append(tenant.SettingNames(), "unknown")
 	rng := rand.New(rand.NewPCG(1, 2))
 	from := InitialSnapshot(testInitialCluster())
-	from.Tenants["old"] = TenantRecord{Spans: []tenant.Span{tenant.FirstSpan(2)}, ShardSize: 2, KeepsSeriesNames: true}
+	from.Tenants["old"] = TenantRecord{Spans: []tenant.Span{tenant.FirstSpan(2)}, ShardSize: 2, KeptNames: KeptNames{KeepsSeriesNames: true}}
 	c, err := New(Config{}, from)
 	require.NoError(t, err)
 	for range 500 {

@@ -87,7 +87,7 @@ func (s *state) advanceVersion() {
 			return
 		}
 	}
-	if s.Versions.Current < release.V9 && s.Versions.Target >= release.V9 {
+	if s.Versions.Current < s.Versions.Target {
 		s.keepSeriesNames()
 	}
 	s.Versions.Current = s.Versions.Target

@@ -57,9 +57,8 @@ type Rules struct {
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
 	ScopeLabels, BucketLabel bool
-	// Translation and Naming are for OTLP.
+	// Translation is for OTLP.
 	Translation Translation
-	Naming      Naming
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool

@@ -62,7 +62,6 @@ func (d *otlpDecoder) end() {
 	b := d.b
 	d.noteInfoTime()
 	switch {
-	case d.takenAsV9(d.t, d.delta):
 	case d.isMerged(b.open.pairs, 0):
 		b.Drop("otlp_translation_strategy gives it the name and labels of another series, which was sent with other names or another unit; rename one of them")
 		b.BreaksSettings = true

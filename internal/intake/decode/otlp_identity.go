@@ -22,8 +22,10 @@ func isTargetLabel(name []byte) bool {
 
 // followsPrometheus reports whether the tenant has asked for any of Prometheus's ways.
 func (d *otlpDecoder) followsPrometheus() bool {
-	return !d.asV9 && (d.names != nil || d.b.rules.Translation.PromotesSome)
+	return d.names != nil || d.b.rules.Translation.PromotesSome
 }
+
+func (d *otlpDecoder) keepsOldLabels() bool { return d.b.rules.Translation.OldLabels }
 
 // nameTarget gives the resource the job and instance that Prometheus would, and sorts it. Attributes of those names make
 // way if the tenant follows Prometheus, and otherwise stay.
@@ -39,7 +41,7 @@ func (d *otlpDecoder) nameTarget() {
 		case p.value == nil:
 		case own < 0:
 			a.pairs = append(a.pairs, p)
-		case d.followsPrometheus() && !bytes.Equal(a.pairs[own].value, p.value):
+		case d.followsPrometheus() && !d.keepsOldLabels() && !bytes.Equal(a.pairs[own].value, p.value):
 			a.pairs[own].name = unusedName(exportedPrefix, p.name, func(name []byte) bool { return a.get(string(name)) != nil })
 			a.pairs = append(a.pairs, p)
 		}
@@ -56,8 +58,9 @@ func unusedName(prefix string, name []byte, isUsed func([]byte) bool) []byte {
 }
 
 // keepApart settles the names that the current point shares with its resource. Both must be sorted.
+// With OldLabels it only notes what is hidden, so that a sender can be warned when two resources do meet.
 func (d *otlpDecoder) keepApart() {
-	if d.asV9 || len(d.point.pairs) > d.b.mostLabels() {
+	if d.hidden = 0; len(d.point.pairs) > d.b.mostLabels() {
 		return
 	}
 	// moved has the values that get new names, by those.
@@ -74,6 +77,8 @@ func (d *otlpDecoder) keepApart() {
 		at, isShared := slices.BinarySearchFunc(rest, own, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
 		switch rest = rest[at:]; {
 		case !isShared || bytes.Equal(own.value, rest[0].value):
+		case d.keepsOldLabels():
+			d.hidden += sumOfPairs(rest[:1])
 		case isTargetLabel(own.name) && d.followsPrometheus():
 			move(exportedPrefix, own)
 			d.point.pairs[i] = rest[0]

@@ -17,6 +17,8 @@ type Translation struct {
 	// PromotesSome says that of a resource's attributes, only job, instance and Promoted label its series.
 	PromotesSome bool
 	Promoted     []string
+	// OldLabels gives series the labels that release 0.3.0 gave them, for a tenant without otlp_exact_labels.
+	OldLabels bool
 	// Recent, unless nil, has the spellings of earlier requests. Tenant keeps those of different tenants apart.
 	Recent *Spellings
 	Tenant string
@@ -26,7 +28,7 @@ type Translation struct {
 func TranslationOf(t *tenant.Tenant, recent *Spellings) Translation {
 	s := &t.Settings
 	return Translation{
-		Recent: recent, Tenant: t.ID,
+		Recent: recent, Tenant: t.ID, OldLabels: !s.OTLPExactLabels,
 		Strategy:     otlptranslator.TranslationStrategyOption(s.OTLPTranslationStrategy),
 		PromotesSome: !slices.Contains(s.OTLPPromoteResourceAttributes, tenant.AllAttributes),
 		Promoted:     s.OTLPPromoteResourceAttributes,
@@ -37,7 +39,6 @@ func TranslationOf(t *tenant.Tenant, recent *Spellings) Translation {
 type translator struct {
 	b       *Builder
 	metrics otlptranslator.MetricNamer
-	asV9    bool
 	// escaped has the names of labels, by the names that they were sent with.
 	escaped map[string][]byte
 	// spellings has a hash of the names that each series was sent with, by a hash of the labels that it has now.
@@ -47,12 +48,12 @@ type translator struct {
 // The memory that an entry of each of a translator's maps takes, besides its text.
 const bytesPerEscaped, bytesPerSpelling = 96, 40
 
-func newTranslator(b *Builder, asV9 bool) *translator {
+func newTranslator(b *Builder) *translator {
 	strategy := b.rules.Translation.Strategy
 	if !strategy.ShouldEscape() && !strategy.ShouldAddSuffixes() {
 		return nil
 	}
-	return &translator{b, otlptranslator.NewMetricNamer("", strategy), asV9, map[string][]byte{}, map[uint64]uint64{}}
+	return &translator{b, otlptranslator.NewMetricNamer("", strategy), map[string][]byte{}, map[uint64]uint64{}}
 }
 
 // labels renames and sorts attributes. Those that get one name have their values joined by semicolons, as in Prometheus.
@@ -60,7 +61,9 @@ func (t *translator) labels(a *attributes) { t.rename(a, false) }
 
 // promotedLabels is labels for a resource, which often has one attribute in two spellings. Prometheus keeps one value.
 // Values that differ are joined all the same, since either may tell two resources apart.
-func (t *translator) promotedLabels(a *attributes) { t.rename(a, t != nil && !t.asV9) }
+func (t *translator) promotedLabels(a *attributes) {
+	t.rename(a, t != nil && !t.b.rules.Translation.OldLabels)
+}
 
 func (t *translator) rename(a *attributes, dropsRepeats bool) {
 	if t == nil || t.metrics.UTF8Allowed {
@@ -87,7 +90,7 @@ func (t *translator) escape(name []byte) []byte {
 		return escaped
 	}
 	//lint:ignore SA1019 It is still Prometheus's default.
-	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: !t.asV9}
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true, UnderscoreLabelSanitization: !t.b.rules.Translation.OldLabels}
 	escaped = name
 	if built, err := namer.Build(string(name)); err == nil {
 		escaped = []byte(built)
@@ -160,6 +163,9 @@ func sumOfPairs(pairs []pair) (sum uint64) {
 // isMerged reports whether translation has made a series the same as an earlier one of the request. shared is
 // sumOfPairs of its labels that are not among own.
 func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
+	if d.hidden != 0 {
+		d.b.noteHidden(own, shared+sumOfPairs(own), d.hidden)
+	}
 	if d.names == nil {
 		return false
 	}

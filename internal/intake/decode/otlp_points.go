@@ -51,9 +51,6 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 
 // open begins a series of the current point. It is false if the series is refused, and closed again.
 func (d *otlpDecoder) open(suffix string) bool {
-	if d.refusal != "" && d.endsV9Names() {
-		return false
-	}
 	d.suffixed = append(d.suffixed[:0], d.name...)
 	if len(d.name) > 0 {
 		d.suffixed = append(d.suffixed, suffix...)
@@ -96,7 +93,7 @@ func (d *otlpDecoder) float(suffix string, label []byte, bound, v float64) {
 }
 
 func (d *otlpDecoder) refuse(why string) {
-	if !d.endsV9Names() && d.open("") {
+	if d.open("") {
 		d.b.Drop("%s", why)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	receiver "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"github.com/stretchr/testify/require"
@@ -52,11 +51,11 @@ func gaugeOf(t *testing.T, resource, point anyAttributes, seconds ...int64) pmet
 	return request
 }
 
-func storedOf(t *testing.T, request pmetric.Metrics, translation Translation, naming Naming) pointsBySeries {
+func storedOf(t *testing.T, request pmetric.Metrics, translation Translation) pointsBySeries {
 	body, err := new(pmetric.ProtoMarshaler).MarshalMetrics(request)
 	require.NoError(t, err)
 	var b Builder
-	require.NoError(t, b.Decode(OTLP, body, Rules{MaxT: 1 << 50, Translation: translation, Naming: naming}))
+	require.NoError(t, b.Decode(OTLP, body, Rules{MaxT: 1 << 50, Translation: translation}))
 	require.NoError(t, b.Invalid())
 	stored := pointsBySeries{}
 	for _, s := range b.Series {
@@ -127,7 +126,7 @@ func TestTranslatedSeriesAreThoseOfPrometheussReceiver(t *testing.T) {
 		h.SetSum(3)
 		h.ExplicitBounds().FromRaw([]float64{0.1, 1, 5}[:r.IntN(4)])
 		h.BucketCounts().FromRaw([]uint64{1, 2, 3, 4, 5}[:r.IntN(6)])
-		require.Equal(t, receivedByPrometheus(t, request), storedOf(t, request, likePrometheus, CurrentNames))
+		require.Equal(t, receivedByPrometheus(t, request), storedOf(t, request, likePrometheus))
 	}
 }
 
@@ -140,7 +139,7 @@ func TestTargetInfoIsCurrentForAsLongAsItsResourcesPoints(t *testing.T) {
 			seconds = append(seconds, seconds[len(seconds)-1]+r.Int64N(400))
 		}
 		request := gaugeOf(t, anyAttributes{"service.name": "api", "k8s.pod.name": "p"}, nil, seconds...)
-		info := slices.Collect(maps.Keys(storedOf(t, request, likePrometheus, CurrentNames)[`{__name__="target_info", job="api", k8s_pod_name="p"}`]))
+		info := slices.Collect(maps.Keys(storedOf(t, request, likePrometheus)[`{__name__="target_info", job="api", k8s_pod_name="p"}`]))
 		for _, second := range seconds {
 			for at := second; at < second+lookback; at++ {
 				require.True(t, slices.ContainsFunc(info, func(t int64) bool { return t/1000 <= at && at < t/1000+lookback }), "%v at %d", seconds, at)
@@ -181,7 +180,7 @@ func TestTwoProcessesNeverShareASeries(t *testing.T) {
 				if id := cmp.Or(resource["service.instance.id"], resource["instance"]); id != nil {
 					process = fmt.Sprint(cmp.Or(resource["service.name"], resource["job"]), id)
 				}
-				series := gaugesIn(storedOf(t, gaugeOf(t, resource, point, 1), translation, CurrentNames))[0]
+				series := gaugesIn(storedOf(t, gaugeOf(t, resource, point, 1), translation))[0]
 				require.Contains(t, []string{"", process}, senders[series], "%+v gives %s", translation, series)
 				senders[series] = process
 			}
@@ -192,23 +191,6 @@ func TestTwoProcessesNeverShareASeries(t *testing.T) {
 func TestAPointsJobAndInstanceMakeWayOnlyUnderPrometheussNames(t *testing.T) {
 	request := gaugeOf(t, anyAttributes{"service.name": "api", "service.instance.id": "a"}, anyAttributes{"instance": "redis", "job": "mail", "exported_job": "x"}, 1)
 	require.Equal(t, []string{`{__name__="queue_depth", exported_exported_job="mail", exported_instance="redis", exported_job="x", instance="a", job="api"}`},
-		gaugesIn(storedOf(t, request, likePrometheus, CurrentNames)))
-	require.Equal(t, storedOf(t, request, Translation{}, V9Names), storedOf(t, request, Translation{}, CurrentNames))
-}
-
-func TestASeriesThatFinalizingRenamesIsEndedAsItsSuccessorBegins(t *testing.T) {
-	r, renamed := rand.New(rand.NewPCG(341, 2)), 0
-	for _, translation := range everyTranslation {
-		for range 200 {
-			request := gaugeOf(t, clashing(r), clashing(r), 1, 2)
-			want := storedOf(t, request, translation, CurrentNames)
-			for series := range storedOf(t, request, translation, V9Names) {
-				if want[series] == nil {
-					want[series], renamed = map[int64]uint64{1000: value.StaleNaN}, renamed+1
-				}
-			}
-			require.Equal(t, want, storedOf(t, request, translation, EndingV9Names))
-		}
-	}
-	require.Greater(t, renamed, 100)
+		gaugesIn(storedOf(t, request, likePrometheus)))
+	require.Equal(t, storedOf(t, request, Translation{OldLabels: true}), storedOf(t, request, Translation{}))
 }

@@ -39,7 +39,7 @@ func (d *otlpDecoder) promote() {
 	})
 	isFurther := func(p pair) bool { return !namesTarget(p) && !isTargetLabel(p.name) }
 	isNamed := d.resource.has(jobLabel) || d.resource.has(instanceLabel)
-	if lost == 0 && (d.asV9 || !isNamed || !slices.ContainsFunc(all, isFurther)) {
+	if lost == 0 && (d.keepsOldLabels() || !isNamed || !slices.ContainsFunc(all, isFurther)) {
 		return
 	}
 	d.info.pairs = slices.DeleteFunc(all, namesTarget)
@@ -86,7 +86,5 @@ func (d *otlpDecoder) addTargetInfo() {
 			due = t + infoInterval
 		}
 	}
-	if !d.takenAsV9(d.infoTimes[0], false) {
-		d.b.End()
-	}
+	d.b.End()
 }

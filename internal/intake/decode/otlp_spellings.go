@@ -37,3 +37,13 @@ func (b *Builder) noteSpelling(own []pair, labels, spelling uint64) {
 			"makes one series of both; if they measure different things, rename one", describe(own))
 	}
 }
+
+// noteHidden warns if a series was last sent by a resource that differs only in values which its point hides.
+func (b *Builder) noteHidden(own []pair, labels, hidden uint64) {
+	t := &b.rules.Translation
+	// The complement leaves the series' own slot to noteSpelling.
+	if t.Recent != nil && t.Recent.swap(xxh3.HashStringSeed(t.Tenant, ^labels), hidden) && b.Respelt == "" {
+		b.Respelt = fmt.Sprintf("series %s was last sent by another resource, and an attribute of its point hides the label that "+
+			"tells the two apart; if both are running, set otlp_exact_labels=true for this tenant", describe(own))
+	}
+}
