@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/scan"
@@ -77,7 +75,7 @@ func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
 		steps := int64(grid.Count)
 		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && points < room/steps {
 			room -= points * steps
-			searches := q.Expr.recording.searches(s, labels.MatchEqual)
+			searches := q.Expr.recording.searches(s)
 			queries = append(queries, batched{expr: q.Expr, span: s, place: i, searches: len(searches)})
 			tasks = append(tasks, tasksOf(q.Expr.plan, grid, s.lookback)...)
 			tasks = append(tasks, searches...)

@@ -113,37 +113,39 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 			hold = r.finalHold()
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
-		p := p
 		if p.recording != nil {
-			if p, err = r.recordingDeltas(ctx, p, s); err != nil {
-				return err
-			}
+			return r.evaluateRecorded(ctx, p, s, a)
 		}
-		if p.hasCounterSubquery {
-			if p, err = r.addingUpDeltas(ctx, p, s); err != nil {
-				return err
-			}
-		}
-		if p.isAtStartOrEnd {
-			if p, err = r.fixingTimes(ctx, p, s); err != nil {
-				return err
-			}
-		}
-		if p.plan != nil && p.plan.Fits(s.grid()) {
-			err = r.evaluatePlan(ctx, p, s, a)
-		} else {
-			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
-		}
-		if errors.Is(err, kernel.ErrNeedsEngine) {
-			a.Value, a.Warnings, err = r.fallBack(ctx, p.text, s)
-		}
-		return err
+		return r.evaluatePrepared(ctx, p, s, a)
 	})
 	if err != nil {
 		return nil, err
 	}
 	a.refine(hold)
 	return a, nil
+}
+
+// evaluatePrepared sets an answer's value and warnings, by the fastest path that its expression allows.
+func (r *read) evaluatePrepared(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
+	if p.hasCounterSubquery {
+		if p, err = r.addingUpDeltas(ctx, p, s); err != nil {
+			return err
+		}
+	}
+	if p.isAtStartOrEnd {
+		if p, err = r.fixingTimes(ctx, p, s); err != nil {
+			return err
+		}
+	}
+	if p.plan != nil && p.plan.Fits(s.grid()) {
+		err = r.evaluatePlan(ctx, p, s, a)
+	} else {
+		a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
+	}
+	if errors.Is(err, kernel.ErrNeedsEngine) {
+		a.Value, a.Warnings, err = r.fallBack(ctx, p.text, s)
+	}
+	return err
 }
 
 // atStartOrEnd returns the selectors that have @ start() or @ end().

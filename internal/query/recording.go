@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,8 +16,8 @@ import (
 )
 
 // A recording rule samples its series once in each interval, as a subquery does, and so would repeat some deltas and skip
-// others. Where a rule's result is linear in its deltas, it therefore takes their sums over the interval, and the
-// result is marked as deltas. Any other result is a sample of the last changes, and loses that mark.
+// others. That miscounts a result which keeps the mark of deltas. Where such a result is linear in its deltas, the rule
+// therefore takes their sums over the interval. Any other rule records what its query gives, and no label ever changes.
 // See journal/bugs/t101-recorded-deltas-were-sampled.md.
 
 // recording is what a Prepared knows of the rule that records it.
@@ -34,7 +33,7 @@ type recording struct {
 func PrepareRecorded(text string, parsed parser.Expr, interval time.Duration) *Prepared {
 	p := PrepareParsed(text, parsed)
 	sampled := appendSampled(nil, parsed)
-	if len(sampled) == 0 || parsed.Type() != parser.ValueTypeVector {
+	if len(sampled) == 0 || parsed.Type() != parser.ValueTypeVector || !keepsMark(parsed) {
 		return p
 	}
 	// Preprocessing works out the offsets, but changes its expression. What fails here fails each evaluation too.
@@ -54,19 +53,53 @@ func PrepareRecorded(text string, parsed parser.Expr, interval time.Duration) *P
 	return p
 }
 
-// MayMarkDeltas reports whether the results may gain or lose model.TemporalityLabel, whatever the expression says.
-func (p *Prepared) MayMarkDeltas() bool { return p.recording != nil }
+// keepsMark reports whether some result of an expression may have model.TemporalityLabel from a series that it selects.
+func keepsMark(expr parser.Expr) bool {
+	switch e := withoutParens(expr).(type) {
+	case *parser.VectorSelector:
+		return true
+	case *parser.UnaryExpr:
+		return keepsMark(e.Expr)
+	case *parser.AggregateExpr:
+		return slices.Contains(e.Grouping, model.TemporalityLabel) != e.Without && keepsMark(e.Expr)
+	case *parser.Call:
+		return isLinear(e) && !setsMark(e) && keepsMark(e.Args[0])
+	case *parser.BinaryExpr:
+		switch m := e.VectorMatching; {
+		case m == nil, e.Op == parser.LOR:
+			return keepsMark(e.LHS) || keepsMark(e.RHS)
+		case m.Card == parser.CardOneToMany:
+			return keepsMark(e.RHS)
+		default:
+			return (m.Card != parser.CardOneToOne || slices.Contains(m.MatchingLabels, model.TemporalityLabel) == m.On) && keepsMark(e.LHS)
+		}
+	}
+	return false
+}
 
-// searches returns a task for each sampled selector. It lists the metrics of its deltas, or with MatchNotEqual of its
-// other series. There are none for an expression that is not recorded.
-func (rec *recording) searches(s span, match labels.MatchType) (tasks []scan.Task) {
+// isLinear reports whether a function is linear in its first argument.
+func isLinear(e *parser.Call) bool {
+	return slices.Contains([]string{"label_replace", "label_join", "histogram_count", "histogram_sum", "info"}, e.Func.Name)
+}
+
+func setsMark(e *parser.Call) bool {
+	if !strings.HasPrefix(e.Func.Name, "label_") {
+		return false
+	}
+	destination, ok := withoutParens(e.Args[1]).(*parser.StringLiteral)
+	return ok && destination.Val == model.TemporalityLabel
+}
+
+// searches returns a task for each sampled selector. It lists the metrics of its deltas.
+// There are none for an expression that is not recorded.
+func (rec *recording) searches(s span) (tasks []scan.Task) {
 	if rec == nil {
 		return nil
 	}
 	for _, matchers := range rec.sampled {
 		tasks = append(tasks, scan.Task{
 			Kind: scan.LabelValues, Label: model.MetricName,
-			Matchers: withTemporality(&parser.VectorSelector{LabelMatchers: matchers}, match).LabelMatchers,
+			Matchers: withTemporality(&parser.VectorSelector{LabelMatchers: matchers}, labels.MatchEqual).LabelMatchers,
 			MinT:     s.start.UnixMilli() - rec.back, MaxT: s.end.UnixMilli() + rec.ahead,
 		})
 	}
@@ -78,84 +111,88 @@ func isFound(lists [][]byte) bool {
 	return slices.ContainsFunc(lists, func(list []byte) bool { return len(list) > 0 })
 }
 
-// recordingDeltas returns the expression to evaluate in place of one that is recorded.
-func (r *read) recordingDeltas(ctx context.Context, p *Prepared, s span) (rewritten *Prepared, _ error) {
-	deltas, err := r.fetch(ctx, p.recording.searches(s, labels.MatchEqual))
-	if p.metDeltas.Store(slices.ContainsFunc(deltas, isFound)); err != nil || !slices.ContainsFunc(deltas, isFound) {
-		return p, err
-	}
-	others, err := r.fetch(ctx, p.recording.searches(s, labels.MatchNotEqual))
+// evaluateRecorded is evaluatePrepared for an expression that has a recording.
+func (r *read) evaluateRecorded(ctx context.Context, p *Prepared, s span, a *Answer) error {
+	deltas, err := r.fetch(ctx, p.recording.searches(s))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = r.reparsing(ctx, p.text, func(ctx context.Context) error {
+	meetsDeltas := slices.ContainsFunc(deltas, isFound)
+	if p.metDeltas.Store(meetsDeltas); !meetsDeltas {
+		return r.evaluatePrepared(ctx, p, s, a)
+	}
+	summed, err := r.summingDeltas(ctx, p, deltas)
+	if err != nil {
+		return err
+	}
+	r.options.NoCache = true // markPauses changes the answer.
+	err = r.evaluatePrepared(ctx, p, s, a)
+	samples := a.Value
+	if err == nil && summed != nil {
+		r.stats.Series, r.stats.Points, r.moved = 0, 0, 0 // The limits are for one reading of the series.
+		err = r.evaluatePrepared(ctx, summed, s, a)
+	}
+	if err == nil {
+		markPauses(a.Value, samples)
+	}
+	return err
+}
+
+// summingDeltas returns the expression to record in place of another, or nil. It takes the results of its searches.
+func (r *read) summingDeltas(ctx context.Context, p *Prepared, deltas [][][]byte) (summed *Prepared, _ error) {
+	err := r.reparsing(ctx, p.text, func(ctx context.Context) error {
 		expr, err := Parse(p.text)
 		if err != nil {
 			return err
 		}
-		sums := intervalSums{interval: p.recording.interval, found: map[*parser.VectorSelector]selected{}, keepsLabels: r.cfg.ClusterVersion().WritesV9()}
+		sums := intervalSums{interval: p.recording.interval, metrics: map[*parser.VectorSelector][][]byte{}}
 		for i, selector := range appendSampled(nil, expr) {
-			metrics, err := r.mergeLists(ctx, deltas[i], bytes.Compare)
-			if err != nil {
+			if sums.metrics[selector], err = r.mergeLists(ctx, deltas[i], bytes.Compare); err != nil {
 				return err
 			}
-			sums.found[selector] = selected{metrics: metrics, isMixed: len(metrics) > 0 && isFound(others[i])}
 		}
-		text, err := sums.rewrite(expr)
-		if err == nil {
-			rewritten, err = Prepare(text)
+		selectors := sums.counted(&expr)
+		for _, place := range selectors {
+			*place = sums.sumOf((*place).(*parser.VectorSelector))
+		}
+		if len(selectors) > 0 {
+			summed, err = Prepare(expr.String())
 		}
 		return err
 	})
-	return rewritten, err
-}
-
-// selected is what the index has for a sampled selector.
-type selected struct {
-	// metrics are the names of its deltas, and isMixed says that it has other series beside those.
-	metrics [][]byte
-	isMixed bool
+	return summed, err
 }
 
 // intervalSums rewrites one recorded expression.
 type intervalSums struct {
 	interval time.Duration
-	found    map[*parser.VectorSelector]selected
-	// keepsLabels leaves the mark of deltas where a node of cluster version 9 would, which may evaluate the next window.
-	keepsLabels bool
-	// addsOthers says that the expression adds up deltas with other series, or takes either.
-	addsOthers bool
+	// metrics has the names of each sampled selector's deltas.
+	metrics map[*parser.VectorSelector][][]byte
 }
 
-func (s *intervalSums) rewrite(expr parser.Expr) (string, error) {
-	text, mark, isMixed := expr.String(), "", s.mixes(expr)
-	if summed := s.sum(expr); summed != nil {
-		text, mark = summed.String(), model.Delta
+// counted returns the places of the selectors whose deltas a marked result must count. Each side of an `or` stands alone.
+func (s *intervalSums) counted(place *parser.Expr) []*parser.Expr {
+	if e, ok := withoutParens(*place).(*parser.BinaryExpr); ok && e.Op == parser.LOR {
+		return append(s.counted(&e.LHS), s.counted(&e.RHS)...)
 	}
-	switch {
-	case s.addsOthers:
-		return "", failure{ErrExecution, fmt.Errorf("this rule would record deltas and other series as one, of which no function gives "+
-			"the increase: %.200s. Record their rates, as in sum(rate(x[5m]))", text)}
-	case s.keepsLabels, isMixed && mark == model.Delta:
-		return text, nil
+	if !keepsMark(*place) || !s.hasDeltas(*place) {
+		return nil
 	}
-	return fmt.Sprintf(`label_replace(%s, %q, %q, "", "")`, text, model.TemporalityLabel, mark), nil
+	return s.terms(place)
 }
 
 func (s *intervalSums) hasDeltas(expr parser.Expr) bool {
-	return slices.ContainsFunc(appendSampled(nil, expr), func(selector *parser.VectorSelector) bool { return len(s.found[selector].metrics) > 0 })
+	return slices.ContainsFunc(appendSampled(nil, expr), func(selector *parser.VectorSelector) bool { return len(s.metrics[selector]) > 0 })
 }
 
-func (s *intervalSums) mixes(expr parser.Expr) bool {
-	return slices.ContainsFunc(appendSampled(nil, expr), func(selector *parser.VectorSelector) bool { return s.found[selector].isMixed })
-}
-
-// sum replaces the deltas of an expression, which it changes, by their sums. It returns nil unless it is linear in them.
-func (s *intervalSums) sum(expr parser.Expr) parser.Expr {
+// terms returns the places of an expression's selectors of deltas, or none unless it is linear in them.
+func (s *intervalSums) terms(place *parser.Expr) (selectors []*parser.Expr) {
 	var operands []*parser.Expr
-	switch e := expr.(type) {
+	switch e := (*place).(type) {
 	case *parser.VectorSelector:
-		return s.sumOf(e)
+		if e.Timestamp == nil && e.StartOrEnd == 0 {
+			return []*parser.Expr{place}
+		}
 	case *parser.ParenExpr:
 		operands = append(operands, &e.Expr)
 	case *parser.UnaryExpr:
@@ -163,35 +200,22 @@ func (s *intervalSums) sum(expr parser.Expr) parser.Expr {
 	case *parser.AggregateExpr:
 		if e.Op == parser.SUM || e.Op == parser.AVG {
 			operands = append(operands, &e.Expr)
-			s.keepApart(e)
 		}
 	case *parser.Call:
-		if slices.Contains([]string{"label_replace", "label_join", "histogram_count", "histogram_sum", "info"}, e.Func.Name) {
+		if isLinear(e) {
 			operands = append(operands, &e.Args[0])
 		}
 	case *parser.BinaryExpr:
 		operands = s.operandsOf(e)
 	}
 	for _, operand := range operands {
-		if *operand = s.sum(*operand); *operand == nil {
+		terms := s.terms(operand)
+		if terms == nil {
 			return nil
 		}
+		selectors = append(selectors, terms...)
 	}
-	if len(operands) == 0 {
-		return nil
-	}
-	return expr
-}
-
-// keepApart has an aggregation of both deltas and other series give a result for each kind.
-func (s *intervalSums) keepApart(e *parser.AggregateExpr) {
-	if s.keepsLabels || !s.mixes(e.Expr) {
-		return
-	}
-	e.Grouping = slices.DeleteFunc(e.Grouping, func(name string) bool { return name == model.TemporalityLabel })
-	if !e.Without {
-		e.Grouping = append(e.Grouping, model.TemporalityLabel)
-	}
+	return selectors
 }
 
 // operandsOf returns the sides of an operator that have deltas, or none if it is not linear in them.
@@ -212,15 +236,14 @@ func (s *intervalSums) operandsOf(e *parser.BinaryExpr) []*parser.Expr {
 		if left && right {
 			return []*parser.Expr{own, other}
 		}
-		if isZero(*other) {
+		if e.Op == parser.LOR || isZero(*other) {
 			return []*parser.Expr{own}
 		}
-		s.addsOthers = s.addsOthers || (len(appendSampled(nil, *other)) > 0 && s.sum(*own) != nil)
 	}
 	return nil
 }
 
-// isZero knows the usual ways to write a default of 0: vector(0), and a product with 0.
+// isZero knows the usual ways to write a default of 0: vector(0), a product with 0, and either of those after a quiet series.
 func isZero(expr parser.Expr) bool {
 	switch e := withoutParens(expr).(type) {
 	case *parser.NumberLiteral:
@@ -228,20 +251,17 @@ func isZero(expr parser.Expr) bool {
 	case *parser.Call:
 		return e.Func.Name == "vector" && isZero(e.Args[0])
 	case *parser.BinaryExpr:
-		return e.Op == parser.MUL && (isZero(e.LHS) || isZero(e.RHS))
+		return (e.Op == parser.MUL && isZero(e.LHS)) || ((e.Op == parser.MUL || e.Op == parser.LOR) && isZero(e.RHS))
 	}
 	return false
 }
 
 // sumOf returns a selector's other series as they are, and the sums of its deltas. An interval without any has a sum of 0
-// for as long as the selector itself would show the series, so that the recorded one is not absent in between.
+// for as long as the selector itself would show the series, so that the recorded one is not ended in between.
 func (s *intervalSums) sumOf(selector *parser.VectorSelector) parser.Expr {
-	if selector.Timestamp != nil || selector.StartOrEnd != 0 {
-		return nil
-	}
 	var all parser.Expr = withTemporality(selector, labels.MatchNotEqual)
 	// A function drops the metric's name, by which the rule may group, and without which two series may be alike.
-	for _, metric := range s.found[selector].metrics {
+	for _, metric := range s.metrics[selector] {
 		deltas := withTemporality(selector, labels.MatchEqual)
 		deltas.Anchored, deltas.Smoothed = false, false
 		if deltas.Name == "" {

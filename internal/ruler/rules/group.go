@@ -218,7 +218,10 @@ func (g *Group) add(
 		r.Annotations, r.annotations = shared.shareFields(r.Annotations, r.annotations)
 	}
 	if r.Recording {
-		r.Expr, r.recordedLabels = query.PrepareRecorded(written.Expr, expr, g.Interval), recordedLabels(r, expr)
+		r.recordedLabels = recordedLabels(r, expr)
+	}
+	if r.Recording && !r.setsTemporality() {
+		r.Expr = query.PrepareRecorded(written.Expr, expr, g.Interval)
 	} else {
 		r.Expr = query.PrepareParsed(written.Expr, expr)
 	}

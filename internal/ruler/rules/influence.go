@@ -160,9 +160,6 @@ func (a *analysis) keepsSeriesApart() bool {
 func (r *Rule) replacedLabels() []string {
 	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
-	if r.Expr.MayMarkDeltas() {
-		replaced = append(replaced, model.TemporalityLabel)
-	}
 	return replaced
 }
 
@@ -484,3 +481,6 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 	}
 	return mark
 }
+
+// setsTemporality reports whether the rule's own labels decide if its series are marked as deltas.
+func (r *Rule) setsTemporality() bool { return r.Labels.Has(model.TemporalityLabel) }

@@ -461,7 +461,10 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 			return rulestate.Change{}, tooLarge()
 		}
 		outputs[string(ls)] = struct{}{}
-		out.sample(ls, s)
+		// A new series has no last change to show, and must not be absent.
+		if _, isKnown := before.Outputs[string(ls)]; !isKnown || !r.Expr.IsPause(s) {
+			out.sample(ls, s)
+		}
 	}
 	c := rulestate.Change{Rule: r.Key, Appeared: missing(outputs, before.Outputs), Vanished: missing(before.Outputs, outputs)}
 	for _, ls := range c.Vanished {
