@@ -130,6 +130,8 @@ type Request struct {
 	Agent    string      // the User-Agent
 	Backfill bool
 	Timeout  time.Duration
+
+	sent *atomic.Int64 // if set, is given Reply.Sent at once, in Unix nanoseconds
 }
 
 // A Reply is what came of a Request.
@@ -141,6 +143,15 @@ type Reply struct {
 	Message      string    // the start of a refusal's body, or why no answer came
 	RetryAfter   time.Duration
 	Queued       time.Duration // how long it waited for a turn or a connection, as a real agent would not have
+
+	sent *atomic.Int64 // the Request's
+}
+
+// announceSent lets other goroutines know that the request has been written, while it has no answer yet.
+func announceSent(to *atomic.Int64, at time.Time) {
+	if to != nil {
+		to.Store(at.UnixNano())
+	}
 }
 
 // Acknowledged reports whether the node took the points.
@@ -148,7 +159,7 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 
 // Post makes one attempt at one node.
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
-	reply := Reply{Node: node, Began: time.Now()}
+	reply := Reply{Node: node, Began: time.Now(), sent: r.sent}
 	if c.turns != nil {
 		if err := c.pool.await(ctx, c.turns, &reply); err != nil {
 			reply.Ended, reply.Message = time.Now(), err.Error()
@@ -213,7 +224,11 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 		return c.pool.exchange(req, reply)
 	}
 	var sent atomic.Pointer[time.Time]
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(new(time.Now())) }}
+	trace := &httptrace.ClientTrace{WroteHeaders: func() {
+		now := time.Now()
+		sent.Store(&now)
+		announceSent(r.sent, now)
+	}}
 	resp, err := c.cfg.Transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if at := sent.Load(); at != nil {
 		reply.Sent = *at

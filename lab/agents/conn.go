@@ -77,6 +77,7 @@ func (c *conn) send(r *http.Request, reply *Reply) error {
 	n, err := c.Write(wire.Bytes())
 	if n > 0 {
 		reply.Sent = began
+		announceSent(reply.sent, began)
 	}
 	return err
 }

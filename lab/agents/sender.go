@@ -37,6 +37,7 @@ type Sender struct {
 	open     []int64 // where the batches start that are not acknowledged
 	dropped  int64   // where the first dropped batch starts
 	workers  int
+	underWay []*openAttempt
 }
 
 func newSender(cfg Config, hosts []*fleet.Host, settled *atomic.Int64, now int64, rng *rand.Rand) *Sender {

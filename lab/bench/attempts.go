@@ -23,6 +23,8 @@ const (
 	maxFindings, printedFindings, hostsInFinding = 1000, 5, 3
 
 	clockTime = "15:04:05.000"
+	// stillUnderWay is the Message of an attempt that has not ended.
+	stillUnderWay = "still under way"
 )
 
 // A attemptLog is the attempts of senders that were in trouble, kept to say where a false page's points were.
@@ -36,12 +38,26 @@ type attempt struct {
 	oldest, newest int64 // of its scrapes
 }
 
+func attemptOf(a agents.Attempt) attempt {
+	byTime := func(a, b fleet.Scrape) int { return cmp.Compare(a.T, b.T) }
+	return attempt{a.Reply, slices.MinFunc(a.Scrapes, byTime).T, slices.MaxFunc(a.Scrapes, byTime).T}
+}
+
+// of returns a sender's logged attempts, and those under way as if they ended now. The caller holds the lock.
+func (t *attemptLog) of(sender *agents.Sender) []attempt {
+	attempts := slices.Clone(t.attempts[sender])
+	for _, a := range sender.UnderWay() {
+		a.Ended, a.Message = time.Now(), stillUnderWay
+		attempts = append(attempts, attemptOf(a))
+	}
+	return attempts
+}
+
 func (t *attemptLog) note(a agents.Attempt) {
 	if a.Acknowledged() && a.Ended.Sub(time.UnixMilli(a.Sender.Settled())) < prompt {
 		return
 	}
-	byTime := func(a, b fleet.Scrape) int { return cmp.Compare(a.T, b.T) }
-	kept := attempt{a.Reply, slices.MinFunc(a.Scrapes, byTime).T, slices.MaxFunc(a.Scrapes, byTime).T}
+	kept := attemptOf(a)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.attempts == nil {
@@ -60,6 +76,16 @@ type finding struct {
 	Story  []string `json:"story"`
 }
 
+func (f finding) blame() string {
+	switch {
+	case f.Unseen && f.Queued:
+		return "queued inside the benchmark"
+	case f.Unseen:
+		return "late in the sender"
+	}
+	return "the system's fault"
+}
+
 // A deliveryHistory is what became of one host's points of a window.
 type deliveryHistory struct {
 	acknowledged time.Time // the first of them, at the latest
@@ -74,9 +100,10 @@ func (t *attemptLog) explain(page pager.FalsePage, a *agents.Agents) finding {
 	var journeys []deliveryHistory
 	for _, h := range page.Hosts {
 		sender := a.SenderOf(h)
+		attempts := t.of(sender)
 		j := deliveryHistory{acknowledged: time.UnixMilli(fleet.Forever / 2)}
 		for s := range h.Scrapes(page.From.UnixMilli()+1, page.To.UnixMilli()+1) {
-			j.follow(s, sender, t.attempts[sender], page.Heard)
+			j.follow(s, sender, attempts, page.Heard)
 		}
 		if j.story != nil {
 			journeys = append(journeys, j)
@@ -175,8 +202,12 @@ func (a attempt) describe() string {
 	if a.Status != 0 {
 		answer = fmt.Sprint("status ", a.Status)
 	}
-	return fmt.Sprintf("    the batch from %s, for node %d: begun %s, %s, ended %s with %s %.100q",
-		time.UnixMilli(a.oldest).Format(clockTime), a.Node, a.Began.Format(clockTime), sent, a.Ended.Format(clockTime), answer, a.Message)
+	end := fmt.Sprintf("ended %s with %s %.100q", a.Ended.Format(clockTime), answer, a.Message)
+	if a.Message == stillUnderWay {
+		end = stillUnderWay
+	}
+	return fmt.Sprintf("    the batch from %s, for node %d: begun %s, %s, %s",
+		time.UnixMilli(a.oldest).Format(clockTime), a.Node, a.Began.Format(clockTime), sent, end)
 }
 
 // printFindings gives the first few, and the system's own faults before any others.
@@ -190,14 +221,7 @@ func printFindings(w io.Writer, findings []finding) {
 	fmt.Fprintf(w, "\nOf %d false pages traced, %d are the system's fault, and %d are for points that reached no node in time, %d of them after a wait inside the benchmark.\n",
 		len(findings), len(seen), len(unseen), len(queued))
 	for _, f := range append(seen, unseen...)[:min(len(findings), printedFindings)] {
-		blame := "the system's fault"
-		switch {
-		case f.Unseen && f.Queued:
-			blame = "queued inside the benchmark"
-		case f.Unseen:
-			blame = "late in the sender"
-		}
-		fmt.Fprintf(w, "  %s: %s\n", f.Page, blame)
+		fmt.Fprintf(w, "  %s: %s\n", f.Page, f.blame())
 		for _, line := range f.Story {
 			fmt.Fprintln(w, "   ", line)
 		}

@@ -33,14 +33,15 @@ type run struct {
 	meter   *meter
 	past    *past // nil without --history
 
-	front   string // the host of the load balancer, with --probes
-	origin  int64  // the oldest timestamp that is sent
-	agents  *agents.Agents
-	live    atomic.Bool // agents is set
-	points  atomic.Int64
-	readers atomic.Uint64
-	phases  []*phase
-	played  []played
+	front    string // the host of the load balancer, with --probes
+	evidence evidenceKeeper
+	origin   int64 // the oldest timestamp that is sent
+	agents   *agents.Agents
+	live     atomic.Bool // agents is set
+	points   atomic.Int64
+	readers  atomic.Uint64
+	phases   []*phase
+	played   []played
 
 	writes, queries, probes, audits record
 	slowest                         slowest
@@ -129,6 +130,8 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 		r.attempts.note(a)
 	}})
 	r.live.Store(true)
+	r.evidence = evidenceKeeper{pager: r.pager, agents: r.agents, attempts: &r.attempts, system: r.system, dir: r.servers.dir, log: r.log}
+	background.Go(func() { r.evidence.run(ctx) })
 	background.Go(func() { _ = r.agents.Run(ctx) })
 	background.Go(func() { r.client.Watch(ctx, r.servers.readyURLs()) })
 	if err := r.loadRules(ctx); err != nil {
@@ -316,7 +319,7 @@ func (r *run) passUntil(ctx context.Context, p *phase, d time.Duration, over <-c
 		queries := summarize(r.queries.during(now.Add(-lately), now))
 		writes := summarize(r.writes.during(now.Add(-lately), now))
 		return now.Sub(p.from).Seconds() / d.Seconds(), fmt.Sprintf("query p99 %.0f ms, %d wrong; lately query p99 %.0f, write p99 %.0f, %d writes failed, backlog %.0f s",
-			all.P99, all.Wrong, queries.P99, writes.P99, writes.Refused+writes.Failed, r.backlog().Seconds())
+			all.P99, all.Wrong, queries.P99, writes.P99, writes.Refused+writes.Failed, r.backlog().Seconds()) + r.evidence.tally()
 	})()
 	<-over
 	p.to = time.Now()
@@ -345,7 +348,7 @@ func (r *run) conclude(ctx context.Context) {
 	began := time.Now()
 	defer showProgress(r.log, "last checks", func() (float64, string) {
 		v := r.pager.Verdict()
-		return float64(v.Expected-v.Missed+1) / float64(v.Expected+1), fmt.Sprintf("%d of %d pages", v.Expected-v.Missed, v.Expected)
+		return float64(v.Expected-v.Missed+1) / float64(v.Expected+1), fmt.Sprintf("%d of %d pages", v.Expected-v.Missed, v.Expected) + r.evidence.tally()
 	})()
 	for r.pager.Verdict().Missed > 0 && time.Since(began) < timeout && agents.Sleep(ctx, time.Second) {
 	}

@@ -27,13 +27,13 @@ type servers struct {
 
 func startServers(ctx context.Context, o options, frontDoor string) (s *servers, err error) {
 	s = &servers{options: o}
-	if o.running() {
-		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
-		return s, nil
-	}
 	s.dir, err = os.MkdirTemp(o.data, "tidemark-bench-")
 	if err != nil {
 		return nil, err
+	}
+	if o.running() {
+		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
+		return s, nil
 	}
 	args := o.serveArgs
 	if slices.Contains(o.scenarios, "lose") {
@@ -73,16 +73,17 @@ func (s *servers) add(ctx context.Context) error {
 	return s.confine()
 }
 
-// stop ends a cluster of the benchmark's own. Its data goes, and its logs too if all was well.
+// stop ends a cluster of the benchmark's own. Its data goes, and the logs and the evidence too if all was well.
 func (s *servers) stop(log io.Writer, clean bool) {
-	if s.cluster == nil {
-		return
-	}
-	s.cluster.Kill()
-	doomed := []string{s.dir}
-	if !clean {
+	var doomed []string
+	if s.cluster != nil {
+		s.cluster.Kill()
 		doomed = append(s.dirs(), s.bucket())
-		fmt.Fprintln(log, "the nodes' logs are in", s.dir)
+	}
+	if clean {
+		doomed = []string{s.dir}
+	} else if os.Remove(s.dir) != nil { // It goes only if it is empty.
+		fmt.Fprintln(log, "the logs and the evidence are in", s.dir)
 	}
 	for _, dir := range doomed {
 		if err := os.RemoveAll(dir); err != nil {

@@ -20,6 +20,7 @@ type Pager struct {
 
 	gap   time.Duration
 	rules map[string]*rule
+	alarm chan struct{}
 
 	mu       sync.Mutex
 	rng      *rand.Rand
@@ -46,6 +47,8 @@ type Verdict struct {
 	Pages []Page `json:"-"`
 	// FalsePages has each that False counts.
 	FalsePages []FalsePage `json:"-"`
+	// MissedPages has each that Missed counts.
+	MissedPages []MissedPage `json:"-"`
 }
 
 // A Page is an alert that an incident explains.
@@ -59,10 +62,17 @@ type Page struct {
 
 // A FalsePage is an alert that no incident explains.
 type FalsePage struct {
-	Rule     string
-	Hosts    []*fleet.Host // that it watches
-	From, To time.Time     // the window in which each of them must have a point: (From, To]
-	Heard    time.Time
+	Rule, Expr string
+	Hosts      []*fleet.Host // that it watches
+	From, To   time.Time     // the window in which each of them must have a point: (From, To]
+	Heard      time.Time
+}
+
+// A MissedPage is an alert that an incident calls for, and that has not come so far.
+type MissedPage struct {
+	Rule, Expr string
+	Hosts      []*fleet.Host // that it watches
+	Due        time.Time     // when the data shows the incident, which may be in the future
 }
 
 // New writes n rules for the fleet.
@@ -71,7 +81,7 @@ func New(f *fleet.Fleet, n int) *Pager {
 		gap: max(3*f.Config.Interval, 45*time.Second), rng: rand.New(rand.NewPCG(f.Config.Seed, 2)),
 		rules: map[string]*rule{}, stricken: map[*fleet.Service]bool{}, wrong: map[string]bool{},
 		due: map[*rule]time.Time{}, paged: map[*rule]time.Time{}, windows: map[*rule]map[int64]time.Time{},
-		falseEnds: map[*rule]map[int64]time.Time{},
+		falseEnds: map[*rule]map[int64]time.Time{}, alarm: make(chan struct{}, 1),
 	}
 	p.Groups = writeRules(f, n, p.gap, p.rng)
 	for _, g := range p.Groups {
@@ -170,8 +180,12 @@ func (p *Pager) receive(a alert, now time.Time) {
 	switch {
 	case !expected || a.StartsAt.Before(due.Add(-time.Second)):
 		if p.fault(&p.verdict.False, fmt.Sprintf("false page at %s: %s: %s", a.StartsAt.Format(time.TimeOnly), name, r.expr)) {
-			page := FalsePage{Rule: name, Hosts: r.hosts, From: a.StartsAt.Add(-p.gap), To: a.StartsAt, Heard: now}
+			page := FalsePage{Rule: name, Expr: r.expr, Hosts: r.hosts, From: a.StartsAt.Add(-p.gap), To: a.StartsAt, Heard: now}
 			p.verdict.FalsePages = append(p.verdict.FalsePages, page)
+			select {
+			case p.alarm <- struct{}{}:
+			default:
+			}
 		}
 		if p.falseEnds[r] == nil {
 			p.falseEnds[r] = map[int64]time.Time{}
@@ -200,6 +214,9 @@ func (p *Pager) fault(count *int, what string) (first bool) {
 	return true
 }
 
+// PagedFalsely wakes one receiver when the Verdict has gained a false page.
+func (p *Pager) PagedFalsely() <-chan struct{} { return p.alarm }
+
 // Verdict counts every page that has not come yet as missed.
 func (p *Pager) Verdict() Verdict {
 	p.mu.Lock()
@@ -214,6 +231,7 @@ func (p *Pager) Verdict() Verdict {
 			continue
 		}
 		v.Missed++
+		v.MissedPages = append(v.MissedPages, MissedPage{Rule: r.name, Expr: r.expr, Hosts: r.hosts, Due: due})
 		if v.Missed <= 3 {
 			v.Examples = append(v.Examples, fmt.Sprintf("missed page, due at %s: %s: %s", due.Format(time.TimeOnly), r.name, r.expr))
 		}

@@ -1,0 +1,52 @@
+package agents
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/fleet"
+)
+
+// An openAttempt is an attempt that Config.Observe has not been told of yet.
+type openAttempt struct {
+	node    int
+	began   time.Time
+	scrapes []fleet.Scrape
+	sent    atomic.Int64 // Reply.Sent in Unix nanoseconds, or zero
+}
+
+func (s *Sender) beginAttempt(node int, scrapes []fleet.Scrape) *openAttempt {
+	a := &openAttempt{node: node, began: time.Now(), scrapes: scrapes}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay = append(s.underWay, a)
+	return a
+}
+
+func (s *Sender) endAttempt(a *openAttempt) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay = slices.DeleteFunc(s.underWay, func(other *openAttempt) bool { return other == a })
+}
+
+// UnderWay returns the attempts that have not ended. Their replies have only Node, Began and Sent.
+func (s *Sender) UnderWay() (attempts []Attempt) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.underWay {
+		reply := Reply{Node: a.node, Began: a.began}
+		if sent := a.sent.Load(); sent != 0 {
+			reply.Sent = time.Unix(0, sent)
+		}
+		attempts = append(attempts, Attempt{Reply: reply, Sender: s, Scrapes: a.scrapes})
+	}
+	return attempts
+}
+
+// Buffered returns the times [from, to) of the scrapes that wait for a request. There are none unless from is before to.
+func (s *Sender) Buffered() (from, to int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cursor, s.released
+}
