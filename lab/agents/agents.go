@@ -198,14 +198,13 @@ func (a *Agents) post(ctx context.Context, s *Sender, scrapes []fleet.Scrape, po
 		if node == Balanced {
 			node = client.Pick()
 		}
-		open := s.beginAttempt(node, scrapes)
-		req.sent = &open.sent
+		req.open = s.beginAttempt(node, scrapes)
 		reply := client.Post(ctx, node, req)
 		dropped := reply.Status != 0 && !reply.Acknowledged() && !s.Style.Retries(reply.Status)
 		if a.cfg.Observe != nil {
 			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Points: points, Try: try, Dropped: dropped})
 		}
-		s.endAttempt(open)
+		s.endAttempt(req.open)
 		if reply.Acknowledged() || dropped || !Sleep(ctx, s.Style.Wait(try, reply.RetryAfter)) {
 			return reply.Acknowledged()
 		}

@@ -131,7 +131,7 @@ type Request struct {
 	Backfill bool
 	Timeout  time.Duration
 
-	sent *atomic.Int64 // if set, is given Reply.Sent at once, in Unix nanoseconds
+	open *openAttempt // if set, is told how far the request has got
 }
 
 // A Reply is what came of a Request.
@@ -144,14 +144,7 @@ type Reply struct {
 	RetryAfter   time.Duration
 	Queued       time.Duration // how long it waited for a turn or a connection, as a real agent would not have
 
-	sent *atomic.Int64 // the Request's
-}
-
-// announceSent lets other goroutines know that the request has been written, while it has no answer yet.
-func announceSent(to *atomic.Int64, at time.Time) {
-	if to != nil {
-		to.Store(at.UnixNano())
-	}
+	open *openAttempt // the Request's
 }
 
 // Acknowledged reports whether the node took the points.
@@ -159,7 +152,7 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 
 // Post makes one attempt at one node.
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
-	reply := Reply{Node: node, Began: time.Now(), sent: r.sent}
+	reply := Reply{Node: node, Began: time.Now(), open: r.open}
 	if c.turns != nil {
 		if err := c.pool.await(ctx, c.turns, &reply); err != nil {
 			reply.Ended, reply.Message = time.Now(), err.Error()
@@ -227,7 +220,7 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 	trace := &httptrace.ClientTrace{WroteHeaders: func() {
 		now := time.Now()
 		sent.Store(&now)
-		announceSent(r.sent, now)
+		r.open.noteSent(now)
 	}}
 	resp, err := c.cfg.Transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if at := sent.Load(); at != nil {

@@ -77,7 +77,7 @@ func (c *conn) send(r *http.Request, reply *Reply) error {
 	n, err := c.Write(wire.Bytes())
 	if n > 0 {
 		reply.Sent = began
-		announceSent(reply.sent, began)
+		reply.open.noteSent(began)
 	}
 	return err
 }

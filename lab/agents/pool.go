@@ -70,6 +70,7 @@ func (p *pool) await(ctx context.Context, tokens chan<- struct{}, reply *Reply) 
 	default:
 	}
 	p.queued.Add(1)
+	reply.open.noteQueued()
 	defer func(began time.Time) { reply.Queued += time.Since(began) }(time.Now())
 	select {
 	case tokens <- struct{}{}:

@@ -1,6 +1,7 @@
 package agents
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,12 +9,25 @@ import (
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
-// An openAttempt is an attempt that Config.Observe has not been told of yet.
+// An openAttempt is an attempt that Config.Observe has not been told of yet. A request of no Sender has none.
 type openAttempt struct {
 	node    int
 	began   time.Time
 	scrapes []fleet.Scrape
 	sent    atomic.Int64 // Reply.Sent in Unix nanoseconds, or zero
+	queued  atomic.Bool  // it has had to wait for a turn or a connection
+}
+
+func (a *openAttempt) noteSent(at time.Time) {
+	if a != nil {
+		a.sent.Store(at.UnixNano())
+	}
+}
+
+func (a *openAttempt) noteQueued() {
+	if a != nil {
+		a.queued.Store(true)
+	}
 }
 
 func (s *Sender) beginAttempt(node int, scrapes []fleet.Scrape) *openAttempt {
@@ -30,7 +44,7 @@ func (s *Sender) endAttempt(a *openAttempt) {
 	s.underWay = slices.DeleteFunc(s.underWay, func(other *openAttempt) bool { return other == a })
 }
 
-// UnderWay returns the attempts that have not ended. Their replies have only Node, Began and Sent.
+// UnderWay returns the attempts that have not ended. Their replies have only Node, Began, Sent and Queued.
 func (s *Sender) UnderWay() (attempts []Attempt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -38,6 +52,9 @@ func (s *Sender) UnderWay() (attempts []Attempt) {
 		reply := Reply{Node: a.node, Began: a.began}
 		if sent := a.sent.Load(); sent != 0 {
 			reply.Sent = time.Unix(0, sent)
+		}
+		if a.queued.Load() {
+			reply.Queued = cmp.Or(reply.Sent, time.Now()).Sub(a.began)
 		}
 		attempts = append(attempts, Attempt{Reply: reply, Sender: s, Scrapes: a.scrapes})
 	}

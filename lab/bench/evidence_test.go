@@ -72,3 +72,23 @@ func TestEvidenceIsOnDiskBeforeTheRunEnds(t *testing.T) {
 		require.Contains(t, after(time.Millisecond), "missed page")
 	})
 }
+
+func TestARequestThatStillWaitsForAConnectionCountsAsQueued(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var tr attemptLog
+		began, f := time.Now(), fleet.New(fleet.Config{Hosts: 30})
+		a := agents.New(agents.Config{
+			Fleet: f, Styles: []agents.Style{agents.VMAgent()}, Observe: tr.note,
+			Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: outage{over: began.Add(time.Hour), connects: true}, UnderWay: 1}),
+		})
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { _ = a.Run(ctx) })
+
+		time.Sleep(50 * time.Second) // No attempt has ended yet.
+		found := tr.explain(pager.FalsePage{Hosts: f.Hosts, From: began, To: began.Add(30 * time.Second), Heard: time.Now()}, a)
+		require.True(t, found.Queued, found.Story)
+	})
+}
