@@ -49,6 +49,9 @@ func mixes() []verify.Config {
 func TestPromises(t *testing.T) {
 	binary := nodeProgram(t)
 
+	runApart(t, binary, "slow-nodes", func(t *testing.T) {
+		testSlowNodes(t, binary)
+	})
 	runApart(t, binary, "upgrade", func(t *testing.T) {
 		testUpgrade(t, binary)
 	})
