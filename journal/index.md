@@ -76,6 +76,7 @@
 - [Large scans, and what a results cache could gain](large-scans.md)
 - [How long should an alert wait for its data?](late-data.md)
 - [Reads that need no leader](leaderless-reads.md)
+- [Leads that the tests of 0.4 left](leads-of-0.4.md)
 - [Limits and fair shares before the log](limits.md)
 - [What if the load balancer is down?](load-balancer-down.md)
 - [One host for 512 logs](log-host.md)

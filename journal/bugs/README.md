@@ -110,6 +110,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P21: a tenant's settings were shown from two versions of the catalog](p21-settings-from-two-versions.md)
 - [S2: history was dropped, or left out, by a retention that had been raised](s2-old-retention.md)
 - [T375: one paused node delays changes of the catalog at the others](t375-a-paused-replica-delays-revocations.md)
+- [T770: nodes that are cut off with a partition's majority take a deleted tenant's tokens **(open)**](t770-a-deleted-tenants-tokens-behind-a-cut.md)
 - [U8: the lists of tokens, tenants and usage were short, and said nothing](u8-short-lists.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](w15-overtaken-group.md)
 - [Z1: settings were read from an old copy, and writing them back lowered the retention](z1-old-settings.md)

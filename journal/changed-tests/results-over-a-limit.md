@@ -9,4 +9,4 @@ Two tests in `internal/ruler/rules` demanded the behaviour that was [T293](../bu
 
 ## The second reader's verdict
 
-An outside test of the fixes read both. The old case of an alert was wrong, and that of a recorder is a change of policy. The new test is as strict, except that nothing had replaced the check of what the alert's case writes. `TestALimitIsTheRulesFaultOnlyIfItLasts` changed only in its wording.
+An outside test of the fixes read both. The old case of an alert was wrong, and that of a recorder is a change of policy. The new test is as strict, except that nothing had replaced the check of what the alert's case writes. It now requires one series of `ALERTS` for each alert that is kept. `TestALimitIsTheRulesFaultOnlyIfItLasts` changed only in its wording.

@@ -231,14 +231,17 @@ func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
 
 func TestAResultThatIsTooLargeIsCutShortOrOwed(t *testing.T) {
 	long := strings.Repeat("x", 10_000)
-	op, err := firstWindow(mustParse(t, "{alert: A, expr: load, annotations: {s: "+long+"}}")).Run(t.Context(), &cannedStore{vector: hosts(1000)}, NewBatch(1000))
+	store := &cannedStore{vector: hosts(1000)}
+	op, err := firstWindow(mustParse(t, "{alert: A, expr: load, annotations: {s: "+long+"}}")).Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	change := changesOf(op)[0]
 	require.Contains(t, change.Error, fmt.Sprintf("%d new ones were not started", 1000-len(change.Put)))
 	require.LessOrEqual(t, size(change), maxResultBytes)
 	require.Greater(t, size(change), maxResultBytes-2*len(long))
+	inAlerts := slices.DeleteFunc(store.written, func(s model.Series) bool { return string(s.Labels.Get(model.MetricName)) != "ALERTS" })
+	require.Len(t, inAlerts, len(change.Put))
 
-	store := &cannedStore{vector: hosts(1000)}
+	store = &cannedStore{vector: hosts(1000)}
 	w := firstWindow(mustParse(t, "{record: a, expr: load, labels: {s: "+long+"}}"))
 	w.state.Rules = []rulestate.Rule{{Key: w.group.Rules[0].Key}}
 	op, err = w.Run(t.Context(), store, NewBatch(1000))

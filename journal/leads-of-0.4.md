@@ -1,0 +1,25 @@
+# Leads that the tests of 0.4 left
+
+Outside tests saw or suspected these, and had no time to repeat them. None has a page in [the bugs](bugs/README.md).
+
+| Part | Lead | Evidence |
+|---|---|---|
+| Rules | Renaming a five-minute recorder that was just created stalls its reader's whole group | 4 runs of 4, also in 1a1dfa2e |
+| Rules | A deleted SLO's series lingers while a new, slow neighbour has yet to begin | Run, also in 1a1dfa2e |
+| Rules | A burst of five seconds over `max_query_series` holds a recorder's readers until someone acts, with notices. 1a1dfa2e left a hole and went on | Run; a cost of T293's fix |
+| Rules | Posting `rules/skip` ten times a second keeps a group from its next window | Once |
+| Rules | The ruler's test world runs versions 8 and 10, and never 9 | Read |
+| Late data | One write straight to a node holds its tenant, with no timer, while that node is cut off | Twice |
+| Late data | `influence.safe` takes a shared `instance` for one sender | Read |
+| Queries | `changes` counts a native histogram's empty buckets: 9, where Prometheus gives 0 | Once |
+| Queries | The warning of a retention rule vanishes with the rule | Once |
+| Writes | A quoted number or a null tag from Datadog gets 400, and the valid series beside it are not stored | Once |
+| Writes | An Influx string that is not UTF-8 has its whole line refused | Once |
+| Backups | A standby of 1a1dfa2e, restored into by the new command, takes an earlier restore's rules for later edits | Once |
+| The UI | A sign-in that expires discards an unsaved rule without asking | Once |
+
+## Not tried
+
+- The core: real cgroup limits, file systems that expose a missing sync of a folder, EIO on removing a file, late deltas without the bucket, and clocks that are set back for over an hour. Of 205 promises, the check of 1a1dfa2e found 118 held and 27 broken, and left 60 unchecked. Most of those concern the pager, recovery, upgrades, the UI and scale.
+- Clients: Telegraf's sample rates, the Go SDK's backoff, collisions of Datadog's tags, a whole Datadog Agent, real SLO generators, and gauge histograms of pairs.
+- Tools: `recover --reset` with recording rules, a second recovery, export's limits, full disks, draining while a zone's other node is down, and rule files that a proxy cuts short.
