@@ -36,7 +36,7 @@ Our first rewrite was `x * 0` for the empty intervals. After `offset (2 * 30s)` 
 
 ## What it costs
 
-A batch of 20 small rules of gauges took 1.37 to 1.53 ms against 1.17 to 1.42, in three runs of `BenchmarkRecordedGauges`. A rule that meets deltas takes two more rounds of calls, and is in no batch. Where its group is slower than the sender, its values grow by that ratio, and a threshold on them must too. The `increase` of a rule that loses the mark, or is not linear, is no count, as in 0.3.0. A window that a rule does not evaluate leaves out that interval's deltas.
+A batch of 20 small rules of gauges took 1.37 to 1.53 ms against 1.17 to 1.42, in three runs of `BenchmarkRecordedGauges`. A rule that meets deltas takes two more rounds of calls, and is in no batch. Where its group is slower than the sender, its values grow by that ratio, and a threshold on them must too. The `increase` of a rule that loses the mark, or is not linear, is no count, as in 0.3.0: see [T731](t731-a-recorded-filter-of-deltas-is-miscounted.md). A window that a rule does not evaluate leaves out that interval's deltas.
 
 ## The tests
 

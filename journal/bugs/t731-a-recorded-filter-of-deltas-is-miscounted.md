@@ -1,0 +1,21 @@
+# T731: a recorded filter of deltas is miscounted
+
+Area: Rules and the pager
+
+Harm: Wrong answers
+
+## Known issue
+
+A recording rule that is not linear in its deltas, such as `orders > 0`, records samples that are still marked as deltas, so their `increase` is off by the ratio of the group's interval to the sender's. Record a `rate`, or `sum without (host) (orders)`. `TestARecordedFilterOfDeltasCountsEachOnce` shows it.
+
+## How it showed
+
+It is what is left of [T101](t101-recorded-deltas-were-sampled.md), and 0.3.0 has it too. We found it by reading, as we took back the part of that fix which changed labels.
+
+## What we tried
+
+| Option | Why not |
+|---|---|
+| Take the mark off, as we first did | It renames running series, and breaks their joins with deltas. `increase` then takes them for a running total, which is no better. |
+| Filter the interval's sums | It changes what a threshold means, and so who is paged. |
+| Fail the rule | An alert on its bare name is right today, and would stop paging. |
