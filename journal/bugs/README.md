@@ -149,6 +149,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Late data
 
+- [A17: a benchmark on a starved host sent 205 false pages **(open)**](a17-false-pages-on-a-starved-host.md)
 - [A19: a sender that never gets the answer to a stored request backs off, and pages **(open)**](a19-a-sender-that-never-gets-the-answer.md)
 - [A20: sites behind one load balancer are one source, so one site's cut pages **(open)**](a20-sites-behind-one-load-balancer-are-one.md)
 - [A21: a sender that gives up within a node's short pause is not awaited](a21-a-sender-that-gives-up-in-a-short-pause.md)
@@ -335,8 +336,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage **(open)**](t647-info-does-not-wait-for-a-recorded-target-info.md)
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
+- [T731: a recorded filter of deltas is miscounted **(open)**](t731-a-recorded-filter-of-deltas-is-miscounted.md)
 - [T803: a running recording rule stopped for up to five minutes when it was given a new input](t803-an-edited-recorder-stopped-recording.md)
 - [T804: one new recorder of a shared metric blinded a new alert to all the running ones](t804-a-new-recorder-blinded-a-new-alert.md)
+- [T820: a rule that added two counts failed while one was quiet](t820-a-quiet-delta-failed-its-rule.md)
+- [T821: a rule with `or vector(0)` recorded two series by turns](t821-a-default-of-zero-split-a-recorded-series.md)
+- [T822: the zeros between recorded deltas kept an alert from firing](t822-recorded-zeros-kept-an-alert-from-firing.md)
+- [T827: a recorded sum gained a label, so a join on it found nothing](t827-a-recorded-sum-gained-a-label.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -783,6 +789,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T627: with promoted attributes, the workers of one instance share a series **(open)**](t627-workers-of-one-instance-share-a-series.md)
 - [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
+- [T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes **(open)**](t732-older-tenants-keep-their-otlp-labels.md)
+- [T825: finalizing renamed OTLP series, and range functions then paged](t825-finalizing-paged-for-renamed-series.md)
+- [T826: finalizing shut out a tenant at 60% of its `max_series`](t826-finalizing-shut-out-a-tenant.md)
+- [T828: a retry, another node or a restart at finalizing doubled a sum](t828-a-retry-across-finalizing-doubled-a-sum.md)
+- [T831: finalizing refused a series at the limit on labels](t831-finalizing-refused-a-series-at-the-label-limit.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

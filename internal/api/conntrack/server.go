@@ -144,14 +144,6 @@ func CancelIfGone(ctx context.Context) {
 	}
 }
 
-// Address returns where the connection of the request whose context this is comes from, without the port. No header can change it.
-func Address(ctx context.Context) string {
-	if c, ok := ctx.Value(key{}).(*conn); ok {
-		return c.address
-	}
-	return ""
-}
-
 // Age returns how long ago the last bytes of the request whose context this is reached the machine. On a node that is short
 // of processor time, that may be seconds before its handler ran. It is 0 if there is no telling.
 func Age(ctx context.Context) (age time.Duration) {

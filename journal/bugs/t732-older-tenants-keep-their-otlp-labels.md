@@ -1,0 +1,16 @@
+# T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes
+
+Area: Queries, the UI and the commands
+
+Harm: Wrong answers
+
+**This bug is open.**
+
+## Known issue
+
+In a tenant from before 0.4.0, an OTLP attribute such as `instance` can still put several processes into one series. Setting `otlp_exact_labels=true` ends that. No test shows it yet.
+
+## Why it is open
+
+It is what is left of [T341](t341-an-attribute-called-instance.md), T102 and T103. Their first fix renamed such series at finalizing, and [an outside test](t825-finalizing-paged-for-renamed-series.md) showed that this doubled sums, paged and filled `max_series`. So it was undone for tenants that exist.
+One request cannot show that two senders collide. Renaming a series only once its leader has seen that has not been tried.
