@@ -66,9 +66,7 @@ func (e *replay) committedBase() *base {
 	committed := e.State.Rule(e.rule.Key)
 	breachedSince := map[string]int64{}
 	for key, a := range committed.Alerts {
-		if !a.Firing() {
-			breachedSince[key] = a.ActiveAt
-		}
+		breachedSince[key] = a.ActiveAt
 	}
 	return &base{
 		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs, breachedSince: breachedSince,

@@ -28,17 +28,23 @@ type EarlyStatus struct {
 	// Only the node that has evaluated the rule has these.
 	marks          *outputWatermarks
 	wait, interval int64
+	// inevitableAt has the latest window in which the complete series alone keep each undecided alert firing.
+	inevitableAt map[string]int64
 }
 
-// Undecided returns the time from which the rule's windows may yet change one of its alerts, or 0 if it has not been evaluated early.
+// Undecided returns the time from which the rule's windows may yet end one of its alerts, or 0 if it has not been evaluated early.
 func (s EarlyStatus) Undecided(alert model.Labels) int64 {
 	if s.marks == nil {
 		return 0
 	}
-	if mark := s.marks.of(alert) - s.wait; mark <= s.Through {
-		return mark
+	mark := s.marks.of(alert) - s.wait
+	if mark > s.Through {
+		return s.Through + s.interval
 	}
-	return s.Through + s.interval
+	if window, ok := s.inevitableAt[string(alert)]; ok {
+		return max(mark, window+s.interval)
+	}
+	return mark
 }
 
 func earlyStatusOf(through, wait int64, lagging []query.LaggingSeries) EarlyStatus {

@@ -23,9 +23,11 @@ type inevitability struct {
 	// arrived is the result of all the points that have come. An inevitable alert is in that too, so
 	// the complete series are not queried until it has an undecided breach.
 	arrived *result
-	// since has the first window of each alert's present run of sure breaches, unless the alert has paged.
+	// since has the first window of each alert's present run of sure breaches.
 	since map[string]int64
 	paged map[string]bool
+	// firesAt has the latest window in which each undecided alert must be firing.
+	firesAt map[string]int64
 
 	// complete is the result of the complete series for some windows, and exact the watermarks
 	// of its outputs by the selectors that are not harmless.
@@ -34,7 +36,7 @@ type inevitability struct {
 }
 
 func (e *replay) newInevitability(arrived *result, from *base) *inevitability {
-	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince}
+	n := &inevitability{replay: e, arrived: arrived, since: from.breachedSince, firesAt: map[string]int64{}}
 	if e.rule.analysis.hasHarmless() {
 		n.paged = e.pagedBefore()
 	}
@@ -56,11 +58,9 @@ func (n *inevitability) advance(
 	n.since = map[string]int64{}
 	var undecided []string
 	for _, key := range slices.Sorted(maps.Keys(breaches)) {
-		switch {
-		case n.paged[key]:
-		case n.decided(breaches[key].Labels, window):
+		if n.decided(breaches[key].Labels, window) {
 			n.since[key] = cmp.Or(before[key], window)
-		default:
+		} else {
 			undecided = append(undecided, key)
 		}
 	}
@@ -86,7 +86,11 @@ func (n *inevitability) advance(
 		if n.Holes.areKept() {
 			t.Hides.To = window
 		}
-		if window-a.ActiveAt >= n.rule.For.Milliseconds() && n.State.Rule(n.rule.Key).IsNews(t) {
+		if window-a.ActiveAt < n.rule.For.Milliseconds() {
+			continue
+		}
+		n.firesAt[key] = window
+		if !n.paged[key] && n.State.Rule(n.rule.Key).IsNews(t) {
 			n.paged[key] = true
 			found = append(found, t)
 		}

@@ -60,6 +60,8 @@ type replay struct {
 	doubtful int64
 	// lingering has the window of each alert's first transition that is not certain.
 	lingering map[string]int64
+	// inevitableAt is the firesAt of the replay's inevitability.
+	inevitableAt map[string]int64
 }
 
 // span returns the windows to evaluate. There are none if the last is before the first.
@@ -215,6 +217,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	}
 	if err == nil {
 		e.progress.status = earlyStatusOf(evaluated, e.Wait, lagging)
+		e.progress.status.inevitableAt = e.inevitableAt
 		e.progress.status.marks, e.progress.status.wait, e.progress.status.interval = new(e.marks), e.Wait, e.Group.Interval.Milliseconds()
 	}
 	if err == nil && len(next.lagging)+len(next.vouching) <= maxEarlyItems {
@@ -313,6 +316,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	}
 	next.lingering = maps.Clone(e.lingering)
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
+	e.inevitableAt = inevitable.firesAt
 	e.progress.withheld = e.withheld(op.Transitions)
 	return e.commit(ctx, op)
 }
