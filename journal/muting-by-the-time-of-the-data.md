@@ -22,7 +22,7 @@ Punctual alerts are flushed as in Alertmanager. Where a start, an end or the end
 |---|---|
 | The dispatcher tells the pager when a page becomes uncertain | After an outage the pager flushes before any dispatcher has spoken |
 | Wait while the tenant is held | One silent site would hold the alerts of the others for two hours |
-| The pager asks the rule before it pages | Chosen. The answer is by the alert's own series, from the last early pass, and no answer means not known. It costs one call, only after a mute |
+| The pager asks the rule before it pages | Chosen. The answer is by the alert's own series, or by those of them that are complete, from the last early pass, and no answer means not known. It costs one call, only after a mute |
 
 ## An outside Alertmanager
 
@@ -33,6 +33,8 @@ It cannot be told to judge by another time, so the only means is to leave a page
 | Ask it which alerts it suppresses | That does not show time intervals in older versions, nor what was muted at the page's own time |
 | Resolve on time, and send again if a page turns out to be owed | It needs a new operation in the log, and pages twice on the routes that were not muted |
 | Leave it firing | Chosen. A source whose end was late must then outlast its targets, or they would page in between |
+
+At first every such page was left firing. That held up the routes that had heard it ([T800](bugs/t800-a-muted-route-blocks-the-next-page.md)) and the alerts that it inhibits ([T801](bugs/t801-a-page-left-firing-inhibits-live-alerts.md)). Making up for a late page may never cost a punctual one, so those two kinds are [no longer kept](bugs/t712-a-late-page-that-cannot-be-left-firing.md).
 
 At first no resolution waited for a survey. Two of twelve seeds then still lost a page, since a late end was sent before any survey had seen it. Now it waits for one, for four seconds at most.
 One seed of sixty lost another, when a survey fell between two spells of a source. So a page that is muted again during its turn goes back to waiting.

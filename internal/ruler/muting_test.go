@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
@@ -191,6 +192,20 @@ func randomBreaches(random *rand.Rand, from int) string {
 	return spans + fmt.Sprintf(" %d-1400=1", from)
 }
 
+// seedsOfT712 are the histories in which a late page is muted on the route to b alone, or is a muted source of inhibition.
+var seedsOfT712 = []uint64{4, 5, 6, 7, 13}
+
+func TestAnOutsideAlertmanagerLosesNoLatePageThatCannotBeLeftFiring(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T712", "an outside Alertmanager has lost a page") {
+		return
+	}
+	for _, seed := range seedsOfT712 {
+		want := pagesOfHistory(t, seed, (*world).startPager, false)
+		require.Subset(t, pagesOfHistory(t, seed, (*world).startAlertmanager, true), want, "an outside Alertmanager has lost a page")
+	}
+}
+
 func TestCutsChangeNeitherWhetherAnAlertPagesNorWhom(t *testing.T) {
 	for seed := range uint64(14) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -198,6 +213,9 @@ func TestCutsChangeNeitherWhetherAnAlertPagesNorWhom(t *testing.T) {
 			want := pagesOfHistory(t, seed, (*world).startPager, false)
 			assert.NotEmpty(t, want)
 			assert.Equal(t, want, pagesOfHistory(t, seed, (*world).startPager, true))
+			if slices.Contains(seedsOfT712, seed) {
+				want = slices.DeleteFunc(want, func(page string) bool { return !strings.HasPrefix(page, "a: Warn") })
+			}
 			assert.Subset(t, pagesOfHistory(t, seed, (*world).startAlertmanager, true), want, "an outside Alertmanager has lost a page")
 		})
 	}

@@ -16,7 +16,7 @@ The rule that was broken: **a cut may delay a page, but changes neither whether 
 
 ## The fix
 
-The pager [plays the flushes that there would have been](../muting-by-the-time-of-the-data.md). If one would have told of the alert, a page is owed, and is sent as soon as nothing mutes it. Before an alert pages at the end of a mute, its rule is asked whether it is known to have lasted that long. At an outside Alertmanager the page is left firing until its mute is over. [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) is what remains there.
+The pager [plays the flushes that there would have been](../muting-by-the-time-of-the-data.md). If one would have told of the alert, a page is owed, and is sent as soon as nothing mutes it. Before an alert pages at the end of a mute, its rule is asked whether it is known to have lasted that long. At an outside Alertmanager the page is left firing until its mute is over. [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) and [T712](t712-a-late-page-that-cannot-be-left-firing.md) are what remains there.
 
 ## The cost
 

@@ -11,7 +11,7 @@ import (
 type Standing struct {
 	// Turn is the longest wait of the routes that would have told of it on time, or 0 if none would have.
 	Turn time.Duration
-	// Muted says that it is muted now on such a route, and Unheard that it has been ever since it was sent.
+	// Muted says that it is muted now on every route, and Unheard that it has been ever since it was sent.
 	Muted, Unheard bool
 	// Inhibits says that it matches the source of an inhibition rule.
 	Inhibits bool
@@ -32,13 +32,16 @@ func (p *Planner) Standings(
 			if !wanted(a.Alert) {
 				continue
 			}
-			s := all[a.Alert]
-			s.Inhibits = a.sourceOf != ruleSet{}
-			if deserved, heard := v.outsideFlushes(ctx, g, a); deserved {
-				muted := v.isMuted(ctx, g, a, now)
-				s.Turn = max(s.Turn, g.Route.GroupWait, g.Route.GroupInterval)
-				s.Muted, s.Unheard = s.Muted || muted, s.Unheard || (muted && !heard)
+			s, seen := all[a.Alert]
+			if !seen {
+				s = Standing{Muted: true, Unheard: true, Inhibits: a.sourceOf != ruleSet{}}
 			}
+			deserved, heard := v.outsideFlushes(ctx, g, a)
+			if deserved {
+				s.Turn = max(s.Turn, g.Route.GroupWait, g.Route.GroupInterval)
+			}
+			s.Muted = s.Muted && v.isMuted(ctx, g, a, now)
+			s.Unheard = s.Unheard && s.Muted && !heard
 			all[a.Alert] = s
 		}
 	}
@@ -58,7 +61,7 @@ func (v *View) outsideFlushes(ctx context.Context, g *Group, a *Alert) (deserved
 	// A late page is not relied on to have got ahead of the others that were sent with it.
 	first = a.ReceivedAt + max(g.Route.GroupWait, pagerstate.Punctuality).Milliseconds()
 	for at := range flushes(first, interval, span{first, v.now}) {
-		heard = heard || (deserved && !past.silencedAt(at) && v.InhibitedBy(ctx, a, at) == nil)
+		heard = heard || (!past.silencedAt(at) && v.InhibitedBy(ctx, a, at) == nil)
 	}
 	return deserved, heard
 }

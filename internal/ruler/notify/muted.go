@@ -20,6 +20,9 @@ import (
 // An outside Alertmanager mutes by the present. So it may swallow a page that would have got through on time: by a later silence or
 // time interval, or by a source of inhibition that is only left firing. While pages or rules are late, a survey in the
 // background finds such pages. Each is left firing until its mute is over and it has had a turn. No page waits for a survey.
+//
+// That must cost no punctual page. So a page is not kept if some route can hear it, since that route would miss the alert's
+// end and its next start. Nor is a source of inhibition kept for its own mute, since it inhibits even while it is muted.
 
 const (
 	surveyEvery = 4 * time.Second
@@ -99,7 +102,7 @@ func (s *muteSurvey) takeFindings(mono time.Duration) {
 	}
 	for page, f := range findings {
 		switch waits, wasMuted := s.muted[page]; {
-		case f.Unheard || (f.Muted && wasMuted):
+		case f.Turn > 0 && !f.Inhibits && (f.Unheard || (f.Muted && wasMuted)):
 			s.muted[page], s.keepUntil[page] = true, mono+mutedFor
 		case waits:
 			s.muted[page] = false
