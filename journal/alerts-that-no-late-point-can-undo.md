@@ -21,8 +21,8 @@ These were weighed by argument. Only the last was built.
 On the complete series alone, late data has only one effect, which is to add series. `rules/moves.go` starts at the root, which survives anything but an element's removal, and works out for each operand which of four moves it may make.
 Selectors can be judged one at a time, because series can be added one selector at a time. So the answer is one bit for each selector, found when the rule is parsed.
 
-The points that have come are one possible future. So an alert that no future undoes is in their result too, and the second query is needed only once that shows an undecided breach which has not paged.
-`TestTheCompleteSeriesAreQueriedOnlyForABreachThatHasNotPaged` counts that. Such rules used to stop at the watermark of unseen series, and are now replayed up to the present, as `x > 5` always was.
+The points that have come are one possible future. So an alert that no future undoes is in their result too, and the second query is needed only once that shows an undecided breach. It goes on after the page, since [a pager may ask](bugs/t802-a-certain-alert-waits-after-its-silence.md) whether the alert still fires.
+`TestTheCompleteSeriesAreQueriedOnlyForAnUndecidedBreach` counts that. Such rules used to stop at the watermark of unseen series, and are now replayed up to the present, as `x > 5` always was.
 
 A node marks each series that it has omitted. So the ruler sees for itself if an older node has ignored the request, or a series was created during the scan, and it needs no cluster version.
 

@@ -167,9 +167,9 @@ func TestAnInevitableAlertHasTheValueOfTheCompleteSeriesAndOutlastsTheBases(t *t
 	assert.Equal(t, model.FromStrings("value", "2"), h.paged[0].Annotations)
 }
 
-func TestTheCompleteSeriesAreQueriedOnlyForABreachThatHasNotPaged(t *testing.T) {
+func TestTheCompleteSeriesAreQueriedOnlyForAnUndecidedBreach(t *testing.T) {
 	h := newHeldTenant(t, `{alert: A, expr: max(x) > 1}`, scraped("a", 9, 0, 0, 2), scraped("c", 0, 0))
-	for n, want := range []int{1, 1, 2, 1, 1} {
+	for n, want := range []int{1, 1, 2, 2, 2} {
 		h.queries = 0
 		h.runTo(windowAt(n+1), heldAt)
 		assert.Equal(t, want, h.queries, "window %d", n+1)
