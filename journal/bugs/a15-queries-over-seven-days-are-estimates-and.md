@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-Queries over seven days or more are estimates by default, and yet `"complete": true`; only `infos` says so. Listings may name series with no point in the range. No test shows it yet.
+Queries over seven days or more are estimates by default, and yet `"complete": true`; only `infos` says so. Listings may name series with no point in the range.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: give a warning, or estimate only what would be 
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Nothing yet. It needs a fix, or two histories that leave the same evidence.
+
+## The test
+
+`TestAnEstimateThatMissesAnOutageDoesNotPassForExact` in `test/cluster` shows it. It has the estimate, and not the listings.

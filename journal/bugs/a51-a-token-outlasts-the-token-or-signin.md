@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-A token stays valid when the one that made it is revoked, and outlasts its maker's sign-in. A sign-in cannot be revoked. No test shows it yet.
+A token stays valid when the one that made it is revoked, and outlasts its maker's sign-in. A sign-in cannot be revoked.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: revoke descendants.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Nothing yet. It needs a fix, or two histories that leave the same evidence.
+
+## The test
+
+`TestATokenEndsWithTheTokenThatMadeIt` in `test/cluster` shows it. It has the revoked maker, and not the sign-in.

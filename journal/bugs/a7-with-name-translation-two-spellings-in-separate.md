@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-With name translation, `a.b` and `a_b` in separate requests become one series: with a warning at one node, with none across nodes. No test shows it yet.
+With name translation, `a.b` and `a_b` in separate requests become one series: with a warning at one node, with none across nodes.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: keep the spelling with the series at its leader
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Nothing yet. It needs a fix, or two histories that leave the same evidence.
+
+## The test
+
+`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` shows it. It has one node.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-Two saves of one rule group or of the receivers at one moment both succeed, and one is lost. Only dashboards have `If-Match`. No test shows it yet.
+Two saves of one rule group or of the receivers at one moment both succeed, and one is lost. Only dashboards have `If-Match`.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: a version to compare.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Nothing yet. It needs a fix, or two histories that leave the same evidence.
+
+## The test
+
+`TestTheSecondSaveOfOneVersionIsRefused` in `test/cluster` shows it. It expects `If-Match` to work as it does for dashboards.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing. It takes plain use. No test shows it yet.
+The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing. It takes plain use.
 
 ## How it showed
 
@@ -35,3 +35,7 @@ Keep each host's tags, and attach them. At least tell the tenant, as for Telegra
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster` shows it.

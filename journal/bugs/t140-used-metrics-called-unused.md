@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-`tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read. It takes plain use. No test shows it yet.
+`tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read. It takes plain use.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ Count the selectors of templates' queries as they run, and also search a group's
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestMetricsThatTemplatesAndPanelsReadAreNotCalledUnused` in `test/cluster` shows it.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file. It takes plain use. No test shows it yet.
+A replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file. It takes plain use.
 
 ## How it showed
 
@@ -34,3 +34,7 @@ By reading, `Unrecorded` also misses stored series that the edited rule no longe
 ## What has been tried
 
 No fix has been tried yet.
+
+## The tests
+
+`TestAReplayedAlertReadsTheEditedRecorderOfItsFile` and `TestAReplayedAlertReadsTheOtherAlertsOfItsFile` in `test/cluster` show it.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-The history says that it is complete, and lacks alerts that fired. It takes plain use. No test shows it yet.
+The history says that it is complete, and lacks alerts that fired. It takes plain use.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ Have the ruler note a `Gap` event whenever it leaves out `ALERTS`. Tell spells a
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheHistoryHasAFiringThatFollowsAnImportedOne` in `test/cluster` shows it. It has the imported spell, and not the alerts over `max_series`.

@@ -25,3 +25,4 @@ Refuse a rule whose selector requires the tenant's replica label, both when it i
 ## The fix and the test
 
 [The fix of T200](t200-a-deletion-of-one-half-changes-its-meaning.md) binds a selector to its tenant in one place, which remote read uses too. The tester's case now passes.
+`TestALiveRuleAndItsReplayBothReadOneHalfOfAPair` in `test/cluster` checks that the live rule and its replay each read the half that they name.

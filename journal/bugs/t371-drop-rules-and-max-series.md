@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-A second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`. It takes plain use. No test shows it yet.
+A second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`. It takes plain use.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ Make dropped series inactive in their shards. Then they need no discount, and ar
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestLiftingADropRuleLeavesATeamWithinMaxSeries` in `test/cluster` shows it. It has the lifted rule, and not the second burst.

@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-A retention rule that matches more series than `max_query_series` is never carried out. It takes plain use. No test shows it yet.
+A retention rule that matches more series than `max_query_series` is never carried out. It takes plain use.
 
 ## How it showed
 
@@ -34,3 +34,7 @@ I am sure of it, from the log. `isDue` in internal/ruler/retention/retention.go 
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestARetentionRuleDeletesMoreSeriesThanAQueryMayRead` in `test/cluster` shows it.

@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-`export` cannot copy a tenant with many active series, though it is within its limits. It takes plain use. No test shows it yet.
+`export` cannot copy a tenant with many active series, though it is within its limits. It takes plain use.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ I am sure. `copyPart` in internal/transfer/transfer.go halves a part only in tim
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAnExportCopiesMoreSeriesThanOneQueryMayRead` in `test/cluster` shows it. A low `max_query_series` stands in for the limit on memory.

@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-With fewer than three replicas, a removal that leaves under three nodes is accepted and never ends. It takes an operator's ordinary step, with `--replicas` 1 or 2. No test shows it yet.
+With fewer than three replicas, a removal that leaves under three nodes is accepted and never ends. It takes an operator's ordinary step, with `--replicas` 1 or 2.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ Let the catalog shrink to the nodes that the operator keeps, or refuse the step.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestARemovalThatLeavesTwoNodesEndsOrIsRefused` in `test/cluster` shows it.

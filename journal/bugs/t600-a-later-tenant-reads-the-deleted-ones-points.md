@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-A later tenant of a name reads the deleted tenant's points, while a partition has no majority. It takes a rare combination: a name is used again, and then a partition is left with only a replica that is behind the deletion. No test shows it yet.
+A later tenant of a name reads the deleted tenant's points, while a partition has no majority. It takes a rare combination: a name is used again, and then a partition is left with only a replica that is behind the deletion.
 
 ## How it showed
 
@@ -33,3 +33,7 @@ Send the version of the name's last deletion with each request, and have a repli
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind` in `test/cluster` shows it.

@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-Refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids. It takes an ordinary fault. No test shows it yet.
+Refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids. It takes an ordinary fault.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ Have `prepareFailure` return the text with the status.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestARefusalOfAnInfluxDB1WriteNamesNoNode` in `test/cluster` shows it.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus. It takes plain use, with a gauge that has both zeros, as a rounded one near zero does. No test shows it yet.
+A graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus. It takes plain use, with a gauge that has both zeros, as a rounded one near zero does.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ Sort afresh at each step if the series has a -0.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAGraphOfAQuantileGivesZerosTheSignThatAnInstantQueryDoes` in `internal/query` shows it.

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A new target's `up` of 0 does not wait for the pair's late half, and pages. It takes an ordinary fault. No test shows it yet.
+A new target's `up` of 0 does not wait for the pair's late half, and pages. It takes an ordinary fault.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ A half that has never been seen can change an existing output, which no other un
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestANewTargetsFailedScrapeWaitsForTheLateHalf` in `internal/query` shows it. It checks that the series is taken for complete, and does not wait for the page.

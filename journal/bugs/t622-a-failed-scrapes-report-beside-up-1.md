@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would. It takes an ordinary fault: the preferred half cannot reach a target. No test shows it yet.
+A pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would. It takes an ordinary fault: the preferred half cannot reach a target.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ A half whose scrapes time out should show the timeout as `scrape_duration_second
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAPairShowsTheReportOfTheScrapeWhoseUpItShows` in `internal/query` shows it.

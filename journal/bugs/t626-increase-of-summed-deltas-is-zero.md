@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-`increase` over a subquery of `sum_over_time` of deltas is 0, with no error. It takes plain use, with an unusual query. No test shows it yet.
+`increase` over a subquery of `sum_over_time` of deltas is 0, with no error. It takes plain use, with an unusual query.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ Refuse every `*_over_time` of deltas there that keeps their unit.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheIncreaseOfSummedDeltasIsRightOrRefused` in `test/cluster` shows it.

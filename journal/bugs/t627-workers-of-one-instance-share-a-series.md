@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-With promoted attributes, the workers of one instance share a series. It takes plain use. No test shows it yet.
+With promoted attributes, the workers of one instance share a series. It takes plain use.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ Notice two live resources with one `job` and `instance` and different hashes, an
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheWorkersOfOneInstanceShareNoSeries` in `test/cluster` shows it.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-After a change of `scrape_interval`, a healthy pair's windows have points of both halves. It takes plain use. No test shows it yet.
+After a change of `scrape_interval`, a healthy pair's windows have points of both halves. It takes plain use.
 
 ## How it showed
 
@@ -37,3 +37,7 @@ By reading. `ref.spacing` in internal/shard/pair/window.go takes the shortest ga
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` in `internal/query` shows it.

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-For an Alertmanager that refuses dots, alerts that differ only in `host.name` merge if they also have `host_name`. It takes a rare combination. No test shows it yet.
+For an Alertmanager that refuses dots, alerts that differ only in `host.name` merge if they also have `host_name`. It takes a rare combination.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ T342 is another renaming that can collide. Make every renaming of an alert's lab
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAlertsStayApartUnderClassicNames` in `internal/ruler/notify` shows it. It checks the renaming, without an Alertmanager.

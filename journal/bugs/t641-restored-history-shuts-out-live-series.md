@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-Restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages. It takes an operator's ordinary step. No test shows it yet.
+Restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages. It takes an operator's ordinary step.
 
 ## How it showed
 
@@ -35,3 +35,7 @@ By reading, `max_series` with `tenant reject` loses live series in the same way,
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestRestoredHistoryLeavesRoomForAMetricsLiveSeries` in `test/cluster` shows it.

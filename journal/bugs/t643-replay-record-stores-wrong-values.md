@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-`rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order. It takes plain use. No test shows it yet.
+`rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order. It takes plain use.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ Skip the windows whose reads reach expired time, say so and exit 3. By reading, 
 ## What has been tried
 
 No fix has been tried yet.
+
+## The tests
+
+`TestAReplayRecordsNothingFromExpiredInputs` and `TestAReplayFirstRecordsWhatASelectorWithoutANameReads` in `test/cluster` show it.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A retention rule deletes the `target_info` that a running rule reads by `info()`. It takes plain use. No test shows it yet.
+A retention rule deletes the `target_info` that a running rule reads by `info()`. It takes plain use.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ A template's query is not spared either. Seen twice, with no script: an annotati
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestARetentionRuleKeepsWhatARuleReadsByInfo` in `test/cluster` shows it.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-The history lacks the alerts that a retention rule has deleted, and does not warn. It takes plain use. No test shows it yet.
+The history lacks the alerts that a retention rule has deleted, and does not warn. It takes plain use.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ Pass on all of the coverage's warnings. Seen once beside it: for a group with an
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheHistoryWarnsOfAlertsThatARetentionRuleHasDeleted` in `test/cluster` shows it.

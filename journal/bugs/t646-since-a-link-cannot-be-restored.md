@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-Backups that are taken `--since` a link cannot be restored once the link has moved. It takes plain use. No test shows it yet.
+Backups that are taken `--since` a link cannot be restored once the link has moved. It takes plain use.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ Resolve the link, or refuse one. A restore could also look for an archive's tag 
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved` in `test/cluster` shows it.

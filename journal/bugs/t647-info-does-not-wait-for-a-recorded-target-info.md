@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-An alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage. It takes an ordinary fault. No test shows it yet.
+An alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage. It takes an ordinary fault.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ By reading, a recording rule with `info()` stores wrong labels in the same way, 
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestAGroupThatCallsInfoDependsOnTheRecorderOfTargetInfo` in `internal/ruler/rules` shows it. It checks the missing dependency, and does not play the outage.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A `keep` rule on the replica label drops the exemplars of the series that it keeps. It takes a rare combination. No test shows it yet.
+A `keep` rule on the replica label drops the exemplars of the series that it keeps. It takes a rare combination.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ Let an exemplar share the verdict of the series that it came with.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestTheHalfThatIsKeptKeepsItsExemplars` in `test/cluster` shows it.

@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+func TestATokenEndsWithTheTokenThatMadeIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A51", "the token has outlasted its maker") {
+		return
+	}
+	base := startGuarded(t, 1).Nodes[0].URL
+	maker := issue(t, base, "a", "manage", "read")
+	made := decode[issued](t, postUntilFinal(t, base+"/api/v1/tokens", `{"scopes": ["read"]}`, bearer(maker.Token)...))
+	require.Equal(t, 2, call("DELETE", base+"/admin/tokens/"+maker.ID, "", bearer(adminToken)...).status/100)
+	read := func(by issued) int { return call("GET", base+"/api/v1/labels", "", bearer(by.Token)...).status }
+	require.Equal(t, http.StatusUnauthorized, read(maker))
+	require.Equal(t, http.StatusUnauthorized, read(made), "the token has outlasted its maker")
+}
+
+func TestARefusalOfAnInfluxDB1WriteNamesNoNode(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "T606", "a refusal names a node") {
+		return
+	}
+	c := start(t, 3)
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.must("POST", "/write", "m v=1")
+	names := c.Nodes[0].ID() + "|" + c.Nodes[1].ID() + "|" + c.Nodes[2].ID()
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	var senders sync.WaitGroup
+	for host := range 40 {
+		senders.Go(func() {
+			assert.NotRegexp(t, names, m.call("POST", "/write", fmt.Sprintf("m,host=%d v=1", host)).body, "a refusal names a node")
+		})
+		time.Sleep(30 * time.Millisecond)
+	}
+	senders.Wait()
+}
+
+// One replica misses a tenant's deletion, and is later the only one that a query node can reach.
+func TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "T600", "the later tenant reads the deleted one's series") {
+		return
+	}
+	c := clustertest.Start(t, localcluster.Config{Nodes: 4, Partitions: 4, Args: func(i int) []string {
+		return map[int][]string{3: {"--roles", "query"}}[i]
+	}})
+	behind, writer, reader := c.Nodes[0], team{t, c.Nodes[1].URL, "a"}, team{t, c.Nodes[3].URL, "a"}
+	writer.must("POST", "/api/v2/write", "revenue,customer=former eur=1")
+	require.Contains(t, team{t, behind.URL, "a"}.instant("revenue_eur"), "former")
+	time.Sleep(time.Second) // The replica stores that the write is committed.
+	behind.Kill()
+	writer.settled("DELETE", "/admin/tenants/a", "")
+	writer.must("PUT", "/admin/tenants/a", "{}")
+	writer.must("POST", "/api/v2/write", "revenue,customer=later eur=1")
+	const query = "/api/v1/query?query=revenue_eur"
+	eventually(t, func(t *assert.CollectT) {
+		body := reader.call("GET", query, "").body
+		require.Contains(t, body, `"later"`)
+		require.NotContains(t, body, `"former"`)
+	})
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	require.NoError(t, behind.Start())
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(250 * time.Millisecond) {
+		require.NotContains(t, reader.call("GET", query, "").body, `"former"`, "the later tenant reads the deleted one's series")
+	}
+}

@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T649", "the point is stored without its exemplar") {
+		return
+	}
+	n, now := start(t, 1).Nodes[0], time.Now().UnixMilli()
+	m := team{t, n.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"metric_relabel_configs": [{"action": "keep", "source_labels": ["__replica__"], "regex": "a"}]}`)
+	body := remoteWrite(prompb.TimeSeries{
+		Labels:    []prompb.Label{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: "a"}},
+		Samples:   []prompb.Sample{{Timestamp: now, Value: 1}},
+		Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "abc"}}, Timestamp: now, Value: 1}},
+	})
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, post(m.url, body, "X-Scope-OrgID", m.id).status)
+	})
+	require.Equal(t, 1, pointsIn(t, n, m.id, "x[1h]"))
+	require.Contains(t, m.must("GET", "/api/v1/query_exemplars?query=x", "").body, "trace_id", "the point is stored without its exemplar")
+}
+
+func TestLiftingADropRuleLeavesATeamWithinMaxSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T371", "series that took a point under a limit of 100") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	m := team{t, n.URL, "default"}
+	m.must("PUT", "/admin/tenants/default", `{"max_series": 100}`)
+	writeHosts(t, n, m.id, "junk", 90, time.Now())
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": [{"action": "drop", "source_labels": ["__name__"], "regex": "junk"}]}`)
+	writeHosts(t, n, m.id, "healthy", 90, time.Now())
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": []}`)
+	later := time.Now().Add(time.Minute)
+	writeHosts(t, n, m.id, "healthy", 90, later)
+	eventually(t, func(t *assert.CollectT) {
+		a := post(n.URL, pointOfEachHost("junk", 90, later))
+		require.True(t, a.status == http.StatusNoContent || strings.Contains(a.body, "max_series"), a.body)
+	})
+	written := instantValue(t, n.URL, `count(last_over_time({host!=""}[10s]))`, fmt.Sprint("time=", later.Unix()+1))
+	require.LessOrEqual(t, written, 100.0, "series that took a point under a limit of 100")
+}

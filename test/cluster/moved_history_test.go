@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// A nightly job takes each backup since the link "latest", and then moves the link.
+func TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved(t *testing.T) {
+	t.Parallel()
+	// If the first night's blocks are rewritten before the second, the second backup needs no other.
+	if knownbug.OpenByChance(t, "T646", "needs the backup latest beside it") {
+		return
+	}
+	n := start(t, 1, "--block-duration", "1s").Nodes[0]
+	sh := shell{node: n, dir: t.TempDir()}
+	link := filepath.Join(sh.dir, "latest")
+	writeHosts(t, n, "a", "x", 100, time.Now().Add(-time.Hour))
+	awaitSealed(t, n)
+	sh.run(t, "backup monday", 0)
+	require.NoError(t, os.Symlink("monday", link))
+	sh.run(t, "backup tuesday --since latest", 0)
+	require.NoError(t, os.Remove(link))
+	require.NoError(t, os.Symlink("tuesday", link))
+
+	sh.node = start(t, 1).Nodes[0]
+	sh.run(t, "restore tuesday", 0)
+	require.Equal(t, 100, pointsIn(t, sh.node, "a", "x[2h]"))
+}
+
+func TestRestoredHistoryLeavesRoomForAMetricsLiveSeries(t *testing.T) {
+	t.Parallel()
+	// A metric whose series cannot be counted in time is taken to have room.
+	if knownbug.OpenByChance(t, "T641", "the only live pod is refused: .*max_series_per_metric") {
+		return
+	}
+	sh := shell{node: start(t, 1).Nodes[0], dir: t.TempDir()}
+	source := team{t, sh.node.URL, "a"}
+	var lines strings.Builder
+	for pod := range 200 {
+		fmt.Fprintf(&lines, "http,pod=%d errors=0 %d\n", pod, time.Now().Add(-6*time.Hour-time.Duration(pod)*time.Minute).Unix())
+	}
+	source.importLines(lines.String())
+	source.must("PUT", "/admin/tenants/a", `{"max_series_per_metric": 100}`)
+	sh.run(t, "backup saved", 0)
+
+	sh.node = start(t, 1).Nodes[0]
+	sh.run(t, "restore saved", 0)
+	a := team{t, sh.node.URL, "a"}.settled("POST", "/api/v2/write", "http,pod=deployed errors=9")
+	require.Equal(t, http.StatusNoContent, a.status, "the only live pod is refused: %s", a.body)
+}
+
+// A low max_query_series stands in for a query's memory, which it takes over a million series to fill.
+func TestAnExportCopiesMoreSeriesThanOneQueryMayRead(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T406", "the source refused: query over the limit max_query_series") {
+		return
+	}
+	sh := shell{node: start(t, 1).Nodes[0], dir: t.TempDir()}
+	team{t, sh.node.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_query_series": 100}`)
+	for metric := range 10 {
+		writeHosts(t, sh.node, "a", fmt.Sprint("m", metric), 50, time.Now().Add(-time.Hour))
+	}
+	sh.run(t, "export blocks --tenant a", 0, "500 points")
+}

@@ -1,0 +1,43 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// Two sites send nothing but their shares of one count, which names no host. Then the one with most of the orders is cut off.
+func TestASiteThatSendsOnlyASharedDeltaIsAwaited(t *testing.T) {
+	t.Parallel()
+	// A stall of the node holds the tenant, and so delays the page.
+	if knownbug.OpenByChance(t, "T700", "OrdersLow fires") {
+		return
+	}
+	// A source is missed only once it has written for 20 s.
+	const cutAt, end = 24, 36
+	r := startScrapeRig(t, 1, `{"lateness_seconds": 5}`)
+	send := func(site string, orders int) {
+		const count = `{"series": [{"metric": "orders", "type": "count", "tags": ["service:shop"], "points": [[%d, %d]]}]}`
+		a := postUntilFinal(t, r.node.URL+"/datadog/api/v1/series", fmt.Sprintf(count, time.Now().Unix(), orders),
+			"Content-Type", "application/json", "X-Tidemark-Source", site)
+		require.Equal(t, http.StatusAccepted, a.status, a.body)
+	}
+	for second := range int64(end) {
+		r.until(second)
+		send("eu", 1)
+		if second < cutAt {
+			send("us", 1000)
+		}
+		if second == cutAt {
+			r.put(`{name: g, interval: 1s, rules: [{alert: OrdersLow, expr: "increase(orders[3s]) < 100"}]}`)
+		}
+		require.NotContains(t, r.pages(), "OrdersLow")
+	}
+}
