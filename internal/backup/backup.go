@@ -17,8 +17,7 @@
 //   - No archive is read before its checksum has been compared with the manifest's.
 //   - A restore can be run again, because points are stored once.
 //   - A restore undoes no edit that is later than its backup, unless it is asked to (edits.go).
-//   - A restore deletes no sender's point that it has not stored under its right name, and never shortens the retention
-//     of a tenant that is there already.
+//   - A restore deletes no point, so it never shortens the retention of a tenant that is there already.
 //
 // docs/formats/backup.md describes the files.
 package backup

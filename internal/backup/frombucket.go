@@ -280,8 +280,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 	for i, list := range lists {
 		r.noteRecovery(users, list.RecoveredAt) // The documents may be from before it.
 		replica, err := r.downloadReplica(ctx, folder, p, list, lists)
-		if r.noteDamage(err) == nil {
-			replica.followsLoss = i == 0 && len(lists) > 1
+		if err == nil {
 			err = r.replayReplica(ctx, replica, r.owners(users, list, i == 0, p), time.UnixMilli(list.Clock))
 		}
 		if err := r.goOn(err, "the points in partition %d", p); err != nil {
@@ -310,7 +309,7 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 	err := read(blockstore.HeadName)
 	isAbsent := errors.Is(err, fs.ErrNotExist) || (bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder))
 	if !isAbsent || docs.HasHead {
-		if err := r.goOn(r.noteDamage(err), what, folder, blockstore.HeadName); err != nil {
+		if err := r.goOn(err, what, folder, blockstore.HeadName); err != nil {
 			return nil, err
 		}
 	}
@@ -332,7 +331,7 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 		if errors.Is(err, fs.ErrNotExist) && !slices.Contains(objects, name) {
 			continue
 		}
-		if err := r.goOn(r.noteDamage(err), what, folder, name); err != nil {
+		if err := r.goOn(err, what, folder, name); err != nil {
 			return nil, err
 		}
 	}

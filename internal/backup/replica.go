@@ -27,17 +27,6 @@ var errDamaged = errors.New("it is damaged: its checksum is not the manifest's")
 // An eachSeries calls visit for each series of one tenant in one partition, until that fails.
 type eachSeries func(visit func(model.Labels, *shard.Samples) error) error
 
-func (each eachSeries) without(skip func(model.Labels) bool) eachSeries {
-	return func(visit func(model.Labels, *shard.Samples) error) error {
-		return each(func(ls model.Labels, samples *shard.Samples) error {
-			if skip(ls) {
-				return nil
-			}
-			return visit(ls, samples)
-		})
-	}
-}
-
 // mayHold reports whether a partition may have series of a tenant. A tenant that is being
 // resharded may have written to partitions that the catalog has yet to give it.
 func mayHold(p model.Partition, t *tenant.Tenant) bool {
@@ -55,8 +44,6 @@ type tempReplica struct {
 	close func()
 	// recoveredAt is the time of the partition's latest recovery, or 0.
 	recoveredAt int64
-	// followsLoss says that it is what a partition has sealed after its earlier points were set aside. Its rules' output may be wrong.
-	followsLoss bool
 	// timeline is empty unless the replica is from an archive.
 	timeline timeline.Timeline
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"math"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -32,58 +31,27 @@ type sender struct {
 	receipt client.Receipt
 
 	request timeseries.List
-	// spool, if it is set, gets the requests in place of the cluster.
-	spool *spool
-}
-
-func (r *restore) newSender(id string, expired int64) *sender {
-	s := &sender{to: r.to.As(id), reach: r.reaches[id], expired: expired}
-	s.moveOldest()
-	return s
 }
 
 // resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
-	rec := r.records[t.ID]
-	if rec != nil && rec.replacements != nil {
-		return r.spoolReplacements(ctx, each, t.ID, rec)
+	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], expired: expired}
+	s.moveOldest()
+	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
+	if !isOutage(err) {
+		err = errors.Join(err, s.flush(ctx))
+		err = errors.Join(err, s.receipt.Shortfall())
 	}
-	// What is refused of the rules' output may be mended later, so it is counted apart.
-	sent, recorded := r.newSender(t.ID, expired), r.newSender(t.ID, expired)
-	err := each(func(ls model.Labels, samples *shard.Samples) error {
-		if rec.has(ls) {
-			rec.addTo(rec.backup, ls, samples, r.Began)
-			return recorded.add(ctx, ls, samples)
-		}
-		return sent.add(ctx, ls, samples)
-	})
-	if err = r.noteDamage(err); !isOutage(err) {
-		err = errors.Join(err, sent.flush(ctx), recorded.flush(ctx))
-		err = errors.Join(err, sent.receipt.Shortfall())
+	if s.receipt.LeftOut > 0 {
+		r.noteRecords(t.ID)
 	}
 	r.note(func() {
-		r.done.Points += sent.receipt.Stored + recorded.receipt.Stored
-		if tooOld := sent.tooOld + recorded.tooOld; tooOld > 0 {
-			r.tooOld[t.ID] += tooOld
-		}
-		if rec != nil {
-			rec.refused.Add(recorded.receipt)
+		r.done.Points += s.receipt.Stored
+		if s.tooOld > 0 {
+			r.tooOld[t.ID] += s.tooOld
 		}
 	})
 	return err
-}
-
-// spoolReplacements is resend for the second reading of a backup.
-func (r *restore) spoolReplacements(ctx context.Context, each eachSeries, id string, rec *records) error {
-	s := r.newSender(id, math.MinInt64)
-	s.spool = rec.replacements
-	err := each(func(ls model.Labels, samples *shard.Samples) error {
-		if !rec.replaced[metricOf(ls)] {
-			return nil
-		}
-		return s.add(ctx, ls, within(samples, rec.from, math.MaxInt64-1))
-	})
-	return r.noteDamage(errors.Join(err, s.flush(ctx)))
 }
 
 func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples) error {
@@ -140,13 +108,6 @@ func (s *sender) flush(ctx context.Context) error {
 		return nil
 	}
 	request := snappy.Encode(nil, s.request.Take())
-	if s.spool != nil {
-		return s.spool.add(request, points)
-	}
-	return s.post(ctx, request, points)
-}
-
-func (s *sender) post(ctx context.Context, request []byte, points int64) error {
 	err := persist(ctx, "writing points", func() error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

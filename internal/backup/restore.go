@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,8 +38,6 @@ type RestoreOptions struct {
 	Only []string
 	// Replace undoes the edits that are later than the backup.
 	Replace bool
-	// Recorder, unless it is nil, mends what rules have recorded without the points that a recovery had lost.
-	Recorder Recorder
 	// LoadOrder is rules.LoadOrder.
 	LoadOrder func(groups [][]byte) []int
 }
@@ -59,9 +56,6 @@ type restore struct {
 	// lineages are those of the tenants and the template, as the restore began.
 	lineages map[string]lineage
 
-	// isDamaged says that some of the backup could not be read.
-	isDamaged atomic.Bool
-
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex
 	done Restored
@@ -71,11 +65,6 @@ type restore struct {
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
 	configured map[string]bool
-	// inForce has the settings that the restore has left each tenant, and namings how those differ in naming series.
-	inForce map[string]tenant.Settings
-	namings map[string]naming
-	// records has the tenants whose rules may have run without some of the backup's points.
-	records map[string]*records
 	// reaches are those of the tenants that the cluster has taken.
 	reaches map[string]reach
 	// tooOld counts each tenant's points that are beyond that.
@@ -99,7 +88,7 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 	}
 	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
-		return r.goOn(r.noteDamage(r.replayFile(ctx, from, p, users)), "%s", r.fileName(p))
+		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
 	}
 	return r.run(ctx, len(m.Archives), progress)
 }
@@ -143,34 +132,25 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 		return err
 	}
 	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.configured[t.ID] })
-	if err := r.goOn(r.mendNames(ctx), "the renaming of the series that senders wrote before the restore"); err != nil {
-		return err
-	}
-	if err := r.eachTenant(ctx, r.watchRecords); err != nil {
-		return err
-	}
-	if err := r.replayAll(ctx, partitions, r.tenants, progress); err != nil {
+	if err := r.replayAll(ctx, partitions, progress); err != nil {
 		return err
 	}
 	// The points may have taken hours, in which people have gone on editing.
 	if err := r.readTarget(ctx); err != nil {
 		return err
 	}
-	if err := r.eachTenant(ctx, r.finish); err != nil {
-		return err
-	}
-	return r.goOn(r.mendRecords(ctx, partitions), "the check of what rules have recorded since the recovery")
+	return r.eachTenant(ctx, r.finish)
 }
 
-// replayAll sends the points of some tenants.
-func (r *restore) replayAll(ctx context.Context, partitions int, tenants []*tenant.Tenant, progress Progress) error {
+// replayAll sends the points of every partition.
+func (r *restore) replayAll(ctx context.Context, partitions int, progress Progress) error {
 	replays, replaying := errgroup.WithContext(ctx)
 	replays.SetLimit(2 * copyConcurrency)
 	for i := range partitions {
 		replays.Go(func() error {
 			defer progress(partitions)
 			p := model.Partition(i)
-			users := slices.DeleteFunc(slices.Clone(tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
+			users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
 			if len(users) == 0 || replaying.Err() != nil {
 				return replaying.Err()
 			}
@@ -182,8 +162,6 @@ func (r *restore) replayAll(ctx context.Context, partitions int, tenants []*tena
 
 func (r *restore) plan() (err error) {
 	r.baselines = map[string]catalog.Sums{}
-	r.inForce, r.namings = map[string]tenant.Settings{}, map[string]naming{}
-	r.records = map[string]*records{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
@@ -237,14 +215,6 @@ func (r *restore) note(f func()) {
 
 func (r *restore) leaveOut(format string, args ...any) {
 	r.tell(&r.done.LeftOut, format, args...)
-}
-
-// noteDamage takes the error of reading some of the backup, and returns it.
-func (r *restore) noteDamage(err error) error {
-	if err != nil && client.StatusOf(err) == 0 {
-		r.isDamaged.Store(true)
-	}
-	return err
 }
 
 func isOutage(err error) bool { return errors.As(err, new(outage)) }
@@ -353,7 +323,6 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 	r.noteRecovery(users, replica.recoveredAt)
 	for _, t := range users {
 		for _, b := range replica.lostOf(t) {
-			r.isDamaged.Store(true)
 			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",
 				t.ID, formatMillis(b.MinT), formatMillis(b.MaxT), b.Name, replica.partition)
 		}
@@ -364,11 +333,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
 			return err
 		}
-		series := replica.seriesOf(ctx, t)
-		if replica.followsLoss {
-			series = series.without(r.records[t.ID].has)
-		}
-		err = r.resend(ctx, series, t, r.expiredBefore(t, asOf, replica.timeline))
+		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err
 		}

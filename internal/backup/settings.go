@@ -214,9 +214,8 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	if err != nil && !isOutage(err) {
 		r.note(func() { delete(r.configured, t.ID) })
 	}
-	r.note(func() { r.inForce[t.ID] = now })
 	if err == nil {
-		r.noteNaming(t.ID, now)
+		r.noteNaming(ctx, t.ID, now)
 	}
 	return now.Retention(), err
 }

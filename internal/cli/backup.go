@@ -104,7 +104,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
-	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, Recorder: recorder{*c}, LoadOrder: rules.LoadOrder}
+	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, LoadOrder: rules.LoadOrder}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
@@ -122,6 +122,9 @@ func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup
 func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {
 	done, err := c.runRestore(place, fromBucket, replace, o)
 	if err != nil {
+		// The next run finds these changes made, and could not name them.
+		c.reportReplaced(done.Replaced)
+		_ = c.reportLeftOut(done.LeftOut) // The failure decides the exit status.
 		return err
 	}
 	err = c.show(done, func(t table) {
@@ -131,9 +134,7 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
 		}
 	})
-	for _, what := range done.Replaced {
-		fmt.Fprintf(c.log, "put back: %s\n", what)
-	}
+	c.reportReplaced(done.Replaced)
 	for _, what := range done.Kept {
 		fmt.Fprintf(c.log, "kept: %s\n", what)
 	}
@@ -141,6 +142,12 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 		fmt.Fprintln(c.log, "To undo those too, restore again with --replace, and with --tenant for one tenant.")
 	}
 	return cmp.Or(err, c.reportLeftOut(done.LeftOut))
+}
+
+func (c *invocation) reportReplaced(replaced []string) {
+	for _, what := range replaced {
+		fmt.Fprintf(c.log, "put back: %s\n", what)
+	}
 }
 
 func (c *invocation) progress() backup.Progress {

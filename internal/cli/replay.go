@@ -60,11 +60,7 @@ func replayCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	set, err := readRuleFiles(paths)
-	if err != nil {
-		return err
-	}
-	groups, err := c.groupsToReplay(set)
+	groups, err := c.groupsToReplay(paths)
 	if err != nil {
 		return err
 	}
@@ -100,8 +96,12 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 	return err
 }
 
-// groupsToReplay parses some groups, and finds how far those that are running have come.
-func (c *invocation) groupsToReplay(set ruleSet) (groups []replay.Group, _ error) {
+// groupsToReplay reads the files, and finds how far those of their groups that are running have come.
+func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, _ error) {
+	set, err := readRuleFiles(paths)
+	if err != nil {
+		return nil, err
+	}
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
 		return nil, err

@@ -11,7 +11,6 @@
 package deletion
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,7 +168,7 @@ func (s *Service) resolve(ctx context.Context, tenant string, pages []*rulestate
 }
 
 // DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID, and binds the selectors to
-// the tenant by d.ReplicaLabel, unless that is set.
+// the tenant by d.ReplicaLabel.
 func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := d.Check(); err != nil {
 		return err
@@ -182,9 +181,9 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := tenant.CheckCaller(ctx); err != nil || !ok {
 		return err
 	}
-	d.ID, d.ReplicaLabel = rand.Uint64(), cmp.Or(d.ReplicaLabel, &t.Settings.HAReplicaLabel)
+	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
 	if s.cfg.ClusterVersion().WritesV9() {
-		if err := asV9(&d, t.Settings.HAReplicaLabel); err != nil {
+		if err := asV9(&d); err != nil {
 			return err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 var ErrNotFinalized = errors.New("the cluster's upgrade must be finalized before it can delete one half of a pair")
 
 // asV9 makes a deletion one that nodes of cluster version 9 can read.
-func asV9(d *shard.Deletion, replicaLabel string) error {
-	if d.PicksHalves(replicaLabel) {
-		return fmt.Errorf("%s is the tenant's ha_replica_label, and %w", replicaLabel, ErrNotFinalized)
+func asV9(d *shard.Deletion) error {
+	if d.PicksHalves(*d.ReplicaLabel) {
+		return fmt.Errorf("%s is the tenant's ha_replica_label, and %w", *d.ReplicaLabel, ErrNotFinalized)
 	}
 	d.ReplicaLabel = nil
 	return nil

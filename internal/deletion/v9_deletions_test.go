@@ -13,8 +13,8 @@ func TestBeforeFinalizingADeletionHasTheOldFormOrIsRefused(t *testing.T) {
 	old := shard.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, "side", "b")}}}
 	d := old
 	d.ReplicaLabel = new("side")
-	require.ErrorIs(t, asV9(&d, "side"), ErrNotFinalized)
+	require.ErrorIs(t, asV9(&d), ErrNotFinalized)
 	d.ReplicaLabel = new("__replica__")
-	require.NoError(t, asV9(&d, "__replica__"))
+	require.NoError(t, asV9(&d))
 	require.Equal(t, old.Encode(), d.Encode())
 }

@@ -2,6 +2,14 @@
 
 Area: Storage, backups and imports
 
+Harm: False pages
+
+**This bug is open.**
+
+## Known issue
+
+Series that senders write before a restore has given their tenant its replica label, OTLP or InfluxDB settings keep other labels, so sums double for five minutes and can page. The restore names the tenant and exits with 3. It does not happen if the tenant gets those settings before its senders come.
+
 ## How it showed
 
 An outside test of the operator's tools started a cluster, pointed the senders at it, and restored five seconds later. A pair's sum was then 120 for 40, an older tenant's OTLP sum was 80, and both were paged.
@@ -10,7 +18,9 @@ An outside test of the operator's tools started a cluster, pointed the senders a
 
 *A restored tenant's series keep their names.* The first write creates the tenant with the new cluster's defaults. The restore then changed the settings that name series, and the series that had begun meanwhile went on counting for five minutes, and for good in ranges over that time.
 
-## The fix
+## The fix that was undone
+
+Commit 3ca25786 has it, and worked as follows.
 
 Before it loads any history or rule, the restore reads such a tenant's series twice (`backup/misnamed.go`). It copies the points of each misnamed series to the right name, and only then deletes them.
 
@@ -24,10 +34,18 @@ To move every series with `otel_scope_name` would rename those of a scraped expo
 
 The first version only ended series under the two settings of OTLP's translation. Its test showed them beside the restored series' last point, 50 for 40. The second missed that a resource gets an `instance` for the attributes that it loses, which is now read from `target_info`.
 
-## What it cost
+## What that fix cost
 
 A restore waits for 10 s, and if it finds suspects for a scrape interval and the lateness more. It reads the partitions of such tenants three times. Queries in that time see both names. Exemplars of the misnamed series are deleted. A target whose upgrade is not finalized refuses the deletion for a pair, and the restore exits with 3.
 
+## Why it was undone
+
+An outside test of the fix showed, before any release had it, that it destroyed right data. It ended series that nothing had renamed ([T843](t843-a-restore-ended-a-jobs-series.md)), doubled the past when it was stopped between copy and deletion ([T844](t844-a-half-done-renaming.md)), and merged another tenant's history ([T845](t845-a-restore-merged-old-series.md)). That is worse than this bug.
+
+*A restore deletes or ends only what it has proven to be wrong, and has the replacement for. It is safe to interrupt and to run again, and it names what it has replaced.* No narrower version was built. Stored labels do not say which sender or setting made them, so a witness is a guess, and a copy and a deletion are two steps. Left to try: have the intake, which knows both names, end the old series when a setting changes.
+
+Now the restore only names the tenant and the settings (`backup/misnamed.go`), and the manual has the settings come first. A second run names nothing, since it changes nothing.
+
 ## The tests
 
-`TestSendersThatComeBeforeARestoreAreCountedOnce` sends a pair, OTLP's gauges and deltas, line protocol and a scraped scope to both clusters, under all five settings, and compares every step. It fails with the program of 1a1dfa2e.
+`TestSendersThatComeBeforeARestoreAreCountedOnce` is marked as expected to fail. It sends a pair, OTLP's gauges and deltas, line protocol and a scraped scope to both clusters, and compares every step. `TestSendersThatComeAfterTheirTenantsSettingsAreCountedOnce` does the same in the manual's order, and passes.

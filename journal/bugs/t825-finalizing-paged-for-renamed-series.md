@@ -14,7 +14,7 @@ The broken rule: an upgrade renames no running series.
 
 ## The fix
 
-The labels of T341, T102 and T103 depend on the setting `otlp_exact_labels`, and no longer on the cluster version. The catalog marks the tenants that exist as it reaches version 10, as it did at version 9, and theirs is off until they set it. A restore carries the value over, and takes `resource_NAME` off the series that came before it. The second reading of requests, and its markers, are deleted.
+The labels of T341, T102 and T103 depend on the setting `otlp_exact_labels`, and no longer on the cluster version. The catalog marks the tenants that exist as it reaches version 10, as it did at version 9, and theirs is off until they set it. A restore carries the value over. The second reading of requests, and its markers, are deleted.
 
 | Option | Why not |
 |---|---|
@@ -24,8 +24,8 @@ The labels of T341, T102 and T103 depend on the setting `otlp_exact_labels`, and
 
 ## What it costs
 
-One setting, and the field `keeps_otlp_labels` in the catalog. An older tenant whose processes share a series goes on so until it asks. A node that sees two resources meet in a series warns the sender, and names the setting. A restore of such a tenant into one that exists waits ten seconds for misnamed series.
+One setting, and the field `keeps_otlp_labels` in the catalog. An older tenant whose processes share a series goes on so until it asks. A node that sees two resources meet in a series warns the sender, and names the setting. A restore of such a tenant into one that exists and has series exits with 3, for [T231](t231-senders-before-a-restore.md).
 
 ## The tests
 
-`TestFinalizingRenamesNoOTLPSeries` takes a real node through finalizing, and its backup to another. `TestFinalizingLeavesEachTenantItsOTLPLabels` has the catalog, `TestOldLabelsWarnJustWhereTwoResourcesBecomeOneSeries` the warning, and `TestRenameFindsTheOldLabelsOfASeries` the restore's renaming.
+`TestFinalizingRenamesNoOTLPSeries` takes a real node through finalizing, and its backup to another. `TestFinalizingLeavesEachTenantItsOTLPLabels` has the catalog, and `TestOldLabelsWarnJustWhereTwoResourcesBecomeOneSeries` the warning.

@@ -15,3 +15,10 @@ A restore used to replace whatever had been edited since its backup, which was [
 The nodes of `TestAnArchiveIsTakenOnlyFromTheSameCluster` now send their cluster's ID inside a real archive, since anything else is [refused as cut](../bugs/t640-a-cut-archive-passed.md). It asserts the same ID.
 
 `TestAReplayFillsInChainedRulesUpToTheLiveOnes` creates its reading group before `rules apply`, which [now loads recorders first](../bugs/t648-readers-before-recorders.md). That had swapped the groups' phases, and moved the alert by a second. Its assertions are the same.
+
+## The second reader's verdict
+
+An outside test of the fixes read the six. It found four as strict as they were, and two slightly weaker. Both cases have since been put back.
+
+- `TestARestoreBringsBackNoRetentionRuleThatWouldDeletePoints` checked D25's case of a whole cluster only with `--replace`. It now restores without the flag first.
+- The pager's test no longer covered a later tenant of the name without the flag. It now runs both ways. Without the flag that tenant's pager stays and is named, and the backup's comes once it is deleted.

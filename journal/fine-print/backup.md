@@ -40,8 +40,7 @@ In another cluster, a tenant gets as its own each setting that it had from `_def
 Such a tenant, and the defaults of a cluster that has any tenant, get only the `retention_rules` whose `match` they have already, with the greater `hours`. The restore names the others, and exits with 3.
 The rules delete nothing while the setting `restoring` is on, so after an interrupted restore they wait until it has been run again.
 
-To find misnamed series, the restore reads the tenant's partitions as a backup does: ten seconds after the change of settings, and again after a scrape interval and the lateness. It deletes points under a wrong name only once all of the tenant's are stored under the right one.
-It finds the right name by a like series that goes on in that time. If there is none, as when a sender has stopped or sends less often than once a minute, the points keep their names, and a series that looks misnamed gets a stale marker.
+A restore names a change of the settings that name series if the tenant was there as it began, and has any series. It does not check that one of them is misnamed. A second run changes nothing, and so names nothing.
 
 A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers) is restored with both its halves, and the new cluster may prefer the other one.
 
@@ -101,8 +100,7 @@ Rules go by the points that are there. So an alert that began before the recover
 
 ## What is recorded after a recovery
 
-The restore replaces the output of a tenant's rules, with `ALERTS`, from the first time at which the cluster has refused one of the backup's recorded values. If it has refused none, nothing is replaced. A metric counts as a sender's if it has a point since then that is in no window of its groups, which an edit of the interval also causes.
-The replaced points are missing for some seconds. The latest two windows stay, so a group with an interval of over a minute can keep up to two from before the restore. If the restore is interrupted in those seconds, run it again, and then `tidemark rules replay --record` for the time since the backup.
+The restore names a tenant that has rule groups if the recovered cluster refuses any of its points. Wrong values for which the backup has none, as after its last window, go unnamed.
 
 ## A partition with nothing left
 

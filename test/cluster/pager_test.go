@@ -228,6 +228,12 @@ func TestAPagersReceiversAreItsTenantsOwnTrouble(t *testing.T) {
 
 func TestAPagerIsBackedUpRestoredAndDeletedWithItsTenant(t *testing.T) {
 	t.Parallel()
+	t.Run("with --replace", func(t *testing.T) { backUpAndRestoreAPager(t, true) })
+	t.Run("without", func(t *testing.T) { backUpAndRestoreAPager(t, false) })
+}
+
+func backUpAndRestoreAPager(t *testing.T, replace bool) {
+	t.Parallel()
 	node := start(t, 1).Nodes[0]
 	binary := clustertest.Binary(t)
 	tidemark := func(args ...string) string {
@@ -251,7 +257,14 @@ func TestAPagerIsBackedUpRestoredAndDeletedWithItsTenant(t *testing.T) {
 	m.configure("http://elsewhere.invalid", true)
 	require.NotContains(t, tidemark("silence"), "planned")
 
-	tidemark("restore", "--replace", folder)
+	if replace {
+		tidemark("restore", "--replace", folder)
+	} else {
+		shell{node: node}.run(t, "restore --tenant acme "+folder, 3, "left out: the pager of tenant acme", "give --replace")
+		require.Contains(t, tidemark("restore", folder), "kept: the later edit of the pager of tenant acme")
+		tidemark("pager", "delete")
+		tidemark("restore", folder)
+	}
 	tidemark("restore", folder)
 	require.Equal(t, 1, strings.Count(tidemark("silence"), `alertname="Muted" host!~"db-.*"`))
 	tidemark("pager", "test", "alertname=Muted")

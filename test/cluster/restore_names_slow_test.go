@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // sendEachKind writes one time's points of a pair, of OTLP's gauges and deltas, of line protocol, and of a scraped
@@ -37,9 +38,21 @@ func sendEachKind(t *testing.T, base, id string, at time.Time) {
 		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()))
 }
 
-// The oracle is the source, which gets the same points and has had its settings all along.
 func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "T231", "the series of tenant labels") {
+		return
+	}
+	restoreAfterSenders(t, false)
+}
+
+func TestSendersThatComeAfterTheirTenantsSettingsAreCountedOnce(t *testing.T) {
+	t.Parallel()
+	restoreAfterSenders(t, true)
+}
+
+// The oracle of restoreAfterSenders is the source, which gets the same points and has had its settings all along.
+func restoreAfterSenders(t *testing.T, settingsFirst bool) {
 	// A metric that gets another name keeps its first points under the old one, and target_info has none for that time.
 	const sameNames = `{__name__=~".+", __name__!~"queue.size|target_info"}`
 	cases := map[string]struct{ settings, query string }{
@@ -50,6 +63,9 @@ func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
 	for id, c := range cases {
 		team{t, source.URL, id}.must("PUT", "/admin/tenants/"+id, c.settings)
+		if settingsFirst {
+			team{t, target.URL, id}.must("PUT", "/admin/tenants/"+id, c.settings)
+		}
 	}
 	// The senders have a backlog, and their times are even however slow the machine is.
 	first := time.Now().Add(-time.Minute).Truncate(time.Second)
@@ -77,9 +93,16 @@ func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 			send(source.URL, target.URL)
 		}
 	})
-	shell{node: target}.run(t, "restore "+place, 0)
+	if settingsFirst {
+		shell{node: target}.run(t, "restore "+place, 0)
+	} else {
+		shell{node: target}.run(t, "restore "+place, 3, "may count twice") // With T231 fixed, this is 0.
+	}
 	stop()
 	senders.Wait()
+	for range 3 {
+		send(source.URL, target.URL)
+	}
 
 	assert.Contains(t, team{t, target.URL, "translated"}.instant(fmt.Sprint("slow @ ", first.Unix()+200)), `"1"]`, "a slow sender's series")
 	for id, c := range cases {
@@ -87,7 +110,26 @@ func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 		data := func(base string) any {
 			return decode[map[string]any](t, team{t, base, id}.must("GET", path, ""))["data"]
 		}
-		assert.Equal(t, data(source.URL), data(target.URL), id)
+		assert.Equal(t, data(source.URL), data(target.URL), "the series of tenant %s", id)
 		assert.Contains(t, team{t, target.URL, id}.instant(`sum({__name__=~"queue.size"})`), `"10"]`, id)
 	}
+}
+
+func TestARestoreThatChangesHowSeriesAreNamedSaysSoAndTouchesNone(t *testing.T) {
+	t.Parallel()
+	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	for _, id := range []string{"a", "empty"} {
+		team{t, source.URL, id}.must("PUT", "/admin/tenants/"+id, `{"ha_replica_label": "host", "otlp_promote_resource_attributes": ["zone"]}`)
+		team{t, target.URL, id}.must("PUT", "/admin/tenants/"+id, `{}`)
+	}
+	shell{node: source}.run(t, "backup "+place, 0)
+	now, m := time.Now(), team{t, target.URL, "a"}
+	writeHosts(t, target, "a", "old", 3, now.Add(-5*24*time.Hour))
+	m.backfillLines(fmt.Sprintf("job failed=0 %d\njob failed=1 %d", now.Add(-3*time.Second).UnixNano(), now.UnixNano()))
+
+	shell{node: target}.run(t, "restore --tenant empty "+place, 0)
+	shell{node: target}.run(t, "restore "+place, 3, "the series that tenant a had", "ha_replica_label", "otlp_promote_resource_attributes")
+	shell{node: target}.run(t, "restore "+place, 0)
+	assert.Equal(t, 3, pointsIn(t, target, "a", "old[6d]"))
+	assert.Contains(t, m.instant(fmt.Sprint("job_failed @ ", now.Unix()+200)), `"1"]`)
 }

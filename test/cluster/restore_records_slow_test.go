@@ -5,6 +5,9 @@ package cluster
 import (
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -24,14 +28,17 @@ var ordersRules = [][2]string{
 	{"orders:all", "sum(count_over_time(orders_total[1h]))"}, {"orders:twice", "2 * orders:count"},
 }
 
-// recordOrders starts those rules, and one whose metric a sender writes too.
+func ordersGroup() string {
+	var rules []string
+	for _, rule := range ordersRules {
+		rules = append(rules, fmt.Sprintf("{record: %q, expr: %q}", rule[0], rule[1]))
+	}
+	return "{name: g, interval: 1s, rules: [" + strings.Join(rules, ", ") + "]}"
+}
+
 func (m team) recordOrders() {
 	m.must("PUT", "/admin/tenants/"+m.id, `{"lateness_seconds": 1, "retry_horizon_seconds": 2}`)
-	rules := "{record: shared_too, expr: max(orders_total)}"
-	for _, rule := range ordersRules {
-		rules += fmt.Sprintf(", {record: %q, expr: %q}", rule[0], rule[1])
-	}
-	m.must("POST", "/prometheus/config/v1/rules/n", "{name: g, interval: 1s, rules: ["+rules+"]}")
+	m.must("POST", "/prometheus/config/v1/rules/n", ordersGroup())
 }
 
 // backfillLines writes no live points, since rules wait for a sender that is late or has fallen silent.
@@ -89,44 +96,78 @@ func (m team) requireRightRecords(since time.Time) {
 	for _, rule := range ordersRules {
 		want := values(rule[1])
 		require.NotEmpty(m.t, want, rule[0])
-		assert.Equal(m.t, want, values(rule[0]), rule[0])
+		assert.Equal(m.t, want, values(rule[0]), "the records of %s", rule[0])
 	}
 }
 
+// recoverWithoutOrders returns a survivor whose rules have run without the orders since some time. The backup has those.
+func recoverWithoutOrders(t *testing.T) (survivor *localcluster.Node, backup string, lostFrom time.Time) {
+	c, backup := start(t, 3), t.TempDir()
+	survivor = c.Nodes[2]
+	m := team{t, survivor.URL, "a"}
+	m.recordOrders()
+	m.writeOrders()
+	survivor.Stop()
+	lostFrom, _ = team{t, c.Nodes[0].URL, "a"}.writeOrders()
+	shell{node: c.Nodes[0]}.run(t, "backup "+backup, 0)
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	m.awaitWindow(time.Now())
+	return survivor, backup, lostFrom
+}
+
+// namesRecords is what a restore says as it exits with 3. With T233 fixed, it exits with 0.
+const namesRecords = "what the rules of tenant a may have recorded"
+
 func TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints(t *testing.T) {
 	t.Parallel()
-	for name, flags := range map[string]string{"a cluster": "", "a tenant": " --tenant a"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, place := start(t, 3), t.TempDir()+flags
-			survivor := c.Nodes[2]
-			m := team{t, survivor.URL, "a"}
-			m.recordOrders()
-			m.writeOrders()
-			survivor.Stop()
-			from, to := team{t, c.Nodes[0].URL, "a"}.writeOrders()
-			shell{node: c.Nodes[0]}.run(t, "backup "+place, 0)
-			c.Kill()
-
-			recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
-			window := m.awaitWindow(time.Now())
-			if flags == "" {
-				shell{node: survivor}.run(t, "restore "+place, 0)
-			} else {
-				between := window.Add(-window.Time().Sub(to).Truncate(time.Second) - 2500*time.Millisecond)
-				m.backfillLines(fmt.Sprint("shared,host=0 too=1 ", between.UnixNano()))
-				shell{node: survivor}.run(t, "restore "+place, 3, `"shared_too"`, "a sender may write that metric")
-			}
-			acceptLoss(t, c.Nodes[2:])
-			require.Equal(t, 20, pointsIn(t, survivor, "a", "orders_total[1h]"))
-			require.Equal(t, min(len(flags), 1), pointsIn(t, survivor, "a", `shared_too{host="0"}[1h]`), "the sender's point")
-			m.requireRightRecords(from)
-		})
+	if knownbug.Open(t, "T233", "the records of orders:count") {
+		return
 	}
+	n, place, from := recoverWithoutOrders(t)
+	shell{node: n}.run(t, "restore "+place, 3, namesRecords)
+	acceptLoss(t, []*localcluster.Node{n})
+	require.Equal(t, 20, pointsIn(t, n, "a", "orders_total[1h]"))
+	team{t, n.URL, "a"}.requireRightRecords(from)
+}
+
+func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
+	t.Parallel()
+	n, place, from := recoverWithoutOrders(t)
+	m := team{t, n.URL, "a"}
+	recorded := func() (points []string) {
+		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(`{__name__=~"orders:.+"}[1h]`), "")
+		for _, series := range decode[struct{ Data struct{ Result model.Matrix } }](t, a).Data.Result {
+			for _, point := range series.Values {
+				points = append(points, fmt.Sprint(series.Metric, point))
+			}
+		}
+		return points
+	}
+	before := recorded()
+	require.NotEmpty(t, before)
+	for range 2 {
+		shell{node: n}.run(t, "restore "+place, 3, namesRecords)
+	}
+	require.Subset(t, recorded(), before)
+
+	acceptLoss(t, []*localcluster.Node{n})
+	begin := from.Add(-3 * time.Second) // A replay ends only the series that it has seen.
+	end := m.awaitWindow(time.Now())
+	m.awaitWindow(end.Time().Add(time.Second))
+	span := url.Values{"match[]": {`{__name__=~"orders:.+"}`}, "start": {fmt.Sprint(begin.Unix())}, "end": {end.String()}}
+	m.must("POST", "/api/v1/admin/tsdb/delete_series?"+span.Encode(), "")
+	file := filepath.Join(t.TempDir(), "n.yml")
+	require.NoError(t, os.WriteFile(file, []byte("namespace: n\ngroups: ["+ordersGroup()+"]"), 0o600))
+	shell{node: n}.run(t, fmt.Sprintf("rules replay %s --record --tenant a --from %s", file, begin.UTC().Format(time.RFC3339)), 0)
+	m.requireRightRecords(from)
 }
 
 func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "T233", "the records of orders:") {
+		return
+	}
 	root := t.TempDir()
 	n := clustertest.Start(t, sealingInto("file://"+root, 1)).Nodes[0]
 	m := team{t, n.URL, "a"}
@@ -139,7 +180,7 @@ func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
 	m.awaitWindow(time.Now())
 	sealMore(t, n, "file://"+root, "after")
 
-	shell{node: n}.run(t, "restore --from-bucket file://"+root, 0)
+	shell{node: n}.run(t, "restore --from-bucket file://"+root, 3, namesRecords)
 	acceptLoss(t, []*localcluster.Node{n})
 	require.Equal(t, 10, pointsIn(t, n, "a", "orders_total[1h]"))
 	m.requireRightRecords(from)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -43,11 +42,7 @@ func (a api) deleteMatching(q *request) error {
 	if search.Selectors, err = q.filter.Narrow(search.Selectors); err != nil {
 		return err
 	}
-	d := shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT}
-	if rest.IsVerbatim(q.Request) {
-		d.ReplicaLabel = new("") // A restore names labels as they are stored, and never means a half.
-	}
-	err = a.Deleter.DeleteSeries(q.ctx, d)
+	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT})
 	if errors.Is(err, shard.ErrDeletionTooLarge) || errors.Is(err, deletion.ErrNotFinalized) {
 		q.fail("match[]", "%v", err)
 	}

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -36,16 +35,5 @@ func TestOldLabelsWarnJustWhereTwoResourcesBecomeOneSeries(t *testing.T) {
 		}
 		require.Empty(t, warning("api", "a")+warning("web", "b")+warning("api", "a"), "%+v", translation.Strategy)
 		require.Contains(t, warning("api", "b"), "otlp_exact_labels")
-	}
-}
-
-func TestRenameFindsTheOldLabelsOfASeries(t *testing.T) {
-	r, old := rand.New(rand.NewPCG(825, 1)), Translation{OldLabels: true}
-	for range 300 {
-		request := gaugeOf(t, clashing(r), clashing(r), 1)
-		stored, want := builtFrom(t, request, Translation{}).Series[0].Labels, builtFrom(t, request, old).Series[0].Labels
-		renamed, telltale := Rename(stored, Rules{Translation: old})
-		require.Equal(t, want.String(), renamed.String())
-		require.Equal(t, stored.String() == want.String(), telltale == "")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,33 +32,8 @@ type Recording struct {
 }
 
 // InOrder returns the recording rules of some groups, each after all those whose output it reads.
-func InOrder(groups []Group) ([]Recording, error) {
-	ordered, circular := Order(groups)
-	if len(circular) > 0 {
-		return nil, fmt.Errorf("rule %s depends on a rule that reads its own output, so it cannot be filled in; leave those out of the file",
-			circular[0].Rule.Name)
-	}
-	return ordered, nil
-}
-
-// Reaches returns how long after a sender's point each of some rules, which are InOrder, may still depend on it.
-func Reaches(ordered []Recording) map[*rules.Rule]time.Duration {
-	reaches := map[*rules.Rule]time.Duration{}
-	for i, reader := range ordered {
-		var inputs time.Duration
-		read := selectorsOf(reader.Rule)
-		for _, writer := range ordered[:i] {
-			if mayRead(read, writer.Rule) {
-				inputs = max(inputs, reaches[writer.Rule])
-			}
-		}
-		reaches[reader.Rule] = inputs + reader.Rule.Reach()
-	}
-	return reaches
-}
-
-// Order is InOrder, but returns apart the rules that depend on one which reads its own output.
-func Order(groups []Group) (ordered, waiting []Recording) {
+func InOrder(groups []Group) (ordered []Recording, _ error) {
+	var waiting []Recording
 	selectors := map[*rules.Rule][][]*labels.Matcher{}
 	for _, g := range groups {
 		for _, rule := range g.Rules {
@@ -74,12 +48,13 @@ func Order(groups []Group) (ordered, waiting []Recording) {
 	for len(waiting) > 0 {
 		i := slices.IndexFunc(waiting, isReady)
 		if i < 0 {
-			break
+			return nil, fmt.Errorf("rule %s depends on a rule that reads its own output, so it cannot be filled in; leave those out of the file",
+				waiting[0].Rule.Name)
 		}
 		ordered = append(ordered, waiting[i])
 		waiting = slices.Delete(waiting, i, i+1)
 	}
-	return ordered, waiting
+	return ordered, nil
 }
 
 // mayRead reports whether any of some selectors asks for a rule's metric, and admits the labels that the rule sets.
@@ -142,10 +117,6 @@ func (r *Replay) Record(ctx context.Context, ordered []Recording, begin func(i i
 func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(values, markers []model.Series) error) error {
 	trial := rec.Group.NewTrial(rec.Rule)
 	whole := r.grid(rec.Group, r.From)
-	if span, ok := r.Spans[rec.Rule.Name]; ok {
-		whole = r.grid(rec.Group, max(r.From, span[0]))
-		whole.last = min(whole.last, span[1])
-	}
 	if rec.Group.Live != 0 {
 		whole.last = min(whole.last, rec.Group.Live) // The live rule will write the later windows itself.
 	}

@@ -39,10 +39,6 @@ type Replay struct {
 	// Watermark and Lateness are the tenant's. No window is replayed that the ruler would still wait with.
 	Watermark int64
 	Lateness  time.Duration
-	// DespiteRecovery takes answers that are marked only for a recovery, as the ruler does.
-	DespiteRecovery bool
-	// Spans, unless it is nil, narrows From and To for each metric that is recorded.
-	Spans map[string][2]int64
 	// Warnings has the first of each kind that answers came with.
 	Warnings []string
 }

@@ -1,0 +1,21 @@
+# T842: a restore recorded the past by a rule's later text
+
+Area: Joining, replacing and recovering
+
+## How it showed
+
+An outside test of the fix of [T233](t233-records-of-lost-time.md) found it. No release had it.
+
+After a recovery, a rule recorded right points `by (site)`. The team took that clause out, and the operator restored. Both sites' series lost their points, and a series without `site` had points from before its rule existed. The restore exited with 0.
+
+## The cause
+
+*A restore keeps the points that are there.* The restore deleted by the metric's name, and replayed the rules as they were by then.
+
+## The fix
+
+Commit 27a33830 is undone, so a restore neither deletes nor replays what rules have recorded. The cost is that T233 is open again.
+
+## The test
+
+The code of the cause is gone. `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` asserts that every recorded point outlasts two restores after a recovery.
