@@ -274,6 +274,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T630: one dead or stuck half holds pages that the other half has all the points for **(open)**](t630-one-dead-half-holds-the-pairs-pages.md)
 - [T651: deleting a metric ends the wait for a site that is cut off, and all its hosts page](t651-a-deletion-ends-the-wait-for-a-site.md)
 - [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
+- [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
 - [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
@@ -336,7 +337,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage **(open)**](t647-info-does-not-wait-for-a-recorded-target-info.md)
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
+- [T712: an outside Alertmanager swallows a late page that cannot be left firing **(open)**](t712-a-late-page-that-cannot-be-left-firing.md)
 - [T731: a recorded filter of deltas is miscounted **(open)**](t731-a-recorded-filter-of-deltas-is-miscounted.md)
+- [T800: a late page that one route mutes blocks the alert's next page on every route](t800-a-muted-route-blocks-the-next-page.md)
+- [T801: an ended page that is left firing through a silence inhibits live alerts](t801-a-page-left-firing-inhibits-live-alerts.md)
+- [T802: after a silence, an alert that no late point can undo waits for an unrelated site](t802-a-certain-alert-waits-after-its-silence.md)
 - [T803: a running recording rule stopped for up to five minutes when it was given a new input](t803-an-edited-recorder-stopped-recording.md)
 - [T804: one new recorder of a shared metric blinded a new alert to all the running ones](t804-a-new-recorder-blinded-a-new-alert.md)
 - [T820: a rule that added two counts failed while one was quiet](t820-a-quiet-delta-failed-its-rule.md)

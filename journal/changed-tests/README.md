@@ -19,6 +19,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of an SDK's gap](held-and-not-excused.md)
 - [The tests of a verdict for each sender](judging-the-date.md)
+- [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
@@ -27,6 +28,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [Points that are sent over a lost block](points-sent-over-a-lost-block.md)
+- [The count of queries for an alert that no late point can undo](queries-of-the-complete-series.md)
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
