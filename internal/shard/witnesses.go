@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,8 +22,8 @@ import (
 const (
 	// Witnesses are read by the period, so that a step has the same ones in any graph.
 	witnessPeriod = 30 * 60_000
-	// These bound the memory that a Set takes for witnesses, which no query accounts for, to a few MiB.
-	mostWitnesses, mostCandidates, periodsKept = 16, 50_000, 64
+	// These bound the memory that a Set takes for witnesses, which no query accounts for, to about 30 MiB.
+	mostWitnesses, mostCandidates, entriesKept, sightingsKept = 16, 50_000, 4096, 300_000
 )
 
 // A targetPeriod names a target, and a witnessPeriod by its start.
@@ -35,12 +37,50 @@ func (k targetPeriod) span() (minT, maxT int64) {
 	return k.from - pair.History, k.from + witnessPeriod + pair.History
 }
 
-// witnessCache spares the series of one target, which mostly begin and end together, a search each.
-type witnessCache = lru.Cache[targetPeriod, []pair.Witness]
+// A testimony names some of a target's witnesses: for each period its start, their number, and their indexes.
+type testimony struct {
+	pair.Target
+	witnesses string
+}
+
+// witnessCache spares the series of one target a search each, and working out who speaks.
+type witnessCache struct {
+	found   *sightingCache[targetPeriod, []pair.Witness]
+	scrapes *sightingCache[testimony, pair.Scrapes]
+}
 
 func newWitnessCache() *witnessCache {
-	cache, _ := lru.New[targetPeriod, []pair.Witness](periodsKept) // The size is valid.
-	return cache
+	return &witnessCache{
+		found: newSightingCache[targetPeriod](func(found []pair.Witness) (sightings int) {
+			for _, w := range found {
+				sightings += len(w.Seen)
+			}
+			return sightings
+		}),
+		scrapes: newSightingCache[testimony](func(s pair.Scrapes) int { return s.Len() }),
+	}
+}
+
+// A sightingCache holds values of up to sightingsKept sightings in all.
+type sightingCache[K comparable, V any] struct {
+	*lru.Cache[K, V]
+	count func(V) int
+	held  atomic.Int64
+}
+
+func newSightingCache[K comparable, V any](count func(V) int) *sightingCache[K, V] {
+	c := &sightingCache[K, V]{count: count}
+	c.Cache, _ = lru.NewWithEvict(entriesKept, func(_ K, v V) { c.held.Add(-int64(count(v))) }) // The size is valid.
+	return c
+}
+
+func (c *sightingCache[K, V]) keep(key K, v V) {
+	if had, _ := c.ContainsOrAdd(key, v); !had {
+		c.held.Add(int64(c.count(v)))
+	}
+	for c.held.Load() > sightingsKept && c.Len() > 1 {
+		c.RemoveOldest()
+	}
 }
 
 // FollowsTarget reports whether an instant selector must take series i from ReadInstants. That holds for a pair, and for
@@ -71,23 +111,62 @@ func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair
 	if key.Instance == "" {
 		return p, nil // No Prometheus server has scraped it.
 	}
-	var seen []pair.Sighting
+	var hearings []hearing
+	isAlone := true
 	slices.Sort(periods)
 	for _, key.from = range slices.Compact(periods) {
 		found := set.witnessesOf(ctx, key)
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		seen = append(seen, pair.Testimony(found, l, p.Sightings(key.span()))...)
+		hearings, isAlone = append(hearings, hearing{key, found}), isAlone && p.IsAlone(found)
 	}
-	p.SetScrapes(seen)
+	if !isAlone {
+		p.SetScrapes(set.scrapesFor(p, l, hearings))
+	}
 	return p, nil
+}
+
+// A hearing has the witnesses that were found for a period.
+type hearing struct {
+	targetPeriod
+	found []pair.Witness
+}
+
+// scrapesFor returns the scrapes that a series and its witnesses show. It seldom adds any to theirs, which are shared.
+func (set *Set) scrapesFor(p *pair.Pair, l model.Labels, hearings []hearing) pair.Scrapes {
+	var name []byte
+	var seen [][]pair.Sighting
+	for _, h := range hearings {
+		minT, maxT := h.span()
+		own := p.OwnWitnesses(h.found, l, minT, maxT)
+		name = append(binary.AppendVarint(name, h.from), byte(len(own)))
+		for _, i := range own {
+			name, seen = append(name, byte(i)), append(seen, h.found[i].Seen)
+		}
+	}
+	cache, key := set.pairs.witnesses().scrapes, testimony{hearings[0].Target, string(name)}
+	shared, ok := cache.Get(key)
+	if !ok {
+		shared = pair.ScrapesOf(slices.Concat(seen...))
+		cache.keep(key, shared)
+	}
+	ofWitnesses := len(seen)
+	for _, h := range hearings {
+		if minT, maxT := h.span(); !shared.Cover(p, minT, maxT) {
+			seen = append(seen, p.Sightings(minT, maxT))
+		}
+	}
+	if len(seen) == ofWitnesses {
+		return shared
+	}
+	return pair.ScrapesOf(slices.Concat(seen...))
 }
 
 // witnessesOf returns none if they cannot be read. The query does not ask for those series, so it does not fail for
 // them, and its series is then judged by its own points.
 func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []pair.Witness {
-	cache := set.pairs.witnesses()
+	cache := set.pairs.witnesses().found
 	if found, ok := cache.Get(key); ok {
 		return found
 	}
@@ -108,7 +187,7 @@ func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []pair.Witnes
 			break
 		}
 	}
-	cache.Add(key, found)
+	cache.keep(key, found)
 	return found
 }
 
@@ -135,7 +214,7 @@ func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []pair.
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, pair.Witness{Labels: set.Labels(i, nil), Seen: p.Sightings(sel.MinT, sel.MaxT)})
+		found = append(found, p.AsWitness(set.Labels(i, nil), sel.MinT, sel.MaxT))
 	}
 	return found, nil
 }

@@ -94,7 +94,7 @@ func (s *Server) ChooseHalves(
 		before := len(batch)
 		if s.Pair != nil {
 			if own := byTarget[pair.TargetOf(l)]; own != nil && len(s.Pair.Changes(t.MinT)) > 0 {
-				s.Pair.SetScrapes(pair.Testimony(own, l, s.Pair.Sightings(math.MinInt64, math.MaxInt64)))
+				s.Pair.SetScrapes(pair.ScrapesOf(s.Pair.Testimony(own, l, math.MinInt64, math.MaxInt64)))
 			}
 			batch, err = x.appendPair(ctx, batch, t, l, s)
 		} else {

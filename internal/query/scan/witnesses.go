@@ -82,7 +82,7 @@ func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte) (map[p
 		if s.Pair == nil {
 			return nil
 		}
-		w := pair.Witness{Labels: l, Seen: s.Pair.Sightings(math.MinInt64, math.MaxInt64)}
+		w := s.Pair.AsWitness(l, math.MinInt64, math.MaxInt64)
 		found[pair.TargetOf(l)] = append(found[pair.TargetOf(l)], w)
 		return x.Grow(int64(bytesPerSighting * len(w.Seen)))
 	})

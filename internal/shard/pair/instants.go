@@ -73,6 +73,10 @@ func putFirst(newest []place, at place) []place {
 func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	into.Reset()
 	defer into.Clip(minT, maxT)
+	if len(p.halves) == 1 && len(p.target.spoken) == 0 {
+		into.Add(&p.halves[0].stored, 0, p.halves[0].stored.Len())
+		return
+	}
 	if len(p.halves) == 2 && p.survey().isAllLive && len(p.target.spoken) == 0 {
 		p.instantsOfTwo(minT, into)
 		return
@@ -80,17 +84,30 @@ func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 	end := noEnd()
 	p.sweep(func(at place, newest []place) {
 		if end.at < at.t {
-			into.AddFloat(end.at, staleMarker())
-			end = noEnd()
+			end = p.endBefore(at.t, end, into)
 		}
 		var isShown bool
 		if isShown, end = p.judge(at, newest, end); isShown && !endsAt(into, at.t) {
 			copyPoint(into, &p.halves[at.half].stored, int(at.at))
 		}
 	})
-	if end != noEnd() {
-		into.AddFloat(end.at, staleMarker())
+	p.endBefore(math.MaxInt64, end, into)
+}
+
+// endBefore adds what a pending end shows before some time, and returns what is then left of it.
+func (p *Pair) endBefore(t int64, end pendingEnd, into *chunk.Points) pendingEnd {
+	if end.at < t && end.isOwed {
+		if !endsAt(into, end.at) {
+			copyPoint(into, &p.halves[end.owed.half].stored, int(end.owed.at))
+			into.T[into.Len()-1] = end.at
+		}
+		end = pendingEnd{at: end.owedUntil, isTrue: true}
 	}
+	if end.at >= t {
+		return end
+	}
+	into.AddFloat(end.at, staleMarker())
+	return noEnd()
 }
 
 // A pendingEnd is a stale marker that has been put off. It ends the series unless some half has a live point first.
@@ -98,6 +115,10 @@ type pendingEnd struct {
 	at int64
 	// isTrue says that it came with a successful scrape, so that another series may begin at the same time.
 	isTrue bool
+	// isOwed says that the point owed is shown in the marker's place, which is put off again until owedUntil.
+	isOwed    bool
+	owed      place
+	owedUntil int64
 }
 
 func noEnd() pendingEnd { return pendingEnd{at: math.MaxInt64} }
@@ -112,11 +133,14 @@ func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool
 	if outcome == failed {
 		return !isExcused, noEnd()
 	}
-	switch endAt, isTrue := p.trueEnd(at); {
+	endAt, isTrue := p.trueEnd(at)
+	switch until, isOwed := p.owedUntil(at, endAt, newest); {
+	case isTrue && isOwed:
+		return false, pendingEnd{at: endAt, isTrue: true, isOwed: true, owed: p.before(at), owedUntil: until}
 	case isTrue && endAt == at.t:
 		return true, noEnd()
 	case isTrue:
-		return false, pendingEnd{endAt, true}
+		return false, pendingEnd{at: endAt, isTrue: true}
 	case pending.isTrue:
 		return false, pending
 	case isExcused:

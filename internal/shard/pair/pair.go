@@ -52,7 +52,7 @@ func Before(t, history int64) int64 { return max(t, math.MinInt64+history) - his
 type Pair struct {
 	isUp   bool
 	halves []half
-	target target
+	target Scrapes
 
 	// These are worked out when they are first needed. A healthy pair's windows need only surveyed and prepared.
 	order, spare []place
@@ -92,7 +92,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.isUp = string(l.Get(model.MetricName)) == UpMetric
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
-	p.target.spoken = p.target.spoken[:0]
+	p.target = Scrapes{}
 	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }
 

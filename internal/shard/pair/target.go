@@ -19,6 +19,8 @@ import (
 //   - What the speaking half reports takes effect at once. Its stale marker ends the series.
 //   - What another half reports waits for the speaking half. If that stays silent about the series, the change takes
 //     effect when it has *settled*: at the reporter's first scrape that speaks, or by which the speaker has had its turn.
+//   - A series that ends while it waits for a speaker that never has its turn is *owed*. It is shown for an interval
+//     from the takeover on, since the speaker might have seen it too, and paged.
 //
 // See journal/one-half-speaks-for-a-target.md.
 
@@ -34,9 +36,9 @@ type Sighting struct {
 	Begins, Ends bool
 }
 
-// target is what a Pair knows of the scrapes of its series' target.
-type target struct {
-	// scrapes has a point for each successful scrape.
+// Scrapes is what is known of the scrapes of a target. It never changes, so the target's series can share it.
+type Scrapes struct {
+	// scrapes has a point for each successful scrape, whose value is the interval that its half had then.
 	scrapes *Pair
 	// spoken has the scrapes that speak for the target. It is empty if nothing is known.
 	spoken []place
@@ -85,21 +87,64 @@ func (p *Pair) Changes(minT int64) (times []int64) {
 	if s.isAllLive && s.longest <= History && !slices.ContainsFunc(p.halves, beginsLater) {
 		return nil
 	}
-	for seen := range p.sightings(from, math.MaxInt64) {
-		if seen.Begins || seen.Ends {
-			times = append(times, seen.T)
-		}
+	for _, seen := range p.changesBetween(from, math.MaxInt64) {
+		times = append(times, seen.T)
 	}
 	return times
 }
 
-// SetScrapes tells of the target's scrapes, by the Sightings of some of its series. It reorders them.
-func (p *Pair) SetScrapes(seen []Sighting) {
-	t := &p.target
-	if t.scrapes == nil {
-		t.scrapes = new(Pair)
+// changesBetween returns those of Sightings that begin or end the series.
+func (p *Pair) changesBetween(minT, maxT int64) (changes []Sighting) {
+	for rank := range p.halves {
+		h := &p.halves[rank]
+		from, wasLive := countBefore(h.stored.T, minT), false
+		for i, until := from, countUntil(h.stored.T, maxT); i < until; i++ {
+			at := place{h.stored.T[i], int32(rank), int32(i)}
+			outcome := p.outcome(at)
+			continues := wasLive && at.t-h.stored.T[i-1] <= History
+			if outcome == ended || (!continues && p.begins(at)) {
+				changes = append(changes, Sighting{h.sender, at.t, outcome == live, outcome == ended})
+			}
+			wasLive = outcome == live
+		}
 	}
-	t.scrapes.Reset(nil)
+	return changes
+}
+
+// SetScrapes tells of the target's scrapes.
+func (p *Pair) SetScrapes(s Scrapes) { p.target = s }
+
+// Len counts the scrapes.
+func (t *Scrapes) Len() int { return t.scrapes.Count(math.MinInt64) }
+
+// Cover reports whether a series' own Sightings between two times would add no scrape.
+func (t *Scrapes) Cover(p *Pair, minT, maxT int64) bool {
+	for rank := range p.halves {
+		var known []int64
+		if theirs, ok := t.rankOf(p.halves[rank].sender); ok {
+			known = t.scrapes.halves[theirs].stored.T
+		}
+		times, next := p.halves[rank].stored.T, 0
+		for i, until := countBefore(times, minT), countUntil(times, maxT); i < until; i++ {
+			for next < len(known) && known[next] < times[i] {
+				next++
+			}
+			if (next == len(known) || known[next] != times[i]) && p.outcome(place{times[i], int32(rank), int32(i)}) == live {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (t *Scrapes) rankOf(sender uint64) (rank int, ok bool) {
+	halves := t.scrapes.halves
+	return sort.Find(len(halves), func(i int) int { return cmp.Compare(sender, halves[i].sender) })
+}
+
+// ScrapesOf works out a target's scrapes from the Sightings of some of its series. It reorders them.
+func ScrapesOf(seen []Sighting) Scrapes {
+	t := Scrapes{scrapes: new(Pair)}
 	slices.SortFunc(seen, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.T, b.T)) })
 	var scrapes *chunk.Points
 	for i, s := range seen {
@@ -111,20 +156,24 @@ func (p *Pair) SetScrapes(seen []Sighting) {
 			scrapes.AddFloat(s.T, 1)
 		}
 	}
-	t.spoken = t.spoken[:0]
 	if len(seen) == 0 {
-		return
+		return t
 	}
-	for i, at := range t.scrapes.inOrder() {
+	order := t.scrapes.inOrder()
+	for i, at := range order {
 		if i == 0 || t.follows(t.spoken[len(t.spoken)-1], at) {
 			t.spoken = append(t.spoken, at)
 		}
 	}
+	for _, at := range order {
+		t.scrapes.halves[at.half].stored.V[at.at] = float64(min(t.scrapeAt(at).interval, History))
+	}
+	return t
 }
 
 // follows reports whether a scrape speaks next. A more preferred half that has just come does so only from its second
 // scrape. At its first it has no stale markers for the series that have ended since the speaker's.
-func (t *target) follows(speaker, at place) bool {
+func (t *Scrapes) follows(speaker, at place) bool {
 	if at.half == speaker.half {
 		return true
 	}
@@ -145,7 +194,7 @@ func (p *Pair) scrapeOf(at place) (_ scrape, ok bool) {
 		return scrape{}, false
 	}
 	all := p.target.scrapes
-	rank, ok := slices.BinarySearchFunc(all.halves, p.halves[at.half].sender, func(h half, sender uint64) int { return cmp.Compare(h.sender, sender) })
+	rank, ok := p.target.rankOf(p.halves[at.half].sender)
 	if !ok {
 		return scrape{}, false
 	}
@@ -153,12 +202,12 @@ func (p *Pair) scrapeOf(at place) (_ scrape, ok bool) {
 	if !ok {
 		return scrape{}, false
 	}
-	s := p.target.scrapeAt(place{at.t, int32(rank), int32(i)})
+	s := scrape{place{at.t, int32(rank), int32(i)}, int64(all.halves[rank].stored.V[i])}
 	return s, s.interval <= slowestFollowed
 }
 
 // scrapeAt gives a half that has yet to show its interval the speaker's.
-func (t *target) scrapeAt(at place) scrape {
+func (t *Scrapes) scrapeAt(at place) scrape {
 	since := Before(at.t, History)
 	if own := t.scrapes.usualGap(at, since); own <= slowestFollowed {
 		return scrape{at, own}
@@ -167,26 +216,26 @@ func (t *target) scrapeAt(at place) scrape {
 }
 
 // wasRunning reports whether a scrape's half has also made the one before.
-func (t *target) wasRunning(s scrape) bool {
+func (t *Scrapes) wasRunning(s scrape) bool {
 	return s.at > 0 && s.t-t.scrapes.before(s.place).t <= s.interval*3/2
 }
 
 // lastSpoken returns the newest scrape that speaks for the target at some scrape's time.
-func (t *target) lastSpoken(at place) place {
+func (t *Scrapes) lastSpoken(at place) place {
 	return t.spoken[sort.Search(len(t.spoken), func(i int) bool { return t.spoken[i].t > at.t })-1]
 }
 
-func (t *target) speaks(at place) bool { return t.lastSpoken(at) == at }
+func (t *Scrapes) speaks(at place) bool { return t.lastSpoken(at) == at }
 
 // hasSettled reports whether a change that a half has reported at some time takes effect with one of its scrapes. The
 // speaker has had its turn only half an interval after the change, since their clocks may differ by that much.
-func (t *target) hasSettled(s scrape, changedAt int64) bool {
+func (t *Scrapes) hasSettled(s scrape, changedAt int64) bool {
 	return t.speaks(s.place) || t.lastSpoken(s.place).t >= changedAt+s.interval/2
 }
 
 // waits reports whether the changes that a scrape reports wait for another half. They do not if its half spoke until
 // just now, since the new speaker never had the series that end, and will send no marker for them.
-func (t *target) waits(s scrape) bool {
+func (t *Scrapes) waits(s scrape) bool {
 	spokeLast := t.wasRunning(s) && t.speaks(t.scrapes.before(s.place))
 	return !t.speaks(s.place) && !spokeLast
 }
@@ -205,6 +254,29 @@ func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 		}
 	}
 	return overdueAt, true
+}
+
+// owedUntil returns until when a series is shown whose marker takes effect at endAt, if the series is owed.
+func (p *Pair) owedUntil(marker place, endAt int64, newest []place) (until int64, isOwed bool) {
+	if marker.at == 0 {
+		return 0, false
+	}
+	last := p.before(marker)
+	s, ok := p.scrapeOf(last)
+	if !ok || p.outcome(last) != live || !p.isUnsettled(last) || p.target.lastSpoken(place{t: endAt - 1}).t >= last.t+s.interval/2 {
+		return 0, false
+	}
+	for _, other := range newest {
+		if p.outcome(other) == ended && other.at > 0 {
+			other = p.before(other)
+		}
+		if other.t > last.t-s.interval && p.outcome(other) == live && !p.isUnsettled(other) {
+			return 0, false // That half has shown it.
+		}
+	}
+	// A later step has not read enough history to know that the series began.
+	until = min(endAt+s.interval, last.t+History*3/2)
+	return until, until > endAt
 }
 
 // isPremature reports whether a live point would show a series that the speaking half has yet to begin, or has just ended.

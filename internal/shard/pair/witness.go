@@ -20,31 +20,69 @@ func TargetOf(l model.Labels) Target {
 
 // A Witness is a series from which others of its Target learn when each half has scraped them.
 type Witness struct {
-	Labels model.Labels
-	Seen   []Sighting
+	Seen []Sighting
+
+	labels model.Labels
+	isUp   bool
+	// changes has those of Seen that begin or end it.
+	changes []Sighting
 }
 
-// Testimony returns a series' own sightings, and those of the witnesses that belong to its target. Several targets may
-// share a job and an instance, as in two clusters. But their series then differ in a label that all of them have.
-func Testimony(all []Witness, l model.Labels, own []Sighting) []Sighting {
-	seen := own
-	var others []Witness
-	for _, w := range all {
-		if differInALabel(w.Labels, l) {
-			others = append(others, w)
+// AsWitness returns the series, which has some labels, as a witness of the time from minT to maxT.
+func (p *Pair) AsWitness(l model.Labels, minT, maxT int64) Witness {
+	return Witness{p.Sightings(minT, maxT), l, p.isUp, p.changesBetween(minT, maxT)}
+}
+
+// IsAlone reports whether the series and some witnesses are all of one sender, which then always speaks.
+func (p *Pair) IsAlone(all []Witness) bool {
+	return len(p.halves) == 1 && !slices.ContainsFunc(all, func(w Witness) bool {
+		// Seen has one sender after another.
+		return len(w.Seen) > 0 && (w.Seen[0].Sender != p.halves[0].sender || w.Seen[len(w.Seen)-1].Sender != p.halves[0].sender)
+	})
+}
+
+// Testimony returns the series' own sightings between two times, and those of its OwnWitnesses.
+func (p *Pair) Testimony(all []Witness, l model.Labels, minT, maxT int64) []Sighting {
+	seen := p.Sightings(minT, maxT)
+	for _, i := range p.OwnWitnesses(all, l, minT, maxT) {
+		seen = append(seen, all[i].Seen...)
+	}
+	return seen
+}
+
+// OwnWitnesses returns the indexes of the witnesses that belong to the series' target. Several targets may share a job
+// and an instance, as in two clusters. But their series then differ in a label that all of them have.
+func (p *Pair) OwnWitnesses(all []Witness, l model.Labels, minT, maxT int64) (own []int) {
+	var others []int
+	for i, w := range all {
+		if differInALabel(w.labels, l) {
+			others = append(others, i)
 		} else {
-			seen = append(seen, w.Seen...)
+			own = append(own, i)
 		}
 	}
-	// A series that differs in a label is of the same target too, if one scrape has put it in this one's place.
-	for lineage := slices.Clip(own); ; {
-		next := slices.IndexFunc(others, func(w Witness) bool { return replaces(w.Seen, lineage) || replaces(lineage, w.Seen) })
+	if len(others) == 0 {
+		return own
+	}
+	for lineage := p.changesBetween(minT, maxT); ; {
+		// A series that differs in a label is of the same target too, if one scrape has put it in this one's place.
+		next := slices.IndexFunc(others, func(i int) bool {
+			return replaces(all[i].changes, lineage) || replaces(lineage, all[i].changes) || (len(own) == 0 && all[i].isUpOf(lineage))
+		})
 		if next < 0 {
-			return append(seen, lineage[len(own):]...)
+			return own
 		}
-		lineage = append(lineage, others[next].Seen...)
+		own, lineage = append(own, others[next]), append(lineage, all[others[next]].changes...)
 		others = slices.Delete(others, next, next+1)
 	}
+}
+
+// isUpOf reports whether the witness is the UpMetric of a scrape that has made one of some changes. With honor_labels
+// only the scrape's time shows that, since a target's series can override any of the labels that its UpMetric has.
+func (w Witness) isUpOf(changes []Sighting) bool {
+	return w.isUp && slices.ContainsFunc(changes, func(c Sighting) bool {
+		return slices.ContainsFunc(w.Seen, func(s Sighting) bool { return s.T == c.T && s.Sender == c.Sender })
+	})
 }
 
 func differInALabel(a, b model.Labels) bool {
