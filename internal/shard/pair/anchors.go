@@ -14,16 +14,7 @@ func (p *Pair) AnchoredWindow(ctx context.Context, minT, maxT int64, m Margins, 
 	if !p.prepared {
 		p.prepare()
 	}
-	from, until := minT, maxT
-	for i := range p.halves {
-		h := &p.halves[i]
-		if anchor, ok := h.lastBetween(minT-m.Before, minT-1); ok {
-			from = min(from, anchor.time())
-		}
-		if at := countBefore(h.measured.T, maxT); at < h.measured.Len() && h.measured.T[at] <= maxT+m.After {
-			until = max(until, h.measured.T[at])
-		}
-	}
+	from, until := p.betweenAnchors(minT, maxT, m)
 	chosen, err := p.Window(ctx, from, until, Function{ofCounter: f.ofCounter})
 	// Smoothing spreads a step over both sides of an edge, so one of two neighbouring windows always shows it.
 	if err != nil || len(chosen) == 0 || chosen[0].half == nil || m.After > 0 || !f.ofSteps {
@@ -31,6 +22,35 @@ func (p *Pair) AnchoredWindow(ctx context.Context, minT, maxT int64, m Margins, 
 	}
 	p.coverSeams(minT, maxT)
 	return p.windows.chosen, nil
+}
+
+// betweenAnchors widens a range to the halves' anchors. A half that has points in it but lacks an anchor would look
+// whole there, since it is less than an interval from the other's anchor. So that side is widened by one more scrape.
+func (p *Pair) betweenAnchors(minT, maxT int64, m Margins) (from, until int64) {
+	from, until = minT, maxT
+	earlier, later, lacksFirst, lacksLast := minT, maxT, false, false
+	for i := range p.halves {
+		h := &p.halves[i]
+		times := h.measured.T
+		_, isPresent := h.lastBetween(minT, maxT)
+		if anchor, ok := h.lastBetween(minT-m.Before, minT-1); ok {
+			from, earlier = min(from, anchor.time()), min(earlier, times[max(anchor.at-1, 0)])
+		} else if isPresent {
+			lacksFirst = true
+		}
+		if at := countBefore(times, maxT); at < len(times) && times[at] <= maxT+m.After {
+			until, later = max(until, times[at]), max(later, times[min(at+1, len(times)-1)])
+		} else if isPresent {
+			lacksLast = true
+		}
+	}
+	if lacksFirst {
+		from = max(earlier, minT-m.Before)
+	}
+	if lacksLast {
+		until = min(later, maxT+m.After)
+	}
+	return from, until
 }
 
 // lastBetween returns the half's last measured point between two times, both included.
