@@ -43,11 +43,10 @@ We also thought of ending a series at any scrape of the speaker that lacks it. B
 | One half alone, no change | 1.5–2.6 | 6.9–11 | 1.5–2.5 | 4.2–4.6 |
 | One half alone, each target changes | 3.0–5.2 | 76–88 | 1.5–1.9 | 15–17 |
 
-So a series that begins or ends costs about 60 µs more, which is a search and a read. In sealed blocks it must cost more, which we did not measure. A half without a partner is now read as a pair of one. Range functions, and series without a replica label, pay nothing.
+So a series that begins or ends costs about 60 µs more, which is a search and a read. In sealed blocks it must cost more, which we did not measure. A half without a partner is now read as a pair of one. Range functions, and series without a replica label, pay nothing. [T830](bugs/t830-a-replica-label-slows-panels.md) has since moved most of that cost from each series to each target.
 
 ## What is left
 
 - If the halves see different values in two scrapes running, as with a label that flaps faster than the interval, both series are shown. The points are those of halves that are configured to keep different series, and each of those must be shown.
 - If the speaker alone stops sending a series, that is absent for up to two intervals, as it is for that server.
-- An interval of over 135 s does not fit twice into the five minutes that a step may look back. Such targets are judged series by series. So are points that a target has stamped, since their times are not the scrapes'.
-- A node may have no witnesses. That is [T730](bugs/t730-a-change-of-label-without-witnesses.md).
+- An interval of over 135 s does not fit twice into the five minutes that a step may look back. Such targets are judged series by series. So are points that a target has stamped, since their times are not the scrapes'. And a node may have no witnesses. These are no limits, but the open bug [T730](bugs/t730-a-change-of-label-without-witnesses.md).

@@ -16,6 +16,18 @@ The broken rule: a pair answers as one of its servers would, for all of a target
 
 [One half speaks for a target](../one-half-speaks-for-a-target.md), and series begin and end when it says so. That page has the options, and the cost in speed. A series that only the other half has appears up to two intervals later than before, and so does a page about it. No format has changed. [T730](t730-a-change-of-label-without-witnesses.md) is what is left.
 
+The fix caused two regressions, both fixed: a lost page ([T824](t824-a-dead-half-hides-the-others-series.md)) and slow panels ([T830](t830-a-replica-label-slows-panels.md)).
+
+## The second reader's verdict
+
+This fix and that of T345 added limits to the guarantees. An outside test of the fixes was their second reader, and agreed with one.
+
+| Claimed limit | Verdict | Now |
+|---|---|---|
+| The halves see different values in two scrapes running | Agreed | A limit |
+| An interval of over 135 s, a target's own timestamps, no `instance`, few series, or no `up` near a resharding | The evidence is stored, so these are bugs | Open, in T730 |
+| An `anchored` range at a takeover, where a burst "is always shown" | A trade-off, and those words are false | Open, as [T832](t832-a-burst-falls-between-anchored-windows.md) |
+
 ## The tests
 
 They are in `internal/query/pair_targets_test.go`, and play Prometheus servers with their stale markers. Each demands exactly one series for a target at every moment, so a gap fails as an overlap does.

@@ -22,9 +22,9 @@ The broken rule: a pair's window is all that the selector reads, and one whole h
 | Also move the edges, as for a plain `rate` | That relies on extrapolation, which these modifiers do without. |
 | Take the points that an instant selector sees | Windows would meet exactly, but a takeover leaves a gap of up to two intervals, so a steady 60 would dip to 45 again. |
 | One whole half, and nothing more | When two neighbouring windows are of different halves, the time between those halves' scrapes is in neither. `increase(errors[30s] anchored) > 0`, evaluated every 30 s, would miss an error in it. |
-| **One whole half, and that seam if it holds a burst** | Chosen. A seam is added if it has a reset, or a larger step than any in the window. A steady rate is then one server's, and no burst is lost. |
+| **One whole half, and that seam if it holds a burst** | Chosen. A seam is added if it has a reset, or a larger step than any in the window. A steady rate is then one server's. A burst beside one as large can still be lost, which is [T832](t832-a-burst-falls-between-anchored-windows.md). |
 
-The first three were reasoned through, and the last two run. The cost is that a sum of anchored windows across a takeover can be off by the seam, which is at most one ordinary step too little, or a burst counted twice.
+The first three were reasoned through, and the last two run. The cost is that a sum of anchored windows across a takeover can be off by the seam, which is at most the window's largest step too little, or a burst counted twice.
 
 ## The tests
 

@@ -2,20 +2,24 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.** It is what the fix of [T201](t201-a-pair-shows-both-labels.md) has left, and its author found it by reading that fix.
+Harm: False pages
+
+**This bug is open.** It is what the fix of [T201](t201-a-pair-shows-both-labels.md) has left, and its author found it by reading that fix. Several of its cases were first called limits, which [the second reader](t201-a-pair-shows-both-labels.md#the-second-readers-verdict) rejected.
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This can happen to a target that has only a few series, in a cluster with more nodes than replicas. It also happens to a target whose `up` is not sent, in a read that reaches across a resharding. Give such alerts a `for` of more than one interval.
+When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This can happen to a target that has only a few series, in a cluster with more nodes than replicas. It also happens to a target whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
 
 ## The cause
 
 A series learns [which half speaks](../one-half-speaks-for-a-target.md) from the target's other series on the node that reads it. But a target's series are spread over two partitions, of which a node may hold one. With `n` other series, the chance that it has none is at most one in 2 to the power of `n`. A node that lacks `up` also gives up on a target of over 50,000 series. Near a resharding the coordinator chooses between the halves, and fetches only `up`.
 
+A change can take two intervals to settle, and over 135 s those do not fit into the history that a step reads. A target's own timestamps match no scrape of its `up`. Witnesses are sought by `job` and `instance`. And a series that is [owed at a takeover](t824-a-dead-half-hides-the-others-series.md) is shown late, while the one that replaces it is not.
+
 ## What would fix it
 
-A node without witnesses could ask a peer for the target's `up`, or tell the coordinator to choose, as it does near a resharding. Both need a new message, and neither has been tried.
+A node without witnesses could ask a peer for the target's `up`, or tell the coordinator to choose, as it does near a resharding. Both need a new message, and neither has been tried. Nor has a longer history for slow targets, or another way to match points with their scrapes.
 
 ## The test
 
-`TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` is marked as expected to fail.
+`TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` and `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries` are marked as expected to fail. The other cases have no test.
