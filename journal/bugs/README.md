@@ -93,8 +93,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
 - [P19: a storage node that was cut off from all others said that it was ready](p19-a-storage-node-that-is-cut-off-is-ready.md)
 - [S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable](s6-a-recovery-from-before-a-merge.md)
-- [T233: after `recover`, recording rules wrote wrong values over the lost time, and a restore could not put the true ones back](t233-records-of-lost-time.md)
+- [T233: after `recover`, recording rules wrote wrong values over the lost time, and a restore could not put the true ones back **(open)**](t233-records-of-lost-time.md)
 - [T234: `recover` from a survivor that had missed a resharding hid sealed points, and counted series twice](t234-recovery-after-a-missed-resharding.md)
+- [T840: a restore deleted a team's corrected records, and put the wrong ones back](t840-a-restore-undid-corrected-records.md)
+- [T841: a restore deleted recorded points, and did not record them again](t841-a-restore-left-records-deleted.md)
+- [T842: a restore recorded the past by a rule's later text](t842-a-restore-recorded-by-a-later-rule.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -168,6 +171,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A59: one stuck sender holds its tenant's `absent` and wide aggregates without end **(open)**](a59-one-stuck-sender-holds-its-tenants-absent.md)
 - [A60: further cases of late pages **(open)**](a60-further-cases-of-late-pages.md)
 - [A61: a release just as a majority returns does not end the wait **(open)**](a61-a-release-just-as-a-majority-returns.md)
+- [A66: false and missed pages on crowded cores have no known cause **(open)**](a66-false-and-missed-pages-on-crowded-cores.md)
 - [A68: a page took 298 s after a node was killed for 40 s **(open)**](a68-a-page-took-298-s-after-a.md)
 - [A71: fresh seeds keep finding faults in two simulations **(open)**](a71-fresh-seeds-keep-finding-faults-in-two.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
@@ -256,7 +260,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [H29: a stranger who checks through the load balancer can make its route seem lost](h29-a-stranger-checks-through-the-balancer.md)
 - [H30: a tenant with thousands of routes is minutes late, though nothing has failed](h30-a-tenant-with-many-routes-is-late.md)
 - [P14: a sender that kept to a node which was cut off paged after one horizon **(open)**](p14-sender-keeps-to-a-cut-off-node.md)
-- [P650: a site that is cut off in the first seconds after finalizing pages falsely](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
+- [P650: a site that is cut off in the first seconds after finalizing pages falsely **(open)**](p650-a-site-cut-in-the-first-seconds-after-finalizing.md)
 - [T120: after a long outage, a Collector over gRPC returns later than the retry horizon, and its host pages](t120-a-collector-that-connects-late.md)
 - [T121: when a node loses power, the hosts of the Collectors that used it over gRPC page](t121-collectors-that-keep-to-a-dark-node.md)
 - [T291: on slow disks a gateway's backlog grows, no node waits for it, and its hosts page](t291-a-gateways-backlog-on-slow-disks.md)
@@ -540,7 +544,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T163: a retention rule for one half of a pair deleted both, or neither](t163-a-retention-rule-for-one-half.md)
 - [T200: a deletion of one half of a pair changed its meaning when it was purged](t200-a-deletion-of-one-half-changes-its-meaning.md)
 - [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
-- [T231: a restore in the manual's order stored live series under two names](t231-senders-before-a-restore.md)
+- [T231: a restore in the manual's order stored live series under two names **(open)**](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
 - [T235: the migration from b60e70b renames every OTLP and InfluxDB series, and pages **(open)**](t235-migration-renames-series.md)
 - [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)
@@ -563,6 +567,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
 - [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
 - [T750: a delta that got 400 counts after a merge **(open)**](t750-a-refused-delta-counts-after-a-merge.md)
+- [T843: a restore ended a series that nothing had renamed](t843-a-restore-ended-a-jobs-series.md)
+- [T844: a restore copied misnamed series, and left the originals](t844-a-half-done-renaming.md)
+- [T845: a restore merged the old series of a tenant of the same name](t845-a-restore-merged-old-series.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -683,6 +690,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids **(open)**](t606-influxdb-1-names-the-nodes.md)
 - [T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages **(open)**](t641-restored-history-shuts-out-live-series.md)
 - [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
+- [T881: a restore over a lost block stalls, and does not say why **(open)**](t881-a-restore-hangs-on-a-lost-block.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -795,10 +803,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
 - [T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes **(open)**](t732-older-tenants-keep-their-otlp-labels.md)
+- [T823: with `honor_labels`, a pair showed both series when a label changed](t823-honored-labels-have-no-witness.md)
+- [T824: a half that had just died hid a series of the other](t824-a-dead-half-hides-the-others-series.md)
 - [T825: finalizing renamed OTLP series, and range functions then paged](t825-finalizing-paged-for-renamed-series.md)
 - [T826: finalizing shut out a tenant at 60% of its `max_series`](t826-finalizing-shut-out-a-tenant.md)
 - [T828: a retry, another node or a restart at finalizing doubled a sum](t828-a-retry-across-finalizing-doubled-a-sum.md)
+- [T829: an anchored range took a half that lacked its anchor](t829-an-anchored-range-takes-the-half-with-a-gap.md)
+- [T830: a replica label made a panel of changing series 11 times slower](t830-a-replica-label-slows-panels.md)
 - [T831: finalizing refused a series at the limit on labels](t831-finalizing-refused-a-series-at-the-label-limit.md)
+- [T832: a burst falls between two anchored windows at a takeover **(open)**](t832-a-burst-falls-between-anchored-windows.md)
+- [T833: while releases are mixed, a matcher on the replica label selects only some of its series **(open)**](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

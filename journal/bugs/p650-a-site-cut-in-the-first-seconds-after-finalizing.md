@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+
+## Known issue
+
+A site or tenant cut within about 20 s of finalizing gets false pages and loses true ones. `real-upgrade` fails for three seeds in ten. So does any source under 20 s old. No test shows it yet.
+
+## As it was closed
+
 **Settled,** as a [limit](../../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed).
 
 ## How it shows

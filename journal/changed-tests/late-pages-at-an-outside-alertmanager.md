@@ -6,4 +6,6 @@ With that undone, five of its fourteen seeds lose a page there. For those five i
 
 The histories, the other nine seeds and all that it asserts of a tenant's own pager are unchanged.
 
-No second reader has checked this yet.
+## The second reader's verdict
+
+Someone who did not write the change has read it. The test is new since the last release, and was not wrong. Nothing that it demanded is dropped: what fails now fails in the marked test of T712.

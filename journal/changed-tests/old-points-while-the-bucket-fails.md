@@ -5,3 +5,7 @@ With the fault test's blocks of 2 s, a retry can be that old after one pause of 
 
 The check `writes-stalled` now excuses a refusal only if the bucket is failing or has just recovered, the write's first point is over three block durations old, and the node says that it cannot compare the points.
 The write must still be taken in the end. Three forged records show that an old point is excused, and that a recent one, or another reason, is not.
+
+## The second reader's verdict
+
+An outside test of the fixes read the change, and did not run it. The old check was not wrong: A1's fix gave up some availability. **The new one is not as strict,** though its excuse is narrow and has tests against it.

@@ -7,3 +7,7 @@ All their later assertions stay, including that the points are read once the blo
 They send the points as backfill, as a restore does, since a refused live write would hold the tenant's alerts.
 
 `TestARestoreBringsBackDeletedThingsUnlessItFillsInALostBlock` removes a block from the bucket after a first restore. That restore now leaves the block in the cache, so giving it up was rightly refused. The test now restarts the node, which empties the cache. Its assertions are the same.
+
+## The second reader's verdict
+
+An outside test of the fixes read the change, and did not run it. The old tests were wrong only in expecting 2xx. **The new ones were not as strict:** sending backfill hid T880, so `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt` needs its live write.

@@ -4,4 +4,6 @@
 
 The test still counts each pass's queries exactly. It now expects two in the passes after the page, where it expected one.
 
-No second reader has checked this yet.
+## The second reader's verdict
+
+Someone who did not write the change has read it. The old count asserted the cause of T802, and the new one is as exact.

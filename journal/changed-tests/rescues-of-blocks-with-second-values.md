@@ -6,3 +6,7 @@ Since [T605](../bugs/t605-a-refused-value-is-answered.md), a seal leaves the sec
 Earlier releases have made such blocks, and so does a seal that cannot read the first. The stories now seal a point that lies within an earlier block without the comparison, through `sealKeepingSecondValues`.
 
 They build the same blocks as before. No assertion was removed or loosened.
+
+## The second reader's verdict
+
+An outside test of the fixes read the change, and did not run it. The old test was not wrong, but its setup no longer works. The new one is as strict.

@@ -6,3 +6,7 @@ In a calm, `test/sim/logs` offers a group only what the seed's limits can carry,
 Every other seed runs exactly as before. The load in storms, the checks and their times are the same in all.
 
 `TestTwiceThatBoundCarriesTheFullPace` is new, and keeps the full pace on those disks and links with a bound of 64 KiB.
+
+## The second reader's verdict
+
+An outside test of the fixes read the change, and did not run it. The old test was wrong. The checks are the same, and the lighter load is justified.
