@@ -55,4 +55,4 @@ With 30,000 tenants at one intake, 300 that lag behind a load balancer hold nobo
 ## What is left
 
 A queue must show before the watermark passes it. Our first story of a slow link had a gateway that sent each node a request every 4 s, and lost 0.3 s each second. In two seeds of three, the watermark passed a point before any node had seen three tenants behind. With twice the requests it never did, and the test has that rate.
-The two histories are these. Two tenants come 10 s late through a load balancer, the nodes are well, and a third tenant's host is silent. Either the three share a gateway, or the two have troubles of their own and the host is dead. That is [assumption 10](../docs/watermark.md#what-the-promise-assumes), which has had no second reader.
+The two histories are these. Two tenants come 10 s late through a load balancer, the nodes are well, and a third tenant's host is silent. Either the three share a gateway, or the two have troubles of their own and the host is dead. That is [assumption 10](../docs/watermark.md#what-the-promise-assumes). A second reader agreed only in part: a queue without any late request leaves no evidence, but three tenants and a quarter is a chosen threshold. So the rest is [an open bug](bugs/t721-a-queue-of-few-tenants-pages.md).

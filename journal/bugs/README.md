@@ -280,6 +280,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
 - [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
 - [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
+- [T721: a gateway that falls behind pages until three tenants show its queue **(open)**](t721-a-queue-of-few-tenants-pages.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)

@@ -29,7 +29,7 @@ A source is one machine only if nothing in its requests shows two. `heartbeat/ma
 
 ## What is left
 
-Labels cannot always tell. `queue_depth{instance="x", name="a"}` and `{instance="x", name="b"}` in one request may be two queues of a host that has died, which must page now, or two cloud services behind an exporter that is cut off, which must not. They count as one machine. That is [assumption 9](../../docs/watermark.md#what-the-promise-assumes), which has had no second reader.
+Labels cannot always tell. `queue_depth{instance="x", name="a"}` and `{instance="x", name="b"}` in one request may be two queues of a host that has died, which must page now, or two cloud services behind an exporter that is cut off, which must not. They count as one machine. That is [assumption 9](../../docs/watermark.md#what-the-promise-assumes), to which a second reader agreed for a lone exporter.
 
 Step 2 compares the requests that one node gets, so it misses hosts that each keep to a node of their own.
 `influence.safe` still takes `sum by (instance)` for one sender's series. With a shared `instance`, it does not await a host that has never been seen.

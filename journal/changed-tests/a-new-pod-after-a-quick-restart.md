@@ -7,3 +7,7 @@ That target is not given for such a series. [The guarantees](../../docs/guarante
 | Test | Change |
 |---|---|
 | `TestFleets/quick-restart` | From the kill until a horizon after the restart, a page of a pod that is under a horizon old counts as "doubtful", and must come within 110 s. `crash-loop` and `fault-storm` class it so already. The seed, the workload and every other page's limit are as they were. |
+
+## The second reader's verdict
+
+An outside test of the fixes agreed. The old limit asked for more than the target of 1a1dfa2e, and the new test is looser only for new pods, in a bounded time.

@@ -12,3 +12,7 @@
 | `TestAnUpgradeStaysAtVersion8WhileTheBucketIgnoresConditions` | Replaced, since such an upgrade is now refused | `TestAFullStopIsRefusedUntouchedWhileTheBucketIgnoresConditions` |
 | The tests of a full stop with an old disk, an empty node and a recovery | Start from version 8, the newest that needs one | |
 | `TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem` | Asks for the horizons after a log of version 8, and no longer during one | |
+
+## The second reader's verdict
+
+An outside test of the upgrade read the deleted tests' names and a sample of the changes, and agreed that they are obsolete. `Promises/upgrade` is stricter. `blockstore.NewBucketChange` is left with only a test to call it.
