@@ -19,6 +19,7 @@ import (
 //
 // Invariants:
 //   - One tenant's late points hold no other tenant.
+//   - Lag that the intake has not caused holds a bystander for a horizon at most.
 //   - The hold moves on with the queue. It ends once the queue is empty, or has neither grown nor shrunk for
 //     settlesAfter although nothing is slow.
 
@@ -48,6 +49,8 @@ type queue struct {
 	since, length int64
 	// level is its length when it last moved, and movedAt when that was, or when it last had a cause.
 	level, movedAt int64
+	// caused is its length when the intake was last slow, or lost its probes.
+	caused int64
 }
 
 // A laggard is a tenant's target that has fallen behind.
@@ -64,6 +67,8 @@ type queues struct {
 	punctuality
 	answers   answerTimes
 	byAddress map[uint32]*queue
+	// lagging has the laggards of the last heartbeat, by address.
+	lagging map[uint32][]laggard
 	// Requests may have timed out in a queue, which began at overflowSince, until overflowAt.
 	overflowSince, overflowAt int64
 	forgotAt                  int64
@@ -115,17 +120,21 @@ func (qs *queues) accept(f *activeRequest, now int64) straggle {
 // no longer do.
 func (qs *queues) update(now int64, probesLost bool) {
 	qs.answers.update(now)
-	laggards := qs.laggards(now)
-	maps.DeleteFunc(qs.byAddress, func(address uint32, _ *queue) bool { return laggards[address] == nil })
-	for address, behind := range laggards {
+	qs.lagging = qs.laggards(now)
+	hasCause := probesLost || qs.answers.areSlow()
+	maps.DeleteFunc(qs.byAddress, func(address uint32, _ *queue) bool { return qs.lagging[address] == nil })
+	for address, behind := range qs.lagging {
 		q := cmp.Or(qs.byAddress[address], &queue{since: now})
-		if q.level != 0 && (probesLost || qs.answers.areSlow()) {
+		if q.level != 0 && hasCause {
 			q.movedAt = now // It has a cause, however steady it is.
 		}
 		if qs.judge(q, address, behind, now) {
 			qs.byAddress[address] = q
 		} else {
 			delete(qs.byAddress, address)
+		}
+		if hasCause {
+			q.caused = q.length
 		}
 	}
 	if q := qs.byAddress[anyAddress]; q != nil && probesLost {
@@ -215,6 +224,13 @@ func (w *writer) usedSince(address uint32, since int64) bool {
 	return slices.ContainsFunc(w.targets, func(t followedTarget) bool { return t.address == address && t.heardAt > since })
 }
 
+// isBystander reports whether a tenant's targets were on time when last heard, and share no address with a laggard.
+func (qs *queues) isBystander(w *writer) bool {
+	return len(w.targets) > 0 && !slices.ContainsFunc(w.targets, func(t followedTarget) bool {
+		return t.isBehind(w.terms) || qs.lagging[t.address] != nil
+	})
+}
+
 // reach returns the time of the tenant's earliest point that may be waiting, and the reason to think so.
 func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 	from, horizon := now, w.terms.Horizon
@@ -227,9 +243,14 @@ func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 		lower(qs.answers.slowSince, min(answersToNotice*qs.answers.mean, horizon), "it is slow to store writes")
 	}
 	for address, q := range qs.byAddress {
-		if w.usedSince(address, 0) { // The queue may have grown since, and not all its lanes move alike.
-			lower(q.since, q.length+min(q.length, horizon), "the points of several tenants arrive later than they did")
+		if !w.usedSince(address, 0) {
+			continue
 		}
+		length := q.length + min(q.length, horizon) // The queue may have grown since, and not all its lanes move alike.
+		if qs.isBystander(w) {
+			length = min(length, q.caused+horizon)
+		}
+		lower(q.since, length, "the points of several tenants arrive later than they did")
 	}
 	if now <= qs.overflowAt+horizon { // As for any failures that nobody sees.
 		lower(qs.overflowSince, watermark.MostHorizons*horizon, "writes arrive late, and probes of --external-url time out")
