@@ -3,7 +3,6 @@ package heartbeat
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,6 +19,8 @@ import (
 // sampledSeries is how many series of every request are read. The rest are only if the source still seems one machine.
 const sampledSeries = 6
 
+const digits = "0123456789"
+
 // The ways in which a series can name its machine.
 const (
 	byHost = iota
@@ -27,7 +28,7 @@ const (
 	byHostAttribute
 	byNodeAttribute
 	byInstance
-	// byNode is on only some of a machine's series, so it tells machines apart only within a request.
+	// byNode is on only some of a machine's series, so it is no part of the machine's number.
 	byNode
 	namings
 )
@@ -39,7 +40,8 @@ func (n *machineNames) hasHost() bool {
 	return slices.ContainsFunc(n[:byInstance], func(name []byte) bool { return name != nil })
 }
 
-func machineNamesOf(labels model.Labels) (names machineNames, hasPod bool) {
+func machineNamesOf(labels model.Labels) (names machineNames) {
+	hasPod := false
 	for label, value := range labels.All() {
 		switch string(label) {
 		case "host":
@@ -58,11 +60,14 @@ func machineNamesOf(labels model.Labels) (names machineNames, hasPod bool) {
 			hasPod = true
 		}
 	}
-	return names, hasPod
+	if !hasPod && len(bytes.TrimRight(names[byNode], digits)) == 0 {
+		names[byNode] = nil // Exporters number a machine's NUMA nodes so.
+	}
+	return names
 }
 
 func withoutPort(address []byte) []byte {
-	host, hasPort := bytes.CutSuffix(bytes.TrimRight(address, "0123456789"), []byte(":"))
+	host, hasPort := bytes.CutSuffix(bytes.TrimRight(address, digits), []byte(":"))
 	if isBareIPv6 := bytes.IndexByte(host, ':') >= 0 && host[0] != '['; !hasPort || isBareIPv6 {
 		return address
 	}
@@ -79,41 +84,6 @@ func unlessLoopback(name []byte) []byte {
 		return nil
 	}
 	return name
-}
-
-// lookalikes tells machines apart by labels that it does not know, such as an agent's external labels. Their requests
-// begin with the same metric and differ in the labels that all their series share. It is safe for concurrent use.
-//
-// A slot has 32 bits of a hash of each. A slot that is overwritten costs one comparison, and one a minute is enough.
-type lookalikes [1 << 14]atomic.Uint64
-
-// differs notes a request, and reports whether the last one like it had other common labels.
-func (l *lookalikes) differs(sample []model.Labels, seed uint64) bool {
-	kind, common := seed, uint64(0)
-	for rest := sample[0]; len(rest) > 0; {
-		name, _, next, ok := rest.Next()
-		if !ok {
-			break
-		}
-		label := rest[:len(rest)-len(next)]
-		rest = next
-		switch string(name) {
-		case "__name__", "job", "instance":
-			kind = xxh3.HashSeed(label, kind)
-		default:
-			if !slices.ContainsFunc(sample[1:], func(other model.Labels) bool { return !bytes.Contains(other, label) }) {
-				common = xxh3.HashSeed(label, common)
-			}
-		}
-	}
-	return l.swap(kind, uint32(common))
-}
-
-// swap remembers a value for a kind of request, and reports whether it is known to have had another.
-func (l *lookalikes) swap(kind uint64, value uint32) (changed bool) {
-	slot := kind>>32<<32 | uint64(value)
-	last := l[kind%uint64(len(l))].Swap(slot)
-	return last>>32 == slot>>32 && last != slot
 }
 
 // machineOf returns what a watermark.Heard says of a request's machine. id is the request's, and seed stands for its
@@ -133,12 +103,36 @@ func (l *lookalikes) machineOf(batch []model.Series, id watermark.Identity, seed
 func hasSeveralMachines(batch []model.Series) bool {
 	var all machineNames
 	for i := range batch {
-		if names, _ := machineNamesOf(batch[i].Labels); !all.add(&names) {
+		if names := machineNamesOf(batch[i].Labels); !all.add(&names) {
 			return true
 		}
 	}
-	isNamed := all.hasHost() || all[byInstance] != nil
-	return !isNamed && (hasSeveralValues(batch, "instance") || hasSeveralValues(batch, "pod"))
+	switch {
+	case all.hasHost() || !(hasSeveralValues(batch, "instance") || hasSeveralValues(batch, "pod")):
+		return false
+	case all[byInstance] == nil:
+		return true
+	}
+	return repeatsAJob(batch)
+}
+
+// repeatsAJob reports whether one job has a metric from two ports, or scrapes two pods. A machine's exporters have a
+// job each, so those may be machines behind one name.
+func repeatsAJob(batch []model.Series) bool {
+	targets := map[uint64]uint64{}
+	for i := range batch {
+		labels := batch[i].Labels
+		metric, target := labels.Get("__name__"), xxh3.Hash(labels.Get("instance"))
+		if string(metric) == "up" {
+			target = xxh3.HashSeed(labels.Get("pod"), target)
+		}
+		kind := xxh3.HashSeed(labels.Get("job"), xxh3.Hash(metric))
+		if known, ok := targets[kind]; ok && known != target {
+			return true
+		}
+		targets[kind] = target
+	}
+	return false
 }
 
 func hasSeveralValues(batch []model.Series, label string) bool {
@@ -158,20 +152,16 @@ func (l *lookalikes) judgeSample(batch []model.Series, id watermark.Identity, se
 	var room [sampledSeries]model.Labels
 	sample := room[:min(len(batch), sampledSeries)]
 	var all machineNames
-	hasPods := false
 	for i := range sample {
 		sample[i] = batch[i*(len(batch)-1)/max(len(sample)-1, 1)].Labels
-		names, hasPod := machineNamesOf(sample[i])
-		if hasPods = hasPods || hasPod; !all.add(&names) {
+		if names := machineNamesOf(sample[i]); !all.add(&names) {
 			return watermark.SeveralHosts
 		}
 	}
-	hasInstance := all[byInstance] != nil
-	// Machines may share an instance. But the requests of one machine's pods differ just as theirs do.
-	if mayBeShared := !all.hasHost() && !(hasInstance && hasPods); mayBeShared && l.differs(sample, seed) {
+	if l.differs(sample, &all, id, seed) {
 		return watermark.SeveralHosts
 	}
-	if !all.hasHost() && !hasInstance {
+	if !all.hasHost() && all[byInstance] == nil {
 		return id.Host()
 	}
 	return all.number()

@@ -39,7 +39,7 @@ func TestASourceOfOneMachineIsKnownAsSuch(t *testing.T) {
 		"with its pods":                "up host=a; memory host=a pod=web",
 		"with its pods, by instance":   "up instance=a:9100; memory instance=a:9100 pod=web",
 		"with a request for each pod":  "memory host=a pod=web | memory host=a pod=db",
-		"the same, by instance":        "memory instance=a pod=web image=x | memory instance=a pod=db image=y",
+		"the same, by instance":        "memory instance=a pod=web image=x | memory instance=a pod=db image=y | up instance=a",
 		"whose pods do not name it":    "up host=a; memory pod=web; memory pod=db",
 		"with a series that has none":  "build version=1; up host=a; queue name=x",
 		"with two exporters":           "up instance=a:9100 job=node | up instance=a:9187 job=pg",

@@ -18,6 +18,8 @@ A source is one machine only if nothing in its requests shows two. `heartbeat/ma
 2. Without a label for the host, two requests are of two machines if they begin with the same metric, job and instance, and differ in the labels that all their series share. That finds external labels of any name.
 3. If nothing names a machine, each target is one, as before.
 
+[T860](t860-hosts-with-pods-pass-for-one.md) and [T861](t861-one-hosts-labels-pass-for-a-site.md) were mistakes in steps 1 and 2, and changed them.
+
 ## What else was weighed
 
 | Option | Why not |

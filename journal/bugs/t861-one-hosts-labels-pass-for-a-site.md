@@ -1,0 +1,41 @@
+# T861: a single host's labels pass for a site, so its death pages two hours late
+
+Area: Late data
+
+Harm: Lost pages
+
+**This bug is open** for virtual hosts.
+
+## Known issue
+
+A host that is alone in its source and reports several virtual hosts in the label `host` is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. Renaming that label avoids it.
+
+## How it showed
+
+An outside test of [T316](t316-a-site-whose-hosts-share-an-instance.md)'s fix ended a lone host, all of whose series had `instance="web1:9100"`. 1a1dfa2e paged on time. Now the host was awaited if it had sent any of these:
+
+1. One scrape in several requests, of which one had only `cpu="0"` and one only `cpu="1"`.
+2. `node_memory_numa_MemFree` with `node="0"` and `node="1"`.
+3. `nginx_vts_server_requests_total` with two values of `host`.
+
+## The cause
+
+The labels that one request's series share were taken for the machine's, and two values of `node` or `host` in a request for two machines.
+
+## The rule, and the fix
+
+A label that some of a machine's series lack is a metric's. The intake remembers which labels have been on everything under a machine's name, and compares only those and the labels of `up`. Without `up`, it overlooks the first difference, since the rest of the first scrape may not have come. A `node` that is a bare number, on a series without a pod, names no machine within a request.
+
+Counting only labels that are on several metrics was weighed. It needs no memory, but takes a disk's `device` for a machine's, and pages for a site whose hosts send one metric at a time.
+
+## What is left
+
+The third case has the shape of a gateway that reports hosts in `host` among its own series, which is [T653](t653-a-site-behind-a-gateways-own-series.md) and must not page. So it is awaited. A list of web servers' metrics would not settle it, since Telegraf puts the machine's name in `host` on those too.
+
+## The cost
+
+A host that splits a scrape many ways can still pass for a site in the minute or so after a node first hears it.
+
+## The tests
+
+`TestTheLabelsOfOneHostsMetricsMakeNoSite`. `TestVirtualHostsMakeNoSite` is marked.
