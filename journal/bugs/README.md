@@ -281,6 +281,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
 - [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [T721: a gateway that falls behind pages until three tenants show its queue **(open)**](t721-a-queue-of-few-tenants-pages.md)
+- [T722: hosts under one name that differ only in port and job pass for one host **(open)**](t722-hosts-that-differ-only-in-port-and-job.md)
+- [T860: hosts that share the name in `instance` pass for one, and a cut pages for all](t860-hosts-with-pods-pass-for-one.md)
+- [T861: a single host's labels pass for a site, so its death pages two hours late **(open)**](t861-one-hosts-labels-pass-for-a-site.md)
+- [T862: three tenants that lag hold a punctual tenant's pages for as long as their lag grows **(open)**](t862-three-lagging-tenants-hold-all-others.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -691,6 +695,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids **(open)**](t606-influxdb-1-names-the-nodes.md)
 - [T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages **(open)**](t641-restored-history-shuts-out-live-series.md)
 - [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
+- [T880: while the bucket is down, one old point holds its tenant's alerts on live points **(open)**](t880-one-old-point-holds-every-alert.md)
 - [T881: a restore over a lost block stalls, and does not say why **(open)**](t881-a-restore-hangs-on-a-lost-block.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)

@@ -8,6 +8,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
+- [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
 - [Real agents in a rolling restart](agents-in-a-rolling-restart.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)

@@ -10,4 +10,4 @@ They send the points as backfill, as a restore does, since a refused live write 
 
 ## The second reader's verdict
 
-An outside test of the fixes read the change, and did not run it. The old tests were wrong only in expecting 2xx. **The new ones were not as strict:** sending backfill hid T880, so `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt` needs its live write.
+An outside test of the fixes read the change, and did not run it. The old tests were wrong only in expecting 2xx. **The new ones were not as strict:** sending backfill hid T880, which now has a marked test with a live write.
