@@ -159,6 +159,7 @@
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [The coordinator's part of a query](the-coordinator.md)
+- [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [Where the last hour lives](the-last-hour.md)
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)

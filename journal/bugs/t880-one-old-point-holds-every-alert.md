@@ -39,3 +39,5 @@ In both, some of the 503s say "no majority of replicas has confirmed the write i
 ## What has been tried
 
 No fix has been built yet. We kept the fix of A1, since that bug lost acknowledged values. `TestOneOldPointHoldsNoAlertOnLivePoints` is marked as failing.
+
+By reading, reporting the write as failed in place of refused frees no alert. An alert on a single host probably waits only with short blocks, because the check for lagging series reads five minutes back and meets the unreadable one.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
@@ -22,9 +23,13 @@ func TestOneOldPointHoldsNoAlertOnLivePoints(t *testing.T) {
 	a := team{t, n.URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: Sick, expr: "sum(health_value) < 1"}]}`)
+	go func() {
+		for clock.Sleep(t.Context(), time.Second) {
+			post(n.URL, pointOfEachHost("old", 3, lostAt), "X-Scope-OrgID", "a")
+		}
+	}()
 	for second := range 40 {
 		a.must("POST", "/api/v2/write", fmt.Sprint("health,host=live value=", max(0, 10-second)))
-		post(n.URL, pointOfEachHost("old", 3, lostAt), "X-Scope-OrgID", "a")
 		if strings.Contains(a.call("GET", "/api/v1/alerts", "").body, "firing") {
 			return
 		}
