@@ -22,6 +22,7 @@ const requestBytes = 2 << 20
 type sender struct {
 	to    client.Cluster
 	reach reach
+	lost  *client.LostBlocks
 	// oldest is the time of the oldest point that the next request may have.
 	oldest int64
 	// expired is the time before which the source no longer served points, so that nobody will miss them.
@@ -35,7 +36,7 @@ type sender struct {
 
 // resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
-	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], expired: expired}
+	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, expired: expired}
 	s.moveOldest()
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	if !isOutage(err) {
@@ -112,6 +113,7 @@ func (s *sender) flush(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		receipt, err := s.to.Backfill(ctx, request, points, verbatim()...)
+		receipt, err = s.lost.PassOver(points, receipt, err)
 		s.receipt.Add(receipt)
 		return err
 	})

@@ -54,7 +54,8 @@ type restore struct {
 	// defaults are the cluster's, once the backup's have been restored.
 	defaults tenant.Settings
 	// lineages are those of the tenants and the template, as the restore began.
-	lineages map[string]lineage
+	lineages   map[string]lineage
+	lostBlocks client.LostBlocks
 
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -33,6 +35,29 @@ func OpenStore(place string, create bool) (Store, error) {
 		err = vfs.OS(place).MkdirAll(".")
 	}
 	return Store{bucket: watchedBucket{bucket.InFolder(vfs.OS(place))}}, err
+}
+
+// SiblingName returns the lasting name of the backup that since names beside a place. A link, such as "latest", may be
+// moved, so it gives the name of the folder that it leads to.
+func SiblingName(place, since string) (string, error) {
+	name := path.Base(since)
+	if strings.HasPrefix(place, "s3://") {
+		return name, nil
+	}
+	// The parent is that of the folder itself, if the place is a link too. filepath.Join would give the link's.
+	parent := place + "/../"
+	target, err := filepath.EvalSymlinks(parent + name)
+	if err != nil {
+		return "", fmt.Errorf("--since %s must name a backup beside the new one: %w", name, err)
+	}
+	lasting := filepath.Base(target)
+	linked, _ := os.Stat(target)
+	beside, _ := os.Stat(parent + lasting) // What cannot be found is not the same file.
+	if !os.SameFile(linked, beside) {
+		return "", fmt.Errorf("--since %s is a link to %s, and a restore would look for %s beside the new backup; "+
+			"put that folder there, or a link of its own name", name, target, lasting)
+	}
+	return lasting, nil
 }
 
 // sibling returns the Store of another name in the same folder as this one.

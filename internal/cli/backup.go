@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -51,7 +50,9 @@ func (c *invocation) backup(place, since string) error {
 		return err
 	}
 	if since != "" {
-		since = path.Base(since)
+		if since, err = backup.SiblingName(place, since); err != nil {
+			return err
+		}
 	}
 	m, err := backup.Take(c.ctx, c.cluster.As(""), store, backup.Options{Tenant: c.cluster.Tenant, Since: since}, c.progress())
 	if err != nil {

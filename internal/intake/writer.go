@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -225,6 +226,11 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			case forward.Repeated:
 				job.noteRepeats(item)
 			case forward.Throttled:
+				if class == forward.Backfill && ack.NeedsLostBlock() {
+					// A restore has thousands of such requests, and must not wait out each.
+					job.refuse(limits.Refuse(client.LostBlockReason, 5*time.Second, "%s", ack.Detail))
+					continue
+				}
 				throttled = ack.Detail
 				job.outgoing = append(job.outgoing, item)
 			}

@@ -131,7 +131,7 @@ func TestPointsWhoseSeriesTheLogDoesNotNameAreNotLeftOutInSilence(t *testing.T) 
 	var requests atomic.Int64
 	cluster := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
 	defer cluster.Close()
-	to := Backfill{To: client.Cluster{URL: cluster.URL}}
+	to := &Backfill{To: client.Cluster{URL: cluster.URL}}
 	progress, err := Copy(t.Context(), partsOf(t, dir, allTime), to, ProgressFile{Path: filepath.Join(t.TempDir(), "progress")}, func(Part, Progress) {})
 	require.NoError(t, err)
 	require.Len(t, progress.Rejections, 1)

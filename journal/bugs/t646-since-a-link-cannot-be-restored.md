@@ -1,14 +1,6 @@
-# T646: backups that are taken `--since` a link cannot be restored once the link has moved
+# T646: backups that were taken `--since` a link could not be restored once the link had moved
 
 Area: Storage, backups and imports
-
-Harm: Lost data
-
-**This bug is open.**
-
-## Known issue
-
-Backups that are taken `--since` a link cannot be restored once the link has moved. It takes plain use.
 
 ## How it showed
 
@@ -18,18 +10,16 @@ A nightly job runs `tidemark backup bk/DATE --since latest`, and then `ln -sfn D
 
 The restore of the third night gives 0 of 120,000 points, and exits 3 with "it needs the backup latest beside it". The bytes are still in the earlier folders, but neither the message nor the manifest names the right one.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure. `loadEarlier` in internal/backup/incremental.go records the name as given.
+`loadEarlier` in internal/backup/incremental.go records the name as given.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Resolve the link, or refuse one. A restore could also look for an archive's tag in all the siblings, which would mend renamed folders too.
+*A backup names what it needs by a name that lasts.* `backup.SiblingName` follows the link, and the manifest gets the folder's own name. If nothing of that name is beside the new backup, the command refuses.
 
-## What has been tried
-
-No fix has been tried yet.
+A search of all siblings for an archive's tag would also mend renamed folders. It was not built, since it lists a whole store. A chain that 1a1dfa2e took in this way is restored by pointing the link at the folder that it led to.
 
 ## The test
 
-`TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved` in `test/cluster` shows it.
+`TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved` in `test/cluster`.

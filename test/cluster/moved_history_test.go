@@ -17,10 +17,6 @@ import (
 // A nightly job takes each backup since the link "latest", and then moves the link.
 func TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved(t *testing.T) {
 	t.Parallel()
-	// If the first night's blocks are rewritten before the second, the second backup needs no other.
-	if knownbug.OpenByChance(t, "T646", "needs the backup latest beside it") {
-		return
-	}
 	n := start(t, 1, "--block-duration", "1s").Nodes[0]
 	sh := shell{node: n, dir: t.TempDir()}
 	link := filepath.Join(sh.dir, "latest")
@@ -31,6 +27,11 @@ func TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved(t *testing.T) {
 	sh.run(t, "backup tuesday --since latest", 0)
 	require.NoError(t, os.Remove(link))
 	require.NoError(t, os.Symlink("tuesday", link))
+	sh.run(t, "backup far/sunday", 0)
+	require.NoError(t, os.Symlink("far/sunday", filepath.Join(sh.dir, "weekly")))
+	sh.run(t, "backup wednesday --since weekly", 1, "a link of its own name")
+	require.NoError(t, os.Symlink("far/sunday", filepath.Join(sh.dir, "sunday")))
+	sh.run(t, "backup wednesday --since weekly", 0)
 
 	sh.node = start(t, 1).Nodes[0]
 	sh.run(t, "restore tuesday", 0)

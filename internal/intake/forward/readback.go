@@ -2,12 +2,23 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/shard"
 )
+
+// blockIsLost is in the detail of an ack that NeedsLostBlock.
+const blockIsLost = "a block of that time is lost"
+
+// NeedsLostBlock reports whether a batch was throttled because a block that it must be compared with is missing or damaged.
+func (a *Ack) NeedsLostBlock() bool {
+	return a.Outcome == Throttled && strings.Contains(a.Detail, blockIsLost)
+}
 
 // mustReadBack reports whether a stored batch may have a point that does not count, of which its sender must be told.
 // Rules are not told. They record a window again after a failover, and the first result is as good as the second.
@@ -47,6 +58,9 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 	}
 	found, err := replica.Shard().ReadBack(ctx, p.Tenant, p.Series, t.overlapping)
 	if err != nil {
+		if damage, ok := errors.AsType[*shard.Unreadable](err); ok && damage.IsLost() {
+			err = fmt.Errorf("%s: %w", blockIsLost, err)
+		}
 		// This is not called unavailable, because that would hold up the other tenants' batches.
 		return Ack{Outcome: Throttled, Detail: fmt.Sprintf(
 			"partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), err)}
