@@ -155,7 +155,7 @@ func parse(p Processors, source *catalog.RuleGroup) (g *rules.Group, err error) 
 
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
 func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
-	if flow, err := rules.DecodeFlow(source.Flow); err == nil {
+	if flow, ok := rules.StoredFlow(source.Flow, source.YAML); ok {
 		return flow
 	}
 	g, err := parse(p, source)

@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-`tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read. It takes plain use.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes, and once on a cluster of three; the control without the trigger passed 3 of 3.
@@ -21,22 +13,20 @@ Expected: those four metrics are in use, or the answer warns.
 
 Got: all four are listed as unused, with no query, group or dashboard, and no warning. The page then says to drop what nobody needs. That loses the data for good, and takes away the label by which the page is routed.
 
-## The cause, as the tester gave it
+## The cause
 
-In internal/api/insight/metrics.go, by reading:
-- `addGroup` knows only `Flow.Reads()`, which leaves out the queries of templates. The ruler's queries are not counted by `Uses.Note` either, so nothing sees them.
-- `addDashboards` looks only for whole words, so it misses a pattern on `__name__` and a name with a variable in it.
+The survey knew only a group's flow, which leaves out the queries of templates. In dashboards it looked only for whole words.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-`retention.neededFrom` also goes by `Flow.Reads()`, so by reading it does not spare what a template has yet to read.
+Groups are asked through `rules.ReadsOf`, which has their templates: see [T644](t644-retention-deletes-what-info-reads.md). Counting those queries as they run would miss an alert that has not fired lately.
 
-Count the selectors of templates' queries as they run, and also search a group's templates for names, since an alert may not have fired lately. In dashboards, take a variable for `.*`, and apply matchers on the name. Where a name cannot be known, warn.
+A panel's query is searched for matchers on the name, names with variables in them, and `info`. A variable stands for any text. One that is a whole name would make every metric used, and may as well be the `$k` of a `topk`. So it counts only by the values that the dashboard lists. If its values come from a query or are typed in, the answer warns, as it does for a template that makes up its query.
 
-## What has been tried
+## What it cost
 
-No fix has been tried yet.
+`disk_${op}_bytes` also keeps metrics off the list that no value of `op` names.
 
-## The test
+## The tests
 
-`TestMetricsThatTemplatesAndPanelsReadAreNotCalledUnused` in `test/cluster` shows it.
+`TestMetricsThatTemplatesAndPanelsReadAreNotCalledUnused` in `test/cluster`, and `TestWhichMetricsAPanelReadsWithoutNamingThem` in `api/insight`.

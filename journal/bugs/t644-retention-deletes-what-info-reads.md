@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost data
-
-**This bug is open.**
-
-## Known issue
-
-A retention rule deletes the `target_info` that a running rule reads by `info()`. It takes plain use.
-
 ## How it showed
 
 An outside test of the operator's tools found it. Shown: 2 of 2 runs; the control, with a join in place of `info()`, passed 1 of 1.
@@ -20,18 +12,28 @@ Expected: three hours are spared, as they are for the join.
 
 Got: they are deleted. The rule records 60 for `prod` and 120 without `env`, and the alert on it pages.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure. `inspect` in internal/ruler/rules/graph.go sees only written selectors, so `Flow.Reads` and `NeedsFrom` lack the one that `info` implies. T647 has the same cause.
+`inspect` saw only written selectors, and `info` implies one. It took a second argument, such as `{env=~".+"}`, for a selector of any metric at the rule's own time. Nothing knew of the queries in templates.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The rule that was broken: one function says which series and times a rule reads.
 
-A template's query is not spared either. Seen twice, with no script: an annotation with `query "count_over_time(d[3h])"` gave 59 for about 180. By reading, a written second argument of `info` lacks the first's `offset`. Have `inspect` add what `info` reads, and have retention spare templates' queries or say that it does not.
+## The fix
 
-## What has been tried
+`readsOf` in `ruler/rules/reads.go` is that function. Dependencies, retention, unused metrics and replays all go by it. For `info` it gives the metrics that Prometheus would choose, at the call's own time and at that of each selector in its first argument. Prometheus uses one of those times, and covering all spares a copy of how it chooses.
 
-No fix has been tried yet.
+`Rule.TemplateReads` follows a template's strings through `print`, `printf` and variables to each `query`, and hands the text to `readsOf`. A part that is known only at run time matches anything. If the text then does not parse, the query counts as reading every series at the window's time. Sparing everything for ever was the other choice, but one such annotation would then switch off all of a tenant's retention rules.
 
-## The test
+The catalog keeps each group's flow, and those that are stored already lack what `info` reads. So a group whose text may call `info` is parsed. A new version of the flow would have had every node parse every old group.
 
-`TestARetentionRuleKeepsWhatARuleReadsByInfo` in `test/cluster` shows it.
+## What failed first
+
+With only `inspect` mended, `info` still did not wait if two groups recorded `target_info`. Those are told apart by `Rule.lookups`, which had a list of selectors of its own.
+
+## What it cost
+
+Groups that call `info`, or have the word `query`, are parsed when retention is due and when unused metrics are listed. No format changes.
+
+## The tests
+
+`TestARetentionRuleKeepsWhatARuleReadsByInfo` in `test/cluster`. In `ruler/rules`, `TestReadsCoverWhatTheEngineSelectsForInfo` has Prometheus's engine for its oracle, and `TestWhatATemplatesQueryReads` has the templates.

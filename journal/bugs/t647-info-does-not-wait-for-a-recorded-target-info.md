@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-An alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage. It takes an ordinary fault.
-
 ## How it showed
 
 An outside test of the operator's tools found it. Shown: 2 of 2 runs; the control, with a join in place of `info()`, passed 1 of 1.
@@ -20,18 +12,18 @@ Expected: no page. A query of the alert's expression is empty at every second.
 
 Got: the alert's group catches up ahead of the recorder, finds the new pods without their labels, and pages.
 
-## The cause, as the tester gave it
+## The cause
 
-`inspect` in internal/ruler/rules/graph.go does not know the selector that `info` implies, so `findDependencies` finds none. T644 has the same cause.
+The ruler did not know the selector that `info` implies, so it found no dependency.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-By reading, a recording rule with `info()` stores wrong labels in the same way, and `selectorsOf` in replay/record.go has the same gap. Have one function say what an expression reads.
+That of [T644](t644-retention-deletes-what-info-reads.md): one function says what a rule reads.
 
-## What has been tried
+## What it cost
 
-No fix has been tried yet.
+A rule with `info` waits for the recorders of `target_info`, as a join does. If that recorder also reads the rule's group, and a node of the last release runs it, the two disagree on whether they take turns. By reading, they may then wait for each other until that node is upgraded.
 
-## The test
+## The tests
 
-`TestAGroupThatCallsInfoDependsOnTheRecorderOfTargetInfo` in `internal/ruler/rules` shows it. It checks the missing dependency, and does not play the outage.
+`TestAGroupThatCallsInfoDependsOnTheRecorderOfTargetInfo` and `TestInfoDependsOnEachOfSeveralRecorders` in `ruler/rules` check the dependency, and do not play the outage.

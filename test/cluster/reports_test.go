@@ -15,9 +15,6 @@ import (
 
 func TestMetricsThatTemplatesAndPanelsReadAreNotCalledUnused(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T140", "is read, and listed as unused") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	m, used := team{t, n.URL, "a"}, []string{"owner_info", "mem_active_bytes", "disk_read_bytes"}
 	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)

@@ -34,9 +34,6 @@ func (m team) keepForAnHour(selector string) {
 
 func TestARetentionRuleKeepsWhatARuleReadsByInfo(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T644", "a point that the rule reads was deleted") {
-		return
-	}
 	m := team{t, start(t, 1).Nodes[0].URL, "a"}
 	for _, age := range []time.Duration{2 * time.Hour, time.Minute} {
 		m.importLines(fmt.Sprintf("target,job=j,instance=i,env=prod info=1 %d\nnode,job=j,instance=i up=1 %[1]d", time.Now().Add(-age).Unix()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"regexp"
@@ -191,10 +192,15 @@ func (f *findings) addQueries(uses usesOfTenant) {
 		add(m, uses.Names[xxh3.HashString(m.Name)])
 	}
 	for text, u := range uses.Patterns {
-		selectors, err := query.ParseSelectors([]string{text})
-		if f.warnUnless(err == nil, tooManyPatterns); err == nil {
-			f.each(selectors[0], func(m *Metric) { add(m, u) })
-		}
+		f.eachOfText(text, func(m *Metric) { add(m, u) })
+	}
+}
+
+// eachOfText is each for a selector that has yet to be parsed.
+func (f *findings) eachOfText(selector string, visit func(*Metric)) {
+	selectors, err := query.ParseSelectors([]string{selector})
+	if f.warnUnless(err == nil, tooManyPatterns); err == nil {
+		f.each(selectors[0], visit)
 	}
 }
 
@@ -206,9 +212,10 @@ func addUser(users *[]string, name string) {
 
 func (f *findings) addGroup(g *catalog.RuleGroup) {
 	name := g.Namespace + "/" + g.Name
-	flow, err := rules.DecodeFlow(g.Flow)
-	f.warnUnless(err == nil, "an early release stored some rule groups without what they read; edit those")
-	for _, selector := range flow.Reads() {
+	reads, unknown, err := rules.ReadsOf(g.Flow, g.YAML)
+	f.warnUnless(err == nil, "the rule group "+name+" cannot be parsed, so it may use any metric")
+	f.warnUnless(!unknown, "a template of the rule group "+name+" makes up its query as it runs, so it may use any metric")
+	for _, selector := range reads {
 		f.each(selector, func(m *Metric) { addUser(&m.RuleGroups, name) })
 	}
 }
@@ -217,7 +224,7 @@ func (f *findings) addGroup(g *catalog.RuleGroup) {
 var word = regexp.MustCompile(`\\u....|\\.|[\w:.]+`)
 
 // addDashboards reports whether it could read them all. Their queries have variables and may not parse, so a dashboard
-// is taken to use each metric whose name is a word of it.
+// is taken to use each metric whose name is a word of it, or fits one of its patterns.
 func (s Survey) addDashboards(ctx context.Context, id string, f *findings) (complete bool) {
 	unusual := slices.DeleteFunc(slices.Clone(f.Records), func(m *Metric) bool { return word.FindString(m.Name) == m.Name })
 	all, complete, err := s.Dashboards.Read(ctx, id, "")
@@ -233,6 +240,11 @@ func (s Survey) addDashboards(ctx context.Context, id string, f *findings) (comp
 			if m := f.byName[name]; m != nil {
 				addUser(&m.Dashboards, listed.Id)
 			}
+		}
+		patterns, unknown := namePatterns(document)
+		f.warnUnless(!unknown, "the dashboard "+listed.Id+" takes a metric's name from a variable, so it may use any metric")
+		for _, pattern := range patterns {
+			f.eachOfText(fmt.Sprintf(`{__name__=~%q, __name__!=""}`, pattern), func(m *Metric) { addUser(&m.Dashboards, listed.Id) })
 		}
 		for _, m := range unusual {
 			if ctx.Err() == nil && strings.Contains(text, m.Name) {

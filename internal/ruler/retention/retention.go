@@ -155,7 +155,8 @@ func (cfg Config) neededFrom(ctx context.Context, id string, selector []*labels.
 	overlaps := func(other []*labels.Matcher) bool { return mayOverlap(selector, other) }
 	var readers []*catalog.RuleGroup
 	for _, source := range cfg.Catalog.RuleRevisions(id) {
-		if flow, err := rules.DecodeFlow(source.Flow); err == nil && !slices.ContainsFunc(flow.Reads(), overlaps) {
+		reads, unknown, err := rules.ReadsOf(source.Flow, source.YAML)
+		if err == nil && !unknown && !slices.ContainsFunc(reads, overlaps) {
 			continue
 		}
 		if source.Superseded() {

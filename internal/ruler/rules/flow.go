@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"time"
 
@@ -128,6 +129,28 @@ func (f Flow) Encode() []byte {
 
 func appendMatcher(b []byte, m *labels.Matcher) []byte {
 	return codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
+}
+
+// callsInfo matches the YAML of a group that may call info. A comment or an escaped space may come before the parenthesis.
+var callsInfo = regexp.MustCompile(`info\s*[(#\\]`)
+
+// StoredFlow returns the flow that the catalog keeps beside a group's text, unless the text must be parsed for it.
+// Releases before 0.4 left out what info reads, and their flows look like any other.
+func StoredFlow(encoded, text []byte) (_ Flow, ok bool) {
+	flow, err := DecodeFlow(encoded)
+	return flow, err == nil && !callsInfo.Match(text)
+}
+
+// FlowOf is StoredFlow, but parses the text where that is needed.
+func FlowOf(encoded, text []byte) (Flow, error) {
+	if flow, ok := StoredFlow(encoded, text); ok {
+		return flow, nil
+	}
+	g, err := Parse(text)
+	if err != nil {
+		return Flow{}, err
+	}
+	return g.Flow(), nil
 }
 
 // DecodeFlow reads what Encode wrote.

@@ -8,12 +8,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
-	"github.com/harborlight/tidemark/internal/query/plan"
 )
 
 const (
@@ -29,14 +26,7 @@ type selector struct {
 	matchers []*labels.Matcher
 	// position is where it starts in the expression.
 	position int
-	// back and ahead are how far its range and offsets reach from the evaluation time.
-	// Each range counts for longestHold at most.
-	back, ahead time.Duration
-	// reach is back with the whole of its ranges.
-	reach time.Duration
-	// fixed is the latest time that it reads by an @ with a number, or 0, and fixedRange is how far back from that it may read.
-	fixed      int64
-	fixedRange time.Duration
+	readTimes
 }
 
 func (s selector) admits(label, value string) bool {
@@ -48,106 +38,6 @@ func (s selector) admits(label, value string) bool {
 
 func (s selector) seesAlerts() bool {
 	return s.admits(model.MetricNameLabel, alertsMetric) || s.admits(model.MetricNameLabel, forStateMetric)
-}
-
-// resolveDurations works out the ranges and offsets that are written as expressions, which the parser leaves at zero.
-// It changes the expression as the engine does for an instant query. The time is one before any window, so that
-// "@ start()" pins nothing.
-func resolveDurations(expr parser.Expr) {
-	// A duration that is not valid fails the rule in each window, where the tenant sees the error.
-	_, _ = promql.PreprocessExpr(expr, time.Time{}, time.Time{}, 0)
-}
-
-// inspect returns what an expression reads, and how far past its evaluation time.
-func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		v, ok := node.(*parser.VectorSelector)
-		if !ok {
-			return nil
-		}
-		offset := v.OriginalOffset
-		var ranges, whole time.Duration
-		for _, outer := range path {
-			var length time.Duration
-			switch outer := outer.(type) {
-			case *parser.SubqueryExpr:
-				offset += outer.OriginalOffset
-				length = outer.Range
-			case *parser.MatrixSelector:
-				length = outer.Range
-			}
-			ranges += min(length, longestHold)
-			whole = min(whole+min(length, longestReach), longestReach)
-		}
-		anchored := anchoredOffset(v, path)
-		s := selector{position: int(v.PosRange.Start), back: max(offset, anchored) + ranges, ahead: marginAfter(v) - min(offset, anchored)}
-		s.reach = min(max(offset, anchored), longestReach) + whole
-		s.fixed, s.fixedRange = fixedTime(v, path), whole
-		ahead = max(ahead, s.ahead)
-
-		isName := func(m *labels.Matcher) bool {
-			return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != ""
-		}
-		namesMetric := slices.ContainsFunc(v.LabelMatchers, isName)
-		for _, m := range v.LabelMatchers {
-			switch {
-			case isName(m):
-				s.name = m.Value
-			case m.Name == model.MetricNameLabel, m.Name == model.AlertNameLabel, m.Type == labels.MatchEqual && !namesMetric:
-				s.matchers = append(s.matchers, m)
-			}
-		}
-		reads = append(reads, s)
-		return nil
-	})
-	return reads, ahead
-}
-
-// marginAfter returns how far a selector reads past its own times. Whoever asks how far back a rule reads allows for the lookback anyway.
-func marginAfter(v *parser.VectorSelector) time.Duration {
-	_, after := plan.Margins(v, false, lookback)
-	return after
-}
-
-// anchoredOffset adds up a selector's offsets as far out as the first "@ start()" or "@ end()".
-// Those are the evaluation time itself, whatever the offsets of the subqueries around them.
-func anchoredOffset(v *parser.VectorSelector, path []parser.Node) time.Duration {
-	offset := v.OriginalOffset
-	anchor := v.StartOrEnd
-	for _, outer := range slices.Backward(path) {
-		if sub, ok := outer.(*parser.SubqueryExpr); ok && anchor == 0 {
-			anchor = sub.StartOrEnd
-			offset += sub.OriginalOffset
-		}
-	}
-	return offset
-}
-
-// pinned returns the latest time that an expression reads by an @ with a number, or 0.
-func pinned(expr parser.Expr) (latest int64) {
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if v, ok := node.(*parser.VectorSelector); ok {
-			latest = max(latest, fixedTime(v, path))
-		}
-		return nil
-	})
-	return latest
-}
-
-// fixedTime is pinned for one selector.
-func fixedTime(v *parser.VectorSelector, path []parser.Node) int64 {
-	at := v.Timestamp
-	offset := v.OriginalOffset
-	for _, outer := range slices.Backward(path) {
-		if sub, ok := outer.(*parser.SubqueryExpr); ok && at == nil {
-			at = sub.Timestamp
-			offset += sub.OriginalOffset
-		}
-	}
-	if at == nil {
-		return 0
-	}
-	return *at + (marginAfter(v) - offset).Milliseconds()
 }
 
 // A readSet is the selectors of some rules. The zero value is empty.

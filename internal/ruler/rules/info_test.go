@@ -4,15 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A group waits only for those that it depends on. Otherwise it may overtake them as they catch up after an outage.
 func TestAGroupThatCallsInfoDependsOnTheRecorderOfTargetInfo(t *testing.T) {
-	if knownbug.Open(t, "T647", "the groups that info waits for") {
-		return
-	}
 	graph := NewGraph(map[uint64]Flow{
 		1: mustParse(t, `{record: target_info, expr: pod, labels: {env: prod}}`).Flow(),
 		2: mustParse(t, `{alert: ByJoin, expr: 'x * on (job, instance) group_left (env) target_info'}`).Flow(),

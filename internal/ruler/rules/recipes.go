@@ -42,11 +42,15 @@ type lookup struct {
 }
 
 func (r *Rule) lookups() (all []lookup) {
-	for _, in := range r.analysis.influences {
-		i := slices.IndexFunc(r.reads, func(s selector) bool { return s.position == in.position })
-		if i >= 0 && r.reads[i].name != "" {
-			all = append(all, lookup{name: r.reads[i].name, equal: in.equal, back: r.reads[i].back})
+	for _, s := range r.reads {
+		if s.name == "" {
+			continue
 		}
+		l := lookup{name: s.name, back: s.back}
+		if i := slices.IndexFunc(r.analysis.influences, func(in influence) bool { return in.position == s.position }); i >= 0 {
+			l.equal = r.analysis.influences[i].equal
+		}
+		all = append(all, l)
 	}
 	return all
 }

@@ -82,9 +82,9 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 	}
 	var flows []rules.Flow
 	for _, source := range g.Catalog.RuleGroups(t.ID) {
-		flow, err := rules.DecodeFlow(source.Flow)
+		flow, err := rules.FlowOf(source.Flow, source.YAML)
 		if err != nil {
-			// A group that an early release stored does not say what it records.
+			// A group that cannot be parsed does not say what it records.
 			return tenant.Rejection{From: r.From, Until: r.Until}
 		}
 		flows = append(flows, flow)
