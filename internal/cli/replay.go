@@ -60,7 +60,7 @@ func replayCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	groups, err := c.groupsToReplay(paths)
+	groups, namesakes, err := c.groupsToReplay(paths)
 	if err != nil {
 		return err
 	}
@@ -83,6 +83,7 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 		Site: link.Site{URL: c.cluster.URL, Tenant: t.ID}, Labels: map[string]string{},
 	}}
 	r.Watermark, r.Lateness = unixTime(status.Watermark).UnixMilli(), t.Lateness()
+	r.ExternalLabels, r.Namesakes = t.ExternalLabels, namesakes
 	maps.Copy(r.External.Labels, t.ExternalLabels)
 	r.External.Labels["tenant"] = t.ID
 	if record {
@@ -97,29 +98,63 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 }
 
 // groupsToReplay reads the files, and finds how far those of their groups that are running have come.
-func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, _ error) {
+// It also returns replay.Replay's Namesakes.
+func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, namesakes map[string]bool, _ error) {
 	set, err := readRuleFiles(paths)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	live := map[[2]string]int64{}
-	for _, g := range running.Data.Groups {
-		live[[2]string{g.File, g.Name}] = unixTime(g.Tidemark.EvaluatedThrough).UnixMilli()
+	others, namesakes := running.Data.Groups, map[string]bool{}
+	count := func(name string) {
+		_, seen := namesakes[name]
+		namesakes[name] = seen
 	}
 	for _, namespace := range slices.Sorted(maps.Keys(set)) {
 		for _, name := range slices.Sorted(maps.Keys(set[namespace])) {
-			g, err := rules.Parse([]byte(set[namespace][name]))
+			parsed, err := rules.Parse([]byte(set[namespace][name]))
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			groups = append(groups, replay.Group{Group: g, Live: live[[2]string{namespace, name}]})
+			g := replay.Group{Group: parsed}
+			if i := set.findRunning(others, namespace, parsed); i >= 0 {
+				g.Live = unixTime(others[i].Tidemark.EvaluatedThrough).UnixMilli()
+				others = slices.Delete(others, i, i+1)
+			}
+			for _, rule := range g.Rules {
+				count(rule.Name)
+			}
+			groups = append(groups, g)
 		}
 	}
-	return groups, nil
+	for _, g := range others {
+		for _, rule := range g.Rules {
+			count(rule.Name)
+		}
+	}
+	return groups, namesakes, nil
+}
+
+// findRunning returns the index of the running group that one of the set's stands for, or -1. A file's namespace depends
+// on the working directory, so that may be a group of another namespace, which has its name and one of its rules.
+func (set ruleSet) findRunning(running []groupState, namespace string, g *rules.Group) int {
+	if i := slices.IndexFunc(running, func(other groupState) bool { return other.File == namespace && other.Name == g.Name }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(running, func(other groupState) bool {
+		if other.Name != g.Name || set[other.File][other.Name] != "" {
+			return false
+		}
+		for _, theirs := range other.Rules {
+			if slices.ContainsFunc(g.Rules, func(r *rules.Rule) bool { return r.Name == theirs.Name }) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func (c *invocation) replayRecordings(r *replay.Replay, groups []replay.Group) error {
@@ -127,7 +162,7 @@ func (c *invocation) replayRecordings(r *replay.Replay, groups []replay.Group) e
 	if err != nil {
 		return err
 	}
-	receipts, err := r.Record(c.ctx, ordered, func(i int) {
+	receipts, err := r.Record(c.ctx, groups, ordered, func(i int) {
 		fmt.Fprintf(c.log, "Rule %d of %d: %q\n", i+1, len(ordered), ordered[i].Rule.Name)
 	})
 	if err != nil {
@@ -137,6 +172,9 @@ func (c *invocation) replayRecordings(r *replay.Replay, groups []replay.Group) e
 	var leftOut []string
 	for _, metric := range slices.Sorted(maps.Keys(receipts)) {
 		added[metric] = receipts[metric].Stored
+		if unfilled := receipts[metric].Unfilled; unfilled != nil {
+			leftOut = append(leftOut, fmt.Sprintf("%s: %v", metric, unfilled))
+		}
 		if short := receipts[metric].Shortfall(); errors.Is(short, client.ErrDropped) {
 			leftOut = append(leftOut, fmt.Sprintf("%s: %v; replay with a token that also has the rules scope", metric, short))
 		} else if short != nil {
@@ -166,15 +204,15 @@ func (c *invocation) replayAlerts(r *replay.Replay, groups []replay.Group) error
 			spells = append(spells, found...)
 		}
 	}
-	unrecorded, err := r.Unrecorded(c.ctx, groups)
+	doubt, err := r.Doubt(c.ctx, groups)
 	if err != nil {
 		return err
 	}
 	slices.SortStableFunc(spells, func(a, b replay.Spell) int { return a.FiredAt.Compare(b.FiredAt) })
-	if err := c.show(spells, func(t table) { printSpells(t, spells) }); err != nil || unrecorded == "" {
+	if err := c.show(spells, func(t table) { printSpells(t, spells) }); err != nil || doubt == "" {
 		return err
 	}
-	return attention("some alerts read %q, which is not recorded for all of this range; fill it in with --record, and replay again", unrecorded)
+	return attention("%s", doubt)
 }
 
 func printSpells(t table, spells []replay.Spell) {

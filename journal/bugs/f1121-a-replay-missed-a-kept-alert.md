@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-`rules replay` may start an alert too late if several series that take turns make one alert. No test shows it yet.
-
 ## How it showed
 
 A rule had `for: 3m` and `keep_firing_for: 3m`. Its series was present for six minutes, and then in every second minute, so it fired from minute 3 to 83.
@@ -22,6 +14,6 @@ The test against the live ruler made all series idle every three seconds, and so
 
 ## The fix
 
-The replay doubles how far it looks back, until each series has stayed long enough to fire, or away long enough to resolve. After ten doublings it warns instead.
-Reading the state from `ALERTS` would be cheaper, but a rule that is being tried has none. A series stands for its alert here, so a rule whose labels make one alert of several series that take turns may still begin too late.
+The replay doubles how far it looks back, until each alert has stayed long enough to fire, or away long enough to resolve. After ten doublings it warns instead.
+Reading the state from `ALERTS` would be cheaper, but a rule that is being tried has none. At first a series stood for its alert, so an alert that several series made by turns still began too late. The replay now goes by the labels that the ruler gives the alert, as `TestSeriesThatTakeTurnsKeepOneAlertFiring` shows.
 `TestWhatFiresDoesNotDependOnWhereAReplayStarts` compares replays from many starts with one of all the data.

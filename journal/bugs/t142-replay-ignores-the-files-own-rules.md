@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-A replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file. It takes plain use.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3.
@@ -21,20 +13,22 @@ Two hosts answered 429 for ten minutes, half an hour ago.
 
 Both exit with 0 and give no warning. The first is the usual way to try a change of an SLO, since a generator puts the whole query into recording rules. By reading, `--record` cannot mend it, because the old points are there.
 
-## The cause, as the tester gave it
+## The cause
 
-`Replay.Alerts` in internal/ruler/replay/replay.go evaluates each alert on what is stored. The only guard is `Unrecorded` in record.go. That asks whether each window has a point, and not whether it has the value that the file's rule gives. It also ignores `ALERTS` and `ALERTS_FOR_STATE`. I am sure of this.
+Each alert is replayed on what is stored. The only guard asked whether each window of a recording rule had a point, and not whether that was the point which the file's rule gives. It ignored `ALERTS`.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-By reading, `Unrecorded` also misses stored series that the edited rule no longer gives. And it looks only from `--from` on, while a `for` or a range reads further back.
+`Replay.Doubt` follows what the alerts and their templates read through the file. It compares each recording rule's labels and values with the stored points, as far back as the alerts read, and each alerting rule's states with the stored `ALERTS`. At a difference the command says what to do, and exits with 3.
 
-`fill` already has the file's results. Compare their labels and values with what is stored, over all that the alerts read, and exit with 3 at any difference. Do the same for `ALERTS`, from the spells that the replay has found.
+A recording rule is evaluated at the times of its stored points. At the replay's own windows every moving value would differ, if Prometheus or an earlier group had recorded it. A stored series that the rule does not give counts only if no other rule has that name.
 
-## What has been tried
+Giving the true answer would need the queries to read series that are not stored, which the engine cannot do.
 
-No fix has been tried yet.
+## What it cost
+
+Three more queries for each part of each recording rule that an alert reads. Points that arrived after a window was recorded also count as a difference.
 
 ## The tests
 
-`TestAReplayedAlertReadsTheEditedRecorderOfItsFile` and `TestAReplayedAlertReadsTheOtherAlertsOfItsFile` in `test/cluster` show it.
+`TestAReplayedAlertReadsTheEditedRecorderOfItsFile`, `TestAReplayedAlertReadsTheOtherAlertsOfItsFile` and `TestAReplayTakesWhatPrometheusRecordedForItsOwn` in `test/cluster`.

@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-`rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order. It takes plain use.
-
 ## How it showed
 
 An outside test of the operator's tools found it. Shown: 2 of 2 runs, both cases in each; the control passed 1 of 1.
@@ -21,18 +13,24 @@ Both follow "SLOs" in docs/teams.md, with `--from 3h`, and exit 0.
 
 The command adds points only where there are none, so another run would mend neither.
 
-## The cause, as the tester gave it
+## The cause
 
-In internal/ruler/replay: `noteWarnings` only notes `expired:`, and `fill` writes anyway. `mayRead` in record.go ignores a selector without a name, which the live ruler takes for a dependency.
+The replay noted the warning `expired:`, and wrote anyway. And it ordered rules by its own idea of what they read, which ignored a selector without a name.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The rule that was broken: a point that is filled in has the value that the live rule would have recorded, or is not written.
 
-Skip the windows whose reads reach expired time, say so and exit 3. By reading, `retention_days` does the same to the oldest windows. Order the rules by the ruler's own graph.
+## The fix
 
-## What has been tried
+An answer with `expired:` is not recorded. A binary search asks the cluster for the first window without that warning, so the command needs no copy of the rules of retention. The windows before it are a *hole*, unless they have points already, as when an aggregate outlives its input. Windows that read a hole are left out too, since they get no warning. So are those that read `ALERTS` which an alert of the file would have written. The command names each metric with a hole, and exits with 3.
 
-No fix has been tried yet.
+Rules are ordered by [what the ruler says they read](t644-retention-deletes-what-info-reads.md). The ruler's graph itself would not do: it is of groups, and takes `sum({job="x"})` to read its own output, which would refuse a file that used to work. Where such a selector seems to close a cycle, the other selectors decide, and each series is checked against it before it is written.
+
+## What it cost
+
+About twenty queries for each rule that reaches expired time. A retention rule such as `{env="dev"}` may apply to any metric, so it keeps out the older windows of every rule that does not exclude it. A young tenant's windows are left out too if their range is longer than the retention, although nothing has expired yet.
 
 ## The tests
 
-`TestAReplayRecordsNothingFromExpiredInputs` and `TestAReplayFirstRecordsWhatASelectorWithoutANameReads` in `test/cluster` show it.
+`TestAReplayRecordsNothingFromExpiredInputs`, `TestAReplayFirstRecordsWhatASelectorWithoutANameReads`, `TestAReplayLeavesOutOnlyTheWindowsThatRestOnExpiredPoints` and `TestAReplayRecordsNoRuleThatReadsItselfOrUnstoredAlerts` in `test/cluster`.
+
+The same test of the tools saw a file that was replayed from another folder record on other windows than its running group. A group now also finds itself in another namespace, by its name and one of its rules: `TestAReplayKeepsToTheWindowsOfItsGroupInAnotherNamespace`.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -49,9 +48,6 @@ func (r replayer) replay(groups, flags string) (output string, ok bool) {
 
 func TestAReplayRecordsNothingFromExpiredInputs(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T643", "wrong values are stored") {
-		return
-	}
 	r := startReplayer(t)
 	r.keepForAnHour("http_good")
 	r.replay(`{name: g, interval: 1m, rules: [{record: ratio, expr: "sum_over_time(http_good[30m]) / sum_over_time(http_total[30m])"}]}`, "--record")
@@ -60,9 +56,6 @@ func TestAReplayRecordsNothingFromExpiredInputs(t *testing.T) {
 
 func TestAReplayFirstRecordsWhatASelectorWithoutANameReads(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T643", "the sum lacks the other group's output") {
-		return
-	}
 	r := startReplayer(t)
 	r.replay(`{name: a, interval: 1m, rules: [{record: result, expr: 'sum({job="x"})'}]},
 		{name: b, interval: 1m, rules: [{record: part, expr: "http_total * 10"}]}`, "--record")
@@ -78,9 +71,6 @@ func (r replayer) requireFiringOrDoubt(group string) {
 
 func TestAReplayedAlertReadsTheEditedRecorderOfItsFile(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T142", "the replay leaves out an alert, and does not warn") {
-		return
-	}
 	const group = `{name: g, interval: 1m, rules: [{record: scaled, expr: "http_total * %d"}, {alert: Reader, expr: "scaled > 5"}]}`
 	r := startReplayer(t)
 	_, ok := r.replay(fmt.Sprintf(group, 1), "--record")
@@ -90,9 +80,6 @@ func TestAReplayedAlertReadsTheEditedRecorderOfItsFile(t *testing.T) {
 
 func TestAReplayedAlertReadsTheOtherAlertsOfItsFile(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T142", "the replay leaves out an alert, and does not warn") {
-		return
-	}
 	startReplayer(t).requireFiringOrDoubt(`{name: g, interval: 1m, rules: [
 		{alert: Busy, expr: "http_total > 0"}, {alert: Reader, expr: 'count(ALERTS{alertname="Busy"})'}]}`)
 }

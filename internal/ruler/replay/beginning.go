@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
@@ -27,7 +25,7 @@ func (r *Replay) beginning(ctx context.Context, g Group, rule *rules.Rule) (from
 		from = r.From - lead<<doublings
 		before := r.grid(g, from)
 		before.last = r.grid(g, r.From).first - before.step
-		if decided, err := r.decides(ctx, before, rule); decided || err != nil {
+		if decided, err := r.decides(ctx, before, rule, g.NewTrial(rule)); decided || err != nil {
 			return from, err
 		}
 	}
@@ -36,9 +34,10 @@ func (r *Replay) beginning(ctx context.Context, g Group, rule *rules.Rule) (from
 	return from, nil
 }
 
-// decides reports whether, in some windows, each series stays long enough to fire, or away long enough to resolve.
-func (r *Replay) decides(ctx context.Context, windows grid, rule *rules.Rule) (bool, error) {
-	// A run is the latest consecutive windows that have a series.
+// decides reports whether, in some windows, each alert breaches for long enough to fire, or stops for long enough to
+// resolve. Several series may take turns at making one alert.
+func (r *Replay) decides(ctx context.Context, windows grid, rule *rules.Rule, trial *rules.Trial) (bool, error) {
+	// A run is the latest consecutive windows in which an alert breaches.
 	type run struct {
 		first, last int64
 		decided     bool
@@ -48,8 +47,10 @@ func (r *Replay) decides(ctx context.Context, windows grid, rule *rules.Rule) (b
 	err := inParts(windows, rule, func(part grid) error {
 		results, err := r.evaluate(ctx, rule.Expr.String(), part)
 		for at := part.first; at <= part.last && err == nil; at += part.step {
-			for _, sample := range results[at] {
-				key := labels.NewBuilder(sample.Metric).Del(model.MetricName).Labels().String()
+			var alerts []model.Labels
+			alerts, err = trial.Breaching(ctx, r, r.External, at, results[at])
+			for _, ls := range alerts {
+				key := string(ls)
 				if runs[key] == nil {
 					runs[key] = &run{first: at, last: windows.first - windows.step}
 				}

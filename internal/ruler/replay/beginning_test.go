@@ -21,17 +21,27 @@ const minute, lastMinute = 60_000, 200
 
 // clusterWith answers range queries with one series, in the minutes in which it is present.
 func clusterWith(t *testing.T, isPresent func(minute int) bool) client.Cluster {
+	return clusterWithSeries(t, func(minute int) common.Metric {
+		if isPresent(minute) {
+			return common.Metric{}
+		}
+		return nil
+	})
+}
+
+// clusterWithSeries answers range queries with the series that each minute has, if that is not nil.
+func clusterWithSeries(t *testing.T, seriesAt func(minute int) common.Metric) client.Cluster {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		start, _ := strconv.Atoi(r.FormValue("start"))
 		end, err := strconv.Atoi(r.FormValue("end"))
 		assert.NoError(t, err)
-		series := &common.SampleStream{}
+		var matrix common.Matrix
 		for at := start; at <= end; at += 60 {
-			if isPresent(at / 60) {
-				series.Values = append(series.Values, common.SamplePair{Timestamp: common.TimeFromUnix(int64(at))})
+			if metric := seriesAt(at / 60); metric != nil {
+				matrix = append(matrix, &common.SampleStream{Metric: metric, Values: []common.SamplePair{{Timestamp: common.TimeFromUnix(int64(at))}}})
 			}
 		}
-		assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"data": map[string]any{"resultType": "matrix", "result": common.Matrix{series}}}))
+		assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"data": map[string]any{"resultType": "matrix", "result": matrix}}))
 	}))
 	t.Cleanup(server.Close)
 	return client.Cluster{URL: server.URL}

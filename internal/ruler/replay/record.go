@@ -4,20 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/timeseries"
-	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -25,59 +22,23 @@ const requestBytes = 1 << 20
 
 var errEnded = errors.New("a rule has ended their series in those very windows; delete the series for that time, and replay again")
 
-// A Recording is a recording rule and its group.
-type Recording struct {
-	Group Group
-	Rule  *rules.Rule
+// A Filling is what has become of one metric's points.
+type Filling struct {
+	client.Receipt
+	// Unfilled, if set, says which windows were left without points, and why.
+	Unfilled error
 }
 
-// InOrder returns the recording rules of some groups, each after all those whose output it reads.
-func InOrder(groups []Group) (ordered []Recording, _ error) {
-	var waiting []Recording
-	selectors := map[*rules.Rule][][]*labels.Matcher{}
-	for _, g := range groups {
-		for _, rule := range g.Rules {
-			if rule.Recording {
-				waiting, selectors[rule] = append(waiting, Recording{g, rule}), selectorsOf(rule)
-			}
-		}
-	}
-	isReady := func(reader Recording) bool {
-		return !slices.ContainsFunc(waiting, func(writer Recording) bool { return mayRead(selectors[reader.Rule], writer.Rule) })
-	}
-	for len(waiting) > 0 {
-		i := slices.IndexFunc(waiting, isReady)
-		if i < 0 {
-			return nil, fmt.Errorf("rule %s depends on a rule that reads its own output, so it cannot be filled in; leave those out of the file",
-				waiting[0].Rule.Name)
-		}
-		ordered = append(ordered, waiting[i])
-		waiting = slices.Delete(waiting, i, i+1)
-	}
-	return ordered, nil
-}
-
-// mayRead reports whether any of some selectors asks for a rule's metric, and admits the labels that the rule sets.
-func mayRead(selectors [][]*labels.Matcher, writer *rules.Rule) bool {
-	isOnName := func(m *labels.Matcher) bool { return m.Name == model.MetricName }
-	excludes := func(m *labels.Matcher) bool {
-		if isOnName(m) {
-			return !m.Matches(writer.Name)
-		}
-		return writer.Labels.Has(m.Name) && !m.Matches(writer.Labels.Get(m.Name))
-	}
-	return slices.ContainsFunc(selectors, func(s []*labels.Matcher) bool {
-		return slices.ContainsFunc(s, isOnName) && !slices.ContainsFunc(s, excludes)
-	})
-}
-
-// Record fills in the series of some rules, which must be InOrder, and tells begin of each. It returns what has become of
-// each metric's points.
+// Record fills in the series of the groups' recording rules, which must be given InOrder, and tells begin of each.
 //
 // A series may pass from one rule to another of its name, and a value cannot take the place of a stored stale marker.
 // So the markers wait until all values are written, or until a rule reads them.
-func (r *Replay) Record(ctx context.Context, ordered []Recording, begin func(i int)) (map[string]client.Receipt, error) {
-	receipts := map[string]client.Receipt{}
+func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, begin func(i int)) (map[string]Filling, error) {
+	holes, err := r.holesInAlerts(ctx, groups, ordered)
+	if err != nil {
+		return nil, err
+	}
+	receipts := map[string]Filling{}
 	markers := map[*rules.Rule][]model.Series{}
 	writeMarkers := func(isDue func(*rules.Rule) bool) error {
 		for rule, waiting := range markers {
@@ -94,12 +55,16 @@ func (r *Replay) Record(ctx context.Context, ordered []Recording, begin func(i i
 	}
 	for i, rec := range ordered {
 		begin(i)
-		read := selectorsOf(rec.Rule)
-		if err := writeMarkers(func(writer *rules.Rule) bool { return mayRead(read, writer) }); err != nil {
+		if err := writeMarkers(rec.mayRead); err != nil {
 			return nil, err
 		}
 		total := receipts[rec.Rule.Name]
-		err := r.findMissing(ctx, rec, func(values, ends []model.Series) error {
+		whole := r.recordedGrid(rec.Group)
+		sound, cause := holes.after(rec, whole)
+		first, err := r.findMissing(ctx, rec, sound, func(values, ends []model.Series) error {
+			if err := checkOrder(ordered[:i+1], values); err != nil {
+				return err
+			}
 			markers[rec.Rule] = append(markers[rec.Rule], ends...)
 			receipt, err := r.write(ctx, values)
 			total.Add(receipt)
@@ -108,23 +73,35 @@ func (r *Replay) Record(ctx context.Context, ordered []Recording, begin func(i i
 		if err != nil {
 			return nil, err
 		}
+		if first > sound.first {
+			cause = errExpired
+		}
+		whole.last = min(whole.last, first-1)
+		if last, err := r.lastUnrecorded(ctx, rec.Rule, whole); err != nil {
+			return nil, err
+		} else if last != 0 {
+			holes[rec.Rule] = hole{last, fmt.Errorf("they read %s, which is left out too", rec.Rule.Name)}
+			total.Unfilled = fmt.Errorf("its windows up to %s are not filled in: %w", date(last), cause)
+		}
 		receipts[rec.Rule.Name] = total
 	}
 	return receipts, writeMarkers(func(*rules.Rule) bool { return true })
 }
 
-// findMissing yields the values and the stale markers that a rule's series lack, a part at a time.
-func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(values, markers []model.Series) error) error {
-	trial := rec.Group.NewTrial(rec.Rule)
-	whole := r.grid(rec.Group, r.From)
-	if rec.Group.Live != 0 {
-		whole.last = min(whole.last, rec.Group.Live) // The live rule will write the later windows itself.
+// recordedGrid returns the windows that a replay may fill in.
+func (r *Replay) recordedGrid(g Group) grid {
+	whole := r.grid(g, r.From)
+	if g.Live != 0 {
+		whole.last = min(whole.last, g.Live) // The live rule will write the later windows itself.
 	}
-	return inParts(whole, rec.Rule, func(part grid) error {
-		results, err := r.evaluateWith(ctx, rec.Rule.Expr.String(), part, url.Values{"record_interval": {fmt.Sprint(rec.Group.Interval.Seconds())}})
-		if err != nil {
-			return err
-		}
+	return whole
+}
+
+// findMissing yields the values and the stale markers that a rule's series lack, a part at a time. It begins with the first
+// window that reads nothing expired, and returns that.
+func (r *Replay) findMissing(ctx context.Context, rec Member, whole grid, yield func(values, markers []model.Series) error) (int64, error) {
+	trial := rec.Group.NewTrial(rec.Rule)
+	return r.inUnexpiredParts(ctx, rec, whole, func(part grid, results results) error {
 		present, err := r.present(ctx, rec.Rule, part)
 		if err != nil {
 			return err
@@ -137,7 +114,7 @@ func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(valu
 			}
 			for _, s := range batch {
 				switch {
-				case present[place{string(s.Labels), at}]:
+				case present[r.placeOf(s.Labels.Prometheus(), at)]:
 				case len(s.Points) > 0 && value.IsStaleNaN(s.Points[0].V):
 					markers = append(markers, s)
 				default:
@@ -149,25 +126,41 @@ func (r *Replay) findMissing(ctx context.Context, rec Recording, yield func(valu
 	})
 }
 
-// A place is one window of one series.
+// A place is one window of one of a metric's series.
 type place struct {
 	labels string
 	at     int64
 }
 
+// selectorOf selects the series that a recording rule may have written.
+func selectorOf(rule *rules.Rule) string {
+	selector := fmt.Sprintf("{%s=%q", model.MetricName, rule.Name)
+	rule.Labels.Range(func(l labels.Label) { selector += fmt.Sprintf(",%q=%q", l.Name, l.Value) })
+	return selector + "}"
+}
+
 // present finds the windows in whose interval a rule's series have a point already.
 func (r *Replay) present(ctx context.Context, rule *rules.Rule, part grid) (map[place]bool, error) {
-	selector := fmt.Sprintf("%s=%q", model.MetricName, rule.Name)
-	rule.Labels.Range(func(l labels.Label) { selector += fmt.Sprintf(",%q=%q", l.Name, l.Value) })
-	counts, err := r.evaluate(ctx, fmt.Sprintf("count_over_time({%s}[%dms])", selector, part.step), part)
+	counts, err := r.stored(ctx, fmt.Sprintf("count_over_time(%s[%dms])", selectorOf(rule), part.step), part)
 	present := map[place]bool{}
 	for at, vector := range counts {
 		for _, s := range vector {
-			named := labels.NewBuilder(s.Metric).Set(model.MetricName, rule.Name).Labels()
-			present[place{string(model.FromPrometheus(named)), at}] = true
+			present[r.placeOf(s.Metric, at)] = true
 		}
 	}
 	return present, err
+}
+
+// placeOf takes a series that has the tenant's external labels for the same as one that lacks them. Prometheus adds them to
+// what it has recorded as it sends that, so filling in those windows again would double each sum.
+func (r *Replay) placeOf(series labels.Labels, at int64) place {
+	b := labels.NewBuilder(series).Del(model.MetricName)
+	for name, value := range r.ExternalLabels {
+		if series.Get(name) == value {
+			b.Del(name)
+		}
+	}
+	return place{string(model.FromPrometheus(b.Labels())), at}
 }
 
 // write sends series of one point each as backfill.
@@ -202,41 +195,4 @@ func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Re
 		total.Reason = errEnded
 	}
 	return total, nil
-}
-
-// Unrecorded returns a metric that the groups' alerts read, and that their recording rules would have had in some window
-// where it is not stored. The alerts' replay is then short. It is empty if there is no such metric.
-func (r *Replay) Unrecorded(ctx context.Context, groups []Group) (metric string, _ error) {
-	var read [][]*labels.Matcher
-	var recordings []Recording
-	for _, g := range groups {
-		for _, rule := range g.Rules {
-			if rule.Recording {
-				recordings = append(recordings, Recording{g, rule})
-			} else {
-				read = append(read, selectorsOf(rule)...)
-			}
-		}
-	}
-	for {
-		i := slices.IndexFunc(recordings, func(rec Recording) bool { return mayRead(read, rec.Rule) })
-		if i < 0 {
-			return "", nil
-		}
-		rec := recordings[i]
-		missing := 0
-		err := r.findMissing(ctx, rec, func(values, _ []model.Series) error {
-			missing += len(values)
-			return nil
-		})
-		if missing > 0 || err != nil {
-			return rec.Rule.Name, err
-		}
-		read, recordings = append(read, selectorsOf(rec.Rule)...), slices.Delete(recordings, i, i+1)
-	}
-}
-
-func selectorsOf(rule *rules.Rule) [][]*labels.Matcher {
-	expr, _ := query.Parse(rule.Expr.String()) // It was parsed with its group.
-	return parser.ExtractSelectors(expr)
 }

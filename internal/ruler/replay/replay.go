@@ -6,6 +6,7 @@
 //   - Each window is judged by the ruler's own code, on a complete answer, behind the watermark.
 //   - An alerting rule writes nothing. A recording rule adds no point where its series has one within the interval, so
 //     it stops short of what the live rule has recorded, and can be run again.
+//   - Nothing is recorded from input that has expired, or that the replay has left out.
 package replay
 
 import (
@@ -17,6 +18,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -34,6 +37,10 @@ type Group struct {
 type Replay struct {
 	Cluster  client.Cluster
 	External rules.External
+	// ExternalLabels are the tenant's setting of that name.
+	ExternalLabels map[string]string
+	// Namesakes has the names that several rules have, of the files and of the other running groups.
+	Namesakes map[string]bool
 	// From and To are both included.
 	From, To int64
 	// Watermark and Lateness are the tenant's. No window is replayed that the ruler would still wait with.
@@ -64,7 +71,7 @@ func inParts(whole grid, rule *rules.Rule, do func(part grid) error) error {
 		case errors.Is(err, errNotCarriedOut) && windows > 1:
 			windows /= 2
 		case err != nil:
-			return fmt.Errorf("rule %s, from %s: %w", rule.Name, time.UnixMilli(part.first).UTC().Format(time.RFC3339), err)
+			return fmt.Errorf("rule %s, from %s: %w", rule.Name, date(part.first), err)
 		default:
 			part.first = part.last + part.step
 		}
@@ -83,36 +90,56 @@ type Spell struct {
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
 }
 
-// Alerts returns the spells of an alerting rule, in the order of their starts.
-func (r *Replay) Alerts(ctx context.Context, g Group, rule *rules.Rule) ([]Spell, error) {
-	var all []*Spell
-	open, trial := map[string]*Spell{}, g.NewTrial(rule)
+// tried is one window of an alerting rule's trial, in one part of the windows.
+type tried struct {
+	trial *rules.Trial
+	part  grid
+	at    int64
+	fired []rulestate.Alert
+	ended []model.Labels
+}
+
+// try takes an alerting rule through its windows, from early enough before the range.
+func (r *Replay) try(ctx context.Context, g Group, rule *rules.Rule, visit func(tried) error) error {
 	from, err := r.beginning(ctx, g, rule)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = inParts(r.grid(g, from), rule, func(part grid) error {
+	trial := g.NewTrial(rule)
+	return inParts(r.grid(g, from), rule, func(part grid) error {
 		results, err := r.evaluate(ctx, rule.Expr.String(), part)
 		for at := part.first; at <= part.last && err == nil; at += part.step {
 			fired, ended, err := trial.Alert(ctx, r, r.External, at, results[at])
+			if err == nil {
+				err = visit(tried{trial, part, at, fired, ended})
+			}
 			if err != nil {
 				return errors.New(err.Error()) // The trial has moved on, so the part must not be tried again.
 			}
-			for _, a := range fired {
-				s := &Spell{
-					Labels: a.Labels.Prometheus().Map(), Annotations: a.Annotations.Prometheus().Map(),
-					FiredAt: time.UnixMilli(max(at, r.From)).UTC(), AlreadyFiring: at < r.From,
-				}
-				all, open[string(a.Labels)] = append(all, s), s
-			}
-			for _, ls := range ended {
-				if s := open[string(ls)]; s != nil {
-					s.ResolvedAt = time.UnixMilli(at).UTC()
-					delete(open, string(ls))
-				}
-			}
 		}
 		return err
+	})
+}
+
+// Alerts returns the spells of an alerting rule, in the order of their starts.
+func (r *Replay) Alerts(ctx context.Context, g Group, rule *rules.Rule) ([]Spell, error) {
+	var all []*Spell
+	open := map[string]*Spell{}
+	err := r.try(ctx, g, rule, func(w tried) error {
+		for _, a := range w.fired {
+			s := &Spell{
+				Labels: a.Labels.Prometheus().Map(), Annotations: a.Annotations.Prometheus().Map(),
+				FiredAt: time.UnixMilli(max(w.at, r.From)).UTC(), AlreadyFiring: w.at < r.From,
+			}
+			all, open[string(a.Labels)] = append(all, s), s
+		}
+		for _, ls := range w.ended {
+			if s := open[string(ls)]; s != nil {
+				s.ResolvedAt = time.UnixMilli(w.at).UTC()
+				delete(open, string(ls))
+			}
+		}
+		return nil
 	})
 	var spells []Spell
 	for _, s := range all {

@@ -30,11 +30,29 @@ var errNotCarriedOut = errors.New("the query failed")
 // evaluate returns an expression's complete results. A native histogram stands there as an empty one, since the API
 // does not give it as it is stored.
 func (r *Replay) evaluate(ctx context.Context, expr string, g grid) (results, error) {
-	return r.evaluateWith(ctx, expr, g, nil)
+	all, warnings, err := r.ask(ctx, expr, g, nil)
+	r.noteWarnings(warnings)
+	return all, err
 }
 
-// evaluateWith is evaluate with more of the API's parameters.
-func (r *Replay) evaluateWith(ctx context.Context, expr string, g grid, more url.Values) (results, error) {
+// stored is evaluate for a look at what rules have written, of which expired points are just not there.
+func (r *Replay) stored(ctx context.Context, expr string, g grid) (results, error) {
+	all, _, err := r.ask(ctx, expr, g, nil)
+	return all, err
+}
+
+// evaluateRecorded is evaluate for a recording rule. It fails with errExpired if the results may be short.
+func (r *Replay) evaluateRecorded(ctx context.Context, rec Member, g grid) (results, error) {
+	all, warnings, err := r.ask(ctx, rec.Rule.Expr.String(), g, url.Values{"record_interval": {fmt.Sprint(rec.Group.Interval.Seconds())}})
+	r.noteWarnings(warnings)
+	if slices.ContainsFunc(warnings, func(w string) bool { return strings.HasPrefix(w, "expired:") }) {
+		return nil, errExpired
+	}
+	return all, err
+}
+
+// ask makes one query, with more of the API's parameters.
+func (r *Replay) ask(ctx context.Context, expr string, g grid, more url.Values) (_ results, warnings []string, _ error) {
 	seconds := func(ms int64) []string { return []string{common.Time(ms).String()} }
 	path, form := "/api/v1/query", url.Values{"time": seconds(g.first)}
 	if g.first < g.last {
@@ -54,7 +72,7 @@ func (r *Replay) evaluateWith(ctx context.Context, expr string, g grid, more url
 		err = fmt.Errorf("%w: %w", errNotCarriedOut, err)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var answer struct {
 		Data struct {
@@ -64,10 +82,10 @@ func (r *Replay) evaluateWith(ctx context.Context, expr string, g grid, more url
 		Warnings []string
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	r.noteWarnings(answer.Warnings)
-	return decodeResults(answer.Data.ResultType, answer.Data.Result)
+	all, err := decodeResults(answer.Data.ResultType, answer.Data.Result)
+	return all, answer.Warnings, err
 }
 
 // noteWarnings keeps those that say that data is missing.

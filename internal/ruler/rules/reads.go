@@ -46,6 +46,17 @@ func (r *Rule) Reads() []Read {
 	return reads
 }
 
+// MayBeSeenBy reports whether a read may select a series that the rule writes.
+func (r *Rule) MayBeSeenBy(read Read) bool {
+	if !read.selector().sees(r.Name, r.Recording) {
+		return false
+	}
+	return !r.Recording || !slices.ContainsFunc(read.Matchers, func(m *labels.Matcher) bool {
+		mayVary := slices.Contains(r.recordedLabels, anyLabel) || slices.Contains(r.recordedLabels, m.Name)
+		return m.Name != model.MetricNameLabel && (r.Labels.Has(m.Name) || !mayVary) && !m.Matches(r.Labels.Get(m.Name))
+	})
+}
+
 func readsOfText(text string) ([]Read, error) {
 	expr, err := query.Parse(text)
 	if err != nil {

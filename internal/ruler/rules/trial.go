@@ -77,3 +77,21 @@ func (t *Trial) Alert(
 	}
 	return fired, change.Drop, nil
 }
+
+// Breaching returns the labels of the alerts that a result of an alerting rule stands for. The trial stays as it is.
+func (t *Trial) Breaching(ctx context.Context, q Querier, external External, at int64, result promql.Vector) ([]model.Labels, error) {
+	found, _, err := t.rule.label(ctx, result, nil, &expander{store: q, external: external, at: at})
+	alerts := make([]model.Labels, len(found))
+	for i, b := range found {
+		alerts[i] = b.labels
+	}
+	return alerts, err
+}
+
+// AlertSeries returns the series of ALERTS that an alerting rule has in its latest window.
+func (t *Trial) AlertSeries() (series []model.Labels) {
+	for _, a := range t.state.Alerts {
+		series = append(series, stateSeries(a))
+	}
+	return series
+}
