@@ -253,6 +253,9 @@ func (r *runner) attemptGuarded(
 	return record, retryAfter
 }
 
+// maxPausesOfAttempt bounds the time for which the parts of one notification keep back the next of its group.
+const maxPausesOfAttempt = 90 * time.Second
+
 // attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
 func (r *runner) attempt(
 	ctx context.Context, source *catalog.Pager, m receiver.Message,
@@ -274,12 +277,21 @@ func (r *runner) attempt(
 		}
 		return err
 	}
+	var paused time.Duration
+	pause := func(least time.Duration) bool {
+		wait := max(least, retryAfter)
+		if wait > maxPausesOfAttempt-paused {
+			return false
+		}
+		paused, retryAfter = paused+wait, 0
+		return clock.Sleep(ctx, wait)
+	}
 	switch err := send(m.Notification); {
 	case err == nil:
 		return m.Sent(thread, templateError), 0
 	case errors.Is(err, errNotSent):
 		return nil, 0
-	case m.SendShorter(err, send):
+	case m.SendShorter(err, send, pause):
 		return m.Sent(thread, err.Error()+", so it was sent a shorter message"), 0
 	case templateError != "":
 		return m.Failed(r.Now(), err.Error()+", after a template had failed: "+templateError), retryAfter

@@ -9,7 +9,7 @@ integrations and other tenants do not wait for it. When the receiver is back, it
 
 One alert that a receiver cannot take does not keep its group from paging. After half a minute of errors other than 429 and 503, each attempt that fails is followed by the same without annotations.
 If that fails too, one alert stands in for the group. It has the labels that all share, and is called `TidemarkNotificationRefused` if their names differ. Once that is taken, the new alerts follow
-in halves, in 14 requests at most. Those that are still refused are not named, and `tidemark pager` says that the message was shortened.
+in halves, in 14 parts at most. A part that fails otherwise, as with 429, is tried again for up to 90 s in all, and then left to the next notification. Those that are still refused are not named, and `tidemark pager` says that the message was shortened.
 
 A template that fails does not stop a page. Its text becomes the alert's name and the error, and `tidemark pager` shows that too. A setting that takes no free text, such as `severity`, `priority` or `channel`, gets its default instead.
 If a group is too large for its templates, they are shown its first 100 alerts, and one more whose annotation `omitted` counts the others. The common labels stay those of the whole group.

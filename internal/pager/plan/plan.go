@@ -75,6 +75,8 @@ type Notification struct {
 	untoldEnd bool
 	// leftOut is for the next record.
 	leftOut []*pagerstate.LeftOut
+	// tries counts the failures of this message within one attempt. See SendShorter.
+	tries int
 }
 
 // Unconfirmed notes that the notification goes by a revision of the configuration that may not be the latest.
@@ -90,6 +92,9 @@ func (n *Notification) ID(tenant string) string {
 	fmt.Fprintln(h, tenant, n.Key, n.before.Revision, n.before.FlushedAt, len(n.Firing))
 	for _, a := range slices.Concat(n.Firing, n.Resolved) {
 		fmt.Fprintln(h, xxh3.Hash(a.Labels), xxh3.Hash(a.Annotations), a.ReceivedAt)
+	}
+	if n.tries > 0 {
+		fmt.Fprintln(h, n.tries)
 	}
 	return fmt.Sprintf("%x", h.Sum128().Bytes())
 }

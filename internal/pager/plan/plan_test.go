@@ -27,6 +27,7 @@ var epoch = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC).UnixMilli()
 
 // A world is one tenant's pager. Every plan is made by a new leader, from a snapshot, so nothing can be kept outside the state.
 type world struct {
+	limited
 	t            *testing.T
 	state        *pagerstate.State
 	config       *amconfig.Config
@@ -86,7 +87,7 @@ func (w *world) run(until int64) (lines []string) {
 		var records []*pagerstate.Record
 		for _, n := range p.Notifications {
 			send := func(n *Notification) error { return w.send(n, &sent) }
-			if err := send(n); err == nil || n.SendShorter(err, send) {
+			if err := send(n); err == nil || n.SendShorter(err, send, w.pause) {
 				records = append(records, n.Sent(nil, ""))
 			} else {
 				records = append(records, n.Failed(w.now, err.Error()))
@@ -119,6 +120,9 @@ func (w *world) send(n *Notification, sent *[]string) error {
 		if w.refused != "" && strings.Contains(string(a.Labels)+string(a.Annotations), w.refused) {
 			return ErrRefused
 		}
+	}
+	if err := w.admit(n, w.now); err != nil {
+		return err
 	}
 	*sent = append(*sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels()),
 		list(" firing", n.Firing), list(" resolved", n.Resolved), n.Reason))

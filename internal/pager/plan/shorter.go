@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -30,15 +31,25 @@ var ErrRefused = errors.New("the receiver refused the notification")
 // one alert stands in for all. The new alerts then follow in halves, so that each is named if it can be.
 //
 // It reports whether the receiver has been told. A receiver that refuses everything is sent two messages.
-func (n *Notification) SendShorter(err error, send func(*Notification) error) bool {
+// pause waits for at least so long, before a part is tried again. It returns false if that is to be left to a later flush.
+func (n *Notification) SendShorter(err error, send func(*Notification) error, pause func(time.Duration) bool) bool {
 	if n.Attempts() < shortenAfter || !errors.Is(err, ErrRefused) {
 		return false
 	}
+	// A receiver that limits its rate would turn away the same message in each attempt, since they follow each other at once.
+	sendPatiently := func(part *Notification) error {
+		for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+			if err := send(part); err == nil || errors.Is(err, ErrRefused) || !pause(wait) {
+				return err
+			}
+			part.tries++
+		}
+	}
 	firing := withoutAnnotations(n.Firing)
-	if err := send(n.with(firing, withoutAnnotations(n.Resolved))); !errors.Is(err, ErrRefused) {
+	if err := sendPatiently(n.with(firing, withoutAnnotations(n.Resolved))); !errors.Is(err, ErrRefused) {
 		return err == nil
 	}
-	if send(n.standIn()) != nil {
+	if sendPatiently(n.standIn()) != nil {
 		return false
 	}
 	told := toldOf(n.before)
@@ -48,13 +59,23 @@ func (n *Notification) SendShorter(err error, send func(*Notification) error) bo
 		queue = halves(news) // They have just been refused together.
 	}
 	for i := 0; i < min(len(queue), maxParts) && len(news) > 0; i++ {
-		if err := send(n.with(queue[i], nil)); errors.Is(err, ErrRefused) {
+		if err := sendPatiently(n.with(queue[i], nil)); errors.Is(err, ErrRefused) {
 			queue = append(queue, halves(queue[i])...)
 		} else if err != nil {
-			break
+			return n.leaveUntold(slices.Concat(queue[i:]...))
 		}
 	}
 	return true
+}
+
+// leaveUntold has the next flush take some alerts for new. It reports whether the receiver knows of any other.
+func (n *Notification) leaveUntold(alerts []*Alert) bool {
+	untold := map[uint64]bool{}
+	for _, a := range alerts {
+		untold[a.id] = true
+	}
+	n.after.Firing = slices.DeleteFunc(n.after.Firing, func(id uint64) bool { return untold[id] })
+	return len(n.after.Firing) > 0
 }
 
 // halves returns nothing for a single alert.
