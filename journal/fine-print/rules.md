@@ -128,7 +128,7 @@ A costly rule is tried again after 5 minutes, then after twice as long each time
 
 The tenant sees `<secret>` for each, and logs name only the host.
 Only a 307 or 308 to another path at the same address is followed. Each request has `X-Scope-OrgID`, and each alert the label `tenant`; a `tenant` label
-of its own becomes `exported_tenant`, except in the tenant's own pager. If that name is taken, it gets more `exported_`, as in Prometheus. An alert that has only `exported_tenant` also gets `tidemark_tenant_label="none"`, so that no two are sent alike. If an Alertmanager refuses names with dots, they are sent again with underscores.
+of its own becomes `exported_tenant`, except in the tenant's own pager. If that name is taken, it gets more `exported_`, as in Prometheus. An alert that has only `exported_tenant` also gets `tidemark_tenant_label="none"`, so that no two are sent alike. If an Alertmanager refuses names with dots, they are sent again with underscores, and with a hash after a name that the alert has already.
 
 - A request that is refused with 400, 403, 413 or 422 is sent again in halves, and an alert that is refused alone is sent without its annotations.
   Labels of over 64 KiB are always shortened: each value to 4 KiB and a hash, and the longest that still do not fit to one label, `tidemark_omitted_labels`.

@@ -42,6 +42,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -352,12 +353,17 @@ func toMap(ls series.Labels) map[string]string {
 	return m
 }
 
-// withClassicNames replaces what Prometheus 2 did not allow in a label's name with underscores.
+// withClassicNames replaces what Prometheus 2 did not allow in a label's name with underscores. Of several names that
+// become the same, the last keeps it, and the others get a hash of what they were. So no value is lost.
 func withClassicNames(alerts []postable) []postable {
 	escape := func(labels map[string]string) map[string]string {
 		escaped := map[string]string{}
-		for _, name := range slices.Sorted(maps.Keys(labels)) {
-			escaped[strings.ReplaceAll(model.EscapeName(name, model.UnderscoreEscaping), ":", "_")] = labels[name]
+		for _, name := range slices.Backward(slices.Sorted(maps.Keys(labels))) {
+			classic := strings.ReplaceAll(model.EscapeName(name, model.UnderscoreEscaping), ":", "_")
+			if _, taken := escaped[classic]; taken {
+				classic = fmt.Sprintf("%s_%08x", classic, uint32(xxh3.HashString(name)))
+			}
+			escaped[classic] = labels[name]
 		}
 		return escaped
 	}
