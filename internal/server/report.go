@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -37,6 +38,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 			r.Watermark, r.RecoveredAt = replica.Mark(typical), replica.RecoveredAt()
 			if s.Leading && (q.AllTenants || q.Tenant != "") {
 				r.Usage, r.DeletedAt = tenantsIn(replica, q)
+				r.SeriesBySpan = n.seriesBySpan(model.Partition(g), replica, r.Usage)
 			}
 		}
 		report.Replicas = append(report.Replicas, r)
@@ -67,6 +69,27 @@ func tenantsIn(r *partition.Replica, q statuspoll.Request) (asked map[string]sta
 		}
 	}
 	return asked, deletedAt
+}
+
+// seriesBySpan returns statuspoll.Replica's field of that name, for some tenants.
+func (n *node) seriesBySpan(p model.Partition, r *partition.Replica, tenants map[string]statuspoll.Usage) map[string][]int {
+	bySpan := map[string][]int{}
+	for id := range tenants {
+		t, ok := n.catalog.Tenant(id)
+		if !ok || t.Layout.Fixed() || !limits.Overlaps(t.Layout.Spans[len(t.Layout.Spans)-1], n.time.Now()) {
+			continue
+		}
+		counts := make([]int, len(t.Layout.Spans))
+		r.Shard().EachActive(id, func(series model.SeriesID) {
+			for i, span := range t.Layout.Spans {
+				if t.Layout.Route(series, span.From) == p {
+					counts[i]++
+				}
+			}
+		})
+		bySpan[id] = counts
+	}
+	return bySpan
 }
 
 // exportGauges exports what only the node as a whole knows.

@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-After resharding, a tenant's usage nearly doubles, and the documented alert on it pages falsely. It takes an operator's ordinary step. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3. The doubled figure was also seen on a cluster of three.
@@ -24,16 +16,20 @@ Got: the alert fires with the value 1.17. The tenant is not full: 300 more serie
 
 I watched it for a minute. By the documents it should last until the old copies are idle, which takes 20 to 25 minutes.
 
-## The cause, as the tester gave it
+## The cause
 
-`Groups.Usage` in internal/cluster/statuspoll adds up the partitions, so a series that has moved counts in both. The limiter knows that, and doubles `max_series` for a while, as the fine print on limits says. But `addUsage` in internal/ruler/usageseries writes the doubled count beside the limit that is not doubled. I am sure of this.
+`Groups.Usage` added up the partitions, and a series that has moved is active in two of them until the old copy is idle.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Every reader of `Groups.Usage` gets the doubled figure. I did not check the percentage of `tidemark tenant show`, the UI, or the operator's alerts.
+While the two may overlap, each leader also counts its series by each span of the tenant's layout: how many of them that span puts in this partition. Added up by one span, no series counts twice. The usage is the largest of those sums. Every reader of `Groups.Usage` gets it: billing, `tenant show`, the usage series and the balancer.
 
-Count in each partition only the series that the present layout puts there. Failing that, leave `active_series` out of the usage series, and mark the usage as incomplete, while the limit is doubled.
+Counting by the newest span alone was the first idea. The figure would then fall to a fraction at the resharding, until each series had been written again, and an alert on a drop in series would page.
 
-## What has been tried
+## What it cost
 
-No fix has been tried yet.
+For 40 minutes after a resharding, a status poll walks the series of the tenant's partitions. The poll's answer has the new field `series_by_span`. The last release ignores it, and its own partitions count in full. If series both end and begin in that time, the figure leaves out the fewer of the two.
+
+## The test
+
+`TestASeriesThatReshardingHasMovedIsUsedOnce` in `test/cluster`.

@@ -87,6 +87,8 @@ type Replica struct {
 	Usage map[string]Usage `json:"usage,omitempty"`
 	// DeletedAt has the version of the catalog that last deleted an earlier tenant of each of those names, if one did.
 	DeletedAt map[string]uint64 `json:"deleted_at,omitempty"`
+	// SeriesBySpan is for those that were lately resharded. It counts the active series that each span of their layout puts here.
+	SeriesBySpan map[string][]int `json:"series_by_span,omitempty"`
 }
 
 // Usage is what a tenant has in one or more partitions, not counting replicas.
@@ -161,8 +163,12 @@ func (r Replica) outranks(other Replica) bool {
 }
 
 // Usage adds up a tenant's usage, and reports whether each of its partitions had a leader to tell it.
+//
+// A series that resharding has moved is active in two partitions for a while, but each span of the layout puts it in one.
+// So the series are added up by each span. The old sum is the larger until they have all been written again, and then the new.
 func (groups Groups) Usage(t *tenant.Tenant) (sum Usage, complete bool) {
 	complete = true
+	series := make([]int, len(t.Layout.Spans))
 	for _, p := range t.Layout.Partitions() {
 		g := groups[multiraft.Group(p)]
 		if g.DeletedAt[t.ID] > t.Generation {
@@ -170,7 +176,15 @@ func (groups Groups) Usage(t *tenant.Tenant) (sum Usage, complete bool) {
 			continue
 		}
 		u := g.Usage[t.ID]
-		sum = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}
+		sum.Points, sum.Bytes = sum.Points+u.Points, sum.Bytes+u.Bytes
+		for i := range series {
+			if bySpan := g.SeriesBySpan[t.ID]; i < len(bySpan) {
+				series[i] += bySpan[i]
+			} else {
+				series[i] += u.Series
+			}
+			sum.Series = max(sum.Series, series[i])
+		}
 		complete = complete && g.Leader != 0
 	}
 	return sum, complete

@@ -18,9 +18,10 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// overlaps reports whether the partitions of the span before may still have series that have moved.
-func (l *Limiter) overlaps(span tenant.Span) bool {
-	now := l.clock.Now()
+func (l *Limiter) overlaps(span tenant.Span) bool { return Overlaps(span, l.clock.Now()) }
+
+// Overlaps reports whether the partitions of the span before may still have series that have moved.
+func Overlaps(span tenant.Span, now time.Time) bool {
 	return now.Sub(time.UnixMilli(span.From)) > -time.Minute && (span.Settled == 0 || now.Sub(time.UnixMilli(span.Settled)) < reshardOverlap)
 }
 
