@@ -76,7 +76,9 @@ func (c *invocation) previewDeletion(form url.Values) error {
 	form.Set("limit", strconv.Itoa(previewSeries+1))
 	form.Set("partial_response", "false")
 	found, err := get[struct{ Data []model.Metric }](c, "/api/v1/series?"+form.Encode())
-	if err != nil {
+	if hasStatus(err, http.StatusUnprocessableEntity) {
+		return attention("the series that match cannot be listed (%v); %s", err, notDeleted)
+	} else if err != nil {
 		return err
 	}
 	err = c.show(found.Data, func(t table) {

@@ -66,6 +66,8 @@ type Options struct {
 	// queries, so its caller must bound it. It fails on a limit only if it would do so on an idle cluster too, so
 	// time spent waiting does not count against it.
 	Background bool
+	// Upkeep is the cluster's own work, to which the tenant's max_query_series does not apply. Its memory is still bounded.
+	Upkeep bool
 	// View, if set, saves the query its own probe. The answer then holds
 	// everything acknowledged before Engine.View was called.
 	View *View

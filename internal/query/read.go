@@ -130,7 +130,9 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	} else if tenant.IsSeveral(r.id) {
 		settings = tenant.SettingsAcross(r.id, r.cfg.Catalog.Tenant)
 	}
-	r.maxSeries = int64(settings.MaxQuerySeries)
+	if !r.options.Upkeep {
+		r.maxSeries = int64(settings.MaxQuerySeries)
+	}
 	r.maxPoints = settings.MaxQueryPoints
 	r.maxConcurrent = settings.MaxConcurrentQueries
 	ctx, cancel := r.limitTime(ctx, settings)

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-A retention rule that matches more series than `max_query_series` is never carried out. It takes plain use.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes, one of them with `--defaults`; the control, with fewer series, passed 2 of 2.
@@ -23,18 +17,22 @@ Only the node's log says so. `tidemark status` exits 0 and the tenant has no ale
 
 That is the tester's script --defaults`. Without the flag it is smaller: the team has lowered its own `max_query_series` to 10,000, and has 14,000 series.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure of it, from the log. `isDue` in internal/ruler/retention/retention.go asks `Engine.Series` whether any old point exists. It passes `Limit: 1`, but the engine still counts every match against the tenant's limits. An error counts as "not due".
+`isDue` asks whether any old point exists. The engine counted every match against the tenant's `max_query_series`, and an error counted as "not due".
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The rule that was broken: the cluster's own upkeep does not pass through a tenant's limit on queries.
 
-`tidemark delete` without `--yes` fails on the same limit, in one run with 2.5 million series, though it asks for 21. `export` has it too (T406). Tidemark's own upkeep should not pass through a tenant's query limits. Stop the search at the first match, or take "too many" for "due". Tell the tenant of a rule that keeps failing.
+## The fix
 
-## What has been tried
+That search is marked as `Upkeep`, which lifts the limit. Taking "too many" for "due" needs no change to the engine, but proves no old point, and a deletion each minute would rewrite files for nothing.
 
-No fix has been tried yet.
+`tidemark delete` without `--yes` is a tenant's query, and keeps the limit. It now says that the series cannot be listed, and ends as any preview does.
+
+## What it cost
+
+64 bytes for each matching series, while the search runs. That comes out of the memory for queries, so a search that does not fit still fails, and only the node's log says so.
 
 ## The test
 
-`TestARetentionRuleDeletesMoreSeriesThanAQueryMayRead` in `test/cluster` shows it.
+`TestARetentionRuleDeletesMoreSeriesThanAQueryMayRead` in `test/cluster`.

@@ -146,7 +146,7 @@ func (cfg Config) isDue(ctx context.Context, d shard.Deletion, slack time.Durati
 		return false, nil // The node is not sure of the time.
 	}
 	search := query.Search{Selectors: d.Selectors, MinT: d.MinT, MaxT: d.MaxT - slack.Milliseconds(), Limit: 1}
-	found, err := cfg.Engine.Series(ctx, d.Tenant, search, query.Options{Background: true})
+	found, err := cfg.Engine.Series(ctx, d.Tenant, search, query.Options{Background: true, Upkeep: true})
 	return err == nil && len(found.Items) > 0, err
 }
 
