@@ -34,6 +34,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/release"
@@ -57,6 +58,8 @@ type Config struct {
 	Writer     Writer
 	Network    rpc.Caller
 	Notifier   *notify.Client
+	// History, if set, is told of windows that leave out series of ALERTS.
+	History *history.Recorder
 	// SilentFor, if set, is rpc.Network.SilentFor. Only the lists of rules and alerts go by it.
 	SilentFor func(rpc.NodeID) time.Duration
 	// Members, if set, lists the nodes that have not left for good. Without it, this node takes itself to reach a

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -442,7 +443,16 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 	if err != nil && len(leftOut) == 0 {
 		return nil, waitf(WaitWrite, "%v", err)
 	}
+	if slices.ContainsFunc(leftOut, rules.IsAlertSeries) {
+		s.cfg.History.NoteUnstoredAlerts(s.tenantID, windowOf(batch))
+	}
 	return leftOut, nil
+}
+
+// windowOf returns the time of a window's output, which must have a series of ALERTS.
+func windowOf(batch []model.Series) int64 {
+	i := slices.IndexFunc(batch, func(s model.Series) bool { return rules.IsAlertSeries(s.Labels) })
+	return batch[i].Points[0].T
 }
 
 // The reasons for which a group waits.

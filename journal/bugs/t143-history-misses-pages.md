@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-The history says that it is complete, and lacks alerts that fired. It takes plain use.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes, for both cases; the control without the trigger passed 3 of 3.
@@ -21,22 +13,22 @@ Expected: the events, or a warning. Got: `"complete": true` in both cases.
 
 docs/rules.md says that series of `ALERTS` may be left out. Neither docs/teams.md nor the answer says that the history then loses them.
 
-## The cause, as the tester gave it
+## The cause
 
-`transitionsOf` in internal/api/historyapi derives states from `ALERTS`, and takes that to be whole. It is not told of the series that the ruler left out (`leftOut` in internal/ruler/rules/output.go).
+The history derives states from `ALERTS`, and took that to be whole. It was not told of the series that the ruler left out. And it ended a spell only at a stale marker, which Prometheus does not write when it stops.
 
-It also ends a spell only at a stale marker. Prometheus writes none when it stops, so the imported spell never ends, and swallows the next real one. That happens whenever both are in the range, or the old one is within the hour before it. Both causes are by reading, and the controls agree.
+The rule that was broken: the history is whole, or says that it is not.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-By reading, a `retention_rules` entry such as `{env="dev"}` deletes `ALERTS` too, and the history passes on only the expiry by `retention_days`. A group whose interval is over 61 minutes can get a false `firing` at the start of a range.
+A window that leaves out a series of an alert notes a `gap` event, at the window's time. An answer warns if its range touches the half hour of such an event. One for each window would soon push the tenant's other events out, and one at the start alone would not be found by a range in the middle of a long incident.
 
-Have the ruler note a `Gap` event whenever it leaves out `ALERTS`. Tell spells apart by the value of `ALERTS_FOR_STATE`, and pass on all warnings of the read.
+Spells are told apart by `ALERTS_FOR_STATE`, whose value is when the spell began. A gap between points would not do, since a group's interval may be of any length, and is not stored. The same value shows that a spell began before the read, so a group with a long interval gets no false `firing`.
 
-## What has been tried
+## What it cost
 
-No fix has been tried yet.
+A second read for each answer. An imported spell that never ended still has no `resolved`, since nothing says when that was.
 
-## The test
+## The tests
 
-`TestTheHistoryHasAFiringThatFollowsAnImportedOne` in `test/cluster` shows it. It has the imported spell, and not the alerts over `max_series`.
+`TestTheHistoryHasAFiringThatFollowsAnImportedOne` and `TestTheHistoryWarnsOfAlertsForWhichMaxSeriesLeftNoRoom` in `test/cluster`, and `TestChangesOfStateInAGroupWithALongInterval` in `api/historyapi`.

@@ -9,8 +9,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestMetricsThatTemplatesAndPanelsReadAreNotCalledUnused(t *testing.T) {
@@ -48,9 +46,6 @@ func (m team) importFiring(alert string, at int64) {
 // A Prometheus that stops while an alert fires writes no stale marker. Its ALERTS are imported, and the alert fires again here.
 func TestTheHistoryHasAFiringThatFollowsAnImportedOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T143", "the history lacks the second firing") {
-		return
-	}
 	m, now := team{t, start(t, 1).Nodes[0].URL, "a"}, time.Now().Unix()
 	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
 	m.importFiring("Full", now-1800)

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // importLines writes Influx lines, whose times are in seconds, as history.
@@ -48,9 +46,6 @@ func TestARetentionRuleKeepsWhatARuleReadsByInfo(t *testing.T) {
 
 func TestTheHistoryWarnsOfAlertsThatARetentionRuleHasDeleted(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T645", "the history has neither the alert nor a warning") {
-		return
-	}
 	m, fired := team{t, start(t, 1).Nodes[0].URL, "a"}, time.Now().Add(-3*time.Hour).Unix()
 	m.importFiring("Full", fired)
 	history := fmt.Sprint("/api/v1/alerts/history?start=", fired-3600)
@@ -61,9 +56,6 @@ func TestTheHistoryWarnsOfAlertsThatARetentionRuleHasDeleted(t *testing.T) {
 
 func TestARetentionRuleDeletesMoreSeriesThanAQueryMayRead(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T404", "the rule has left an old point") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	m := team{t, n.URL, "a"}
 	m.must("PUT", "/admin/tenants/a", `{"max_query_series": 100}`)

@@ -17,9 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -29,11 +26,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 )
 
-const (
-	maxEvents = 10_000
-	// lookBack is how far before a range the alerts' states are read. It must exceed the interval of their groups.
-	lookBack = time.Hour + time.Minute
-)
+const maxEvents = 10_000
 
 // An Event is something that happened to some of a tenant's alerts, or to all.
 type Event struct {
@@ -123,6 +116,9 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	if coverage.ExpiredUntil > start {
 		warn("changes of state before %s have expired", date(coverage.ExpiredUntil))
 	}
+	if coverage.Notice != "" {
+		a.Warnings = append(a.Warnings, coverage.Notice)
+	}
 	kept, err := cfg.Recorder.Read(ctx, id)
 	if err != nil {
 		warn("waits, silences and notifications are missing: %v", err)
@@ -131,7 +127,10 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	}
 	events = append(events, s.pick(kept.Events)...)
 	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
-	if slices.ContainsFunc(events, func(e Event) bool { return e.Type == history.Gap }) {
+	if slices.ContainsFunc(kept.Events, s.mayLackStates) {
+		warn("%s, so changes of state may be missing", history.UnstoredAlerts)
+	}
+	if slices.ContainsFunc(events, func(e Event) bool { return e.Type == history.Gap && e.Detail != history.UnstoredAlerts }) {
 		warn("some events came too fast to be kept")
 	}
 	if len(events) > maxEvents {
@@ -140,6 +139,13 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	a.Data.Events = append([]Event{}, events[max(0, len(events)-maxEvents):]...)
 	a.Tidemark.Complete = len(a.Warnings) == 0
 	rest.JSON(w, http.StatusOK, a)
+}
+
+// mayLackStates reports whether an event says that ALERTS are not whole in the search's range.
+func (s search) mayLackStates(e *historypb.Event) bool {
+	period := history.GapPeriod(e.At)
+	return e.Type == history.Gap && string(e.Detail) == history.UnstoredAlerts &&
+		history.GapPeriod(s.start) <= period && period <= history.GapPeriod(s.end)
 }
 
 // pick returns the events that the search is for. Several nodes may have noted one wait, which is given once.
@@ -166,58 +172,4 @@ func (s search) pick(kept []*historypb.Event) (events []Event) {
 		}
 	}
 	return events
-}
-
-func (cfg Config) transitions(ctx context.Context, s search) (events []Event, _ query.Coverage, _ error) {
-	alerts := query.Selection{MinT: s.start - lookBack.Milliseconds(), MaxT: s.end}
-	alerts.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricName, "ALERTS")}
-	if s.alertname != "" {
-		alerts.Matchers = append(alerts.Matchers, labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, s.alertname))
-	}
-	coverage, err := cfg.Engine.Points(ctx, s.tenant, []query.Selection{alerts}, query.Options{HoldMemory: true, Raw: true},
-		func(ctx context.Context, selected [][]storage.Series, grow func(int64) error) (err error) {
-			events, err = s.transitionsOf(ctx, selected[0], grow)
-			return err
-		})
-	return events, coverage, err
-}
-
-// transitionsOf finds where each series of ALERTS begins, and where a stale marker ends it.
-func (s search) transitionsOf(ctx context.Context, all []storage.Series, grow func(int64) error) (events []Event, _ error) {
-	const bytesPerEvent = 256
-	type moment struct {
-		alert uint64
-		at    int64
-	}
-	fired := map[moment]bool{}
-	ends := map[string]string{"pending": "cleared", "firing": "resolved"}
-	var it chunkenc.Iterator
-	for _, series := range all {
-		state := series.Labels().Get("alertstate")
-		alert := labels.NewBuilder(series.Labels()).Del(model.MetricName, "alertstate").Labels()
-		named, before, isActive := []map[string]string{alert.Map()}, len(events), false
-		for it = series.Iterator(it); ends[state] != "" && it.Next() == chunkenc.ValFloat; {
-			at, v := it.At()
-			if isActive != value.IsStaleNaN(v) {
-				continue
-			}
-			kind := ends[state]
-			if isActive = !isActive; isActive {
-				kind = state
-			}
-			if kind == "firing" {
-				fired[moment{alert.Hash(), at}] = true
-			}
-			if at >= s.start {
-				events = append(events, Event{Time: time.UnixMilli(at).UTC(), Type: kind, Alerts: named})
-			}
-		}
-		added := (len(events) - before) * (bytesPerEvent + 2*int(alert.ByteSize()))
-		if err := cmp.Or(it.Err(), grow(int64(added)), ctx.Err()); err != nil {
-			return nil, err
-		}
-	}
-	return slices.DeleteFunc(events, func(e Event) bool {
-		return e.Type == "cleared" && fired[moment{labels.FromMap(e.Alerts[0]).Hash(), e.Time.UnixMilli()}]
-	}), nil
 }

@@ -100,9 +100,28 @@ func NewRecorder(cfg Config) *Recorder {
 
 // Note records that something has just happened, to some alerts or to all of a tenant's.
 func (r *Recorder) Note(id, kind, detail string, alerts ...model.Labels) {
+	if r != nil {
+		r.noteAt(r.cfg.Clock.Now().UnixMilli(), id, kind, detail, alerts)
+	}
+}
+
+// UnstoredAlerts is the detail of the Gap that stands for all the windows of one GapPeriod.
+const UnstoredAlerts = "some series of ALERTS were not stored, because of max_series"
+
+// GapPeriod numbers the half hours. A tenant that stays at its limit gets a Gap in each, so they do not crowd out its other events.
+func GapPeriod(at int64) int64 { return at / repeatAfter.Milliseconds() }
+
+// NoteUnstoredAlerts records that a window has left out some series of ALERTS, by which changes of state are known.
+func (r *Recorder) NoteUnstoredAlerts(id string, window int64) {
 	if r == nil {
 		return
 	}
+	if noted, _ := r.lastAt.ContainsOrAdd(xxh3.HashString(fmt.Sprintln(id, GapPeriod(window))), 0); !noted {
+		r.noteAt(window, id, Gap, UnstoredAlerts, nil)
+	}
+}
+
+func (r *Recorder) noteAt(at int64, id, kind, detail string, alerts []model.Labels) {
 	t, ok := r.cfg.Client.Catalog.Tenant(id)
 	e := &historypb.Event{Type: kind, Detail: []byte(detail[:min(len(detail), maxDetailBytes)])}
 	room := maxAlertBytes
@@ -116,7 +135,7 @@ func (r *Recorder) Note(id, kind, detail string, alerts ...model.Labels) {
 	if !ok || r.isRepeat(id, e) {
 		return
 	}
-	e.At, e.Id = r.cfg.Clock.Now().UnixMilli(), rand.Uint64()
+	e.At, e.Id = at, rand.Uint64()
 	size := sizeOf(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
