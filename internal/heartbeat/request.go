@@ -272,7 +272,7 @@ func (r Request) LeavesOut(newSeries watermark.Patterns) {
 // Refused reports that the request got a 503, and will be sent again.
 func (r Request) Refused(reason, detail string) {
 	r.end(func(tr *tracker, now int64) {
-		if len(r.active.newSeries) > 0 || r.spannedPause(now) {
+		if len(r.active.newSeries) > 0 || reason == watermark.HoldUncompared || r.spannedPause(now) {
 			tr.fail(r.active, reason, detail, now)
 		} else {
 			tr.refuse(r.active, reason, detail, now)

@@ -101,13 +101,14 @@ type refusal struct {
 // a sender with a slow clock, which holds nothing, would hide a real backlog. So do
 // those of senders that are far behind, as long as there are few.
 type spanKey struct {
-	tenant  string
-	age     int
-	kind    watermark.Kind
-	unread  bool
-	limited bool
-	upload  watermark.Upload
-	sender  watermark.Identity
+	tenant     string
+	age        int
+	kind       watermark.Kind
+	unread     bool
+	limited    bool
+	uncompared bool
+	upload     watermark.Upload
+	sender     watermark.Identity
 }
 
 type spans map[spanKey]*pendingHold
@@ -117,6 +118,7 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 		h.Upload = f.upload
 	}
 	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, limited: h.NewSeries != nil, upload: h.Upload}
+	key.uncompared = h.Reason == watermark.HoldUncompared
 	if now-h.To > f.terms.Lateness && len(s) < maxNamed {
 		key.sender = f.identity
 	}

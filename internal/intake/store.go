@@ -32,7 +32,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 // storeParts stores the builder's series, and then those of the request's further parts. A part that leaves some series
 // out does not stop the rest.
 func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Written, _ error) {
-	var final, limited error
+	var final, limited, uncompared error
 	j.covered, j.overLimit = false, nil
 	for {
 		written, err := in.storePart(ctx, j, r)
@@ -42,6 +42,8 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 			final = cmp.Or(final, err)
 		case limitsSeries(refusal):
 			limited = err
+		case refusal.Reason == limits.Uncompared:
+			uncompared = err
 		default:
 			return Written{}, err
 		}
@@ -55,6 +57,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	if limited != nil {
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
+	}
+	if uncompared != nil {
+		return Written{}, uncompared
 	}
 	all.Dropped = j.builder.Dropped
 	all.SkippedStrings = j.builder.SkippedStrings

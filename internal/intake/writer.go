@@ -225,6 +225,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				job.noteConflicts(item)
 			case forward.Repeated:
 				job.noteRepeats(item)
+			case forward.Uncompared:
+				job.refuse(limits.Refuse(limits.Uncompared, 5*time.Second, "%s", ack.Detail))
 			case forward.Throttled:
 				if class == forward.Backfill && ack.NeedsLostBlock() {
 					// A restore has thousands of such requests, and must not wait out each.
@@ -406,9 +408,10 @@ func (job *write) omit(positions []int, why *limits.Refusal) {
 }
 
 // refuse notes why some points were left out. If there are several reasons, one that asks for a retry is reported
-// rather than a final one, so that no point is dropped that could still be stored.
+// rather than a final one, so that no point is dropped that could still be stored. Of those, limits.Uncompared comes
+// last, because it tells the watermark that no point is missing.
 func (job *write) refuse(why *limits.Refusal) {
-	if job.refusal == nil || (job.refusal.Final && !why.Final) {
+	if job.refusal == nil || (!why.Final && (job.refusal.Final || job.refusal.Reason == limits.Uncompared)) {
 		job.refusal = why
 	}
 }

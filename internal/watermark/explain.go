@@ -61,6 +61,9 @@ func (c Cause) Remedy() string {
 	const release = " If the data is not coming, an administrator can run `tidemark tenant release`."
 	switch c.Reason {
 	case ReasonRefused:
+		if c.Refusal == HoldUncompared {
+			return "Bring the bucket back, or give up the lost block. Only the named sender's series wait."
+		}
 		return "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes."
 	case ReasonInFlight, ReasonBacklog:
 		if c.Sender == "" {

@@ -227,6 +227,9 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	o.Troubles[0].Retried = lasting && t.request.retried
 	o.Troubles[0].Strangers = lasting && o.Unseen > mark && waiting
 
+	if t.isUncompared() {
+		o.narrowToQueue()
+	}
 	if t.kind == Refused || awaitsRetry {
 		o.Refusal = t.origin.sender + " (" + t.origin.reason + ")"
 	}

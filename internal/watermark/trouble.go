@@ -39,7 +39,8 @@ type trouble struct {
 	origin origin
 }
 
-// An origin is what an operator is told of a trouble. No watermark depends on it, except that troubles of one limit are merged first.
+// An origin is what an operator is told of a trouble. No watermark depends on it, except by HoldUncompared, and in that
+// troubles of one limit are merged first.
 type origin struct {
 	since                  int64
 	intake                 rpc.NodeID
@@ -215,7 +216,7 @@ func (t *trouble) isCoveredBy(other *trouble) bool {
 	if other.until < t.until || other.to < t.to {
 		return false
 	}
-	asStrict := other.kind == t.kind || other.kind == Refused
+	asStrict := (other.kind == t.kind && other.isUncompared() == t.isUncompared()) || other.kind == Refused
 	asEarly := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
 	asLong := t.backlog.longest <= other.until || t.backlog == other.backlog
 	sameSender := other.identity.Common(t.identity) == other.identity && !other.request.retried
@@ -262,6 +263,9 @@ func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 
 // absorb widens a trouble to stand for another of its kind too. No stored retry can end it from then on.
 func (t *trouble) absorb(other *trouble) {
+	if t.isUncompared() && !other.isUncompared() {
+		t.origin, t.request.unread = other.origin, other.request.unread
+	}
 	t.from = t.from.lower(other.from)
 	t.own = t.own.lower(other.own)
 	t.to = max(t.to, other.to)

@@ -24,7 +24,7 @@ The list is now made from this disk alone, and names the blocks that it has left
 
 ## What it costs
 
-- A point over three hours old may get 503 while the bucket is down, or until a lost block of its time is given up. A sender with a backlog that old waits too, and its tenant's alerts then wait as after any 503.
+- A point over three hours old may get 503 while the bucket is down, or until a lost block of its time is given up. A sender with a backlog that old waits too, and so do the alerts on [its own series](t880-one-old-point-holds-every-alert.md).
 - Once a tenant has forgotten series, each batch of an import searches the indexes of the blocks of its time, and brings them into the cache. We did not measure that.
 
 No format changes. A leader of the last release still answers in the old way.

@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost pages
-
-**This bug is open.**
-
-## Known issue
-
-While the bucket is down, one old point holds its tenant's alerts on live points. It takes an ordinary fault (the bucket is down), and one sender with a point over three hours old, not marked as backfill.
-
 ## How it showed
 
 An outside test of the fixes to overload and access found it. Shown: 2 of 2 runs on a real process; the control and 1a1dfa2e each passed 1 of 1.
@@ -18,26 +10,31 @@ A host writes every second, and always gets 204. Two alerts read its last 5 s. T
 
 The host falls sick 5 s later. Neither alert had paged when the run ended, 120 s on. The tenant's watermark stood still, held by `refused`. In the control, and on 1a1dfa2e, both page after 18 s. A neighbouring tenant pages on time.
 
-## The cause, as the tester gave it
+A lost block had the same effect. So had a bucket that hangs, and its 503 then blamed the replicas.
 
-`readBack` in internal/intake/forward/readback.go now fails for such a point. A refused live write holds the tenant's watermark, and each retry renews that. But this batch has been appended before it is compared, so nothing of it is missing, and its point is far behind the watermark.
+## The cause
 
-A1's page lists only the sender's wait as a cost. journal/changed-tests/points-sent-over-a-lost-block.md met this, and changed its tests to send backfill.
+The fix of [A1](a1-a-second-value-is-acknowledged.md) made such a write an ordinary refusal, which says that any of the tenant's points may be missing. But a batch is compared after it is appended, so none of its own are.
 
-## A fix
+**The rule:** a 503 holds only what it can have kept out. Here that is what queues behind the request in its sender.
 
-The sender may have newer points queued behind the old one, so its own series must still be awaited. Either hold only those, or don't refuse a live write for this: acknowledge it with a warning that it could not be compared, and keep the 503 for backfill.
+## The fix
 
-## Other ways in
+- A leader answers `Uncompared` if it cannot read back a live batch with points behind the watermark, and at the latest after 4 s. The read goes on, so that a slow bucket fills the cache for the retry. Such reads have a queue of their own.
+- The intake stores the rest of the request, and reports a failure with the reason `uncompared`.
+- That trouble awaits only series that have fallen silent and may be the sender's. It holds no series that has never been seen, so aggregates over other senders page on time.
+- With short blocks, the check for lagging series met the bucket in its five minutes of history. It now makes do with the part that it can read, if the series has a point there.
 
-Each was run once, and watched for 60 s.
-- `LOST=1`: the bucket is healthy, and one block is lost. The same hold; by reading, it lasts until an operator gives the block up. 1a1dfa2e pages after 19 s.
-- `HANG=1 AGENTS=8`: the bucket is paused. The same hold.
+| Option | Why not |
+|---|---|
+| Acknowledge with a warning | That is A1 again, and remote write has no room for a warning. |
+| Answer 503 and hold nothing | The sender's newer points wait behind the request, and their absence would page. |
+| Report an ordinary failure | Every aggregate would still wait for a retry horizon. |
 
-In both, some of the 503s say "no majority of replicas has confirmed the write in time", on a healthy single node. That sends the operator to the wrong place.
+## What it costs
 
-## What has been tried
+The new outcome needs cluster version 10, so until an upgrade is finalized such a write holds its whole tenant. A series that begins in the stuck sender's queue is not awaited. A late live write whose comparison takes 4 to 8 s now needs a retry.
 
-No fix has been built yet. We kept the fix of A1, since that bug lost acknowledged values. `TestOneOldPointHoldsNoAlertOnLivePoints` is marked as failing.
+## The tests
 
-By reading, reporting the write as failed in place of refused frees no alert. An alert on a single host probably waits only with short blocks, because the check for lagging series reads five minutes back and meets the unreadable one.
+`TestOneOldPointHoldsNoAlertOnLivePoints` and `TestASenderThatIsStuckOnAnOldPointIsAwaitedAlone` in `test/cluster` have the two sides of the wait.

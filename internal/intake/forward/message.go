@@ -47,7 +47,7 @@ func (c Class) connClass() rpc.Class {
 // An Outcome says what became of a batch.
 type Outcome byte
 
-// The outcomes. Only after Stored, Conflict or Repeated is all of a batch in the log.
+// The outcomes. Only after Stored, Conflict, Repeated or Uncompared is all of a batch in the log.
 const (
 	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
@@ -79,6 +79,9 @@ const (
 	// Repeated says that the batch is stored, and that some series had one of its deltas already, although the leader
 	// expects no retry. Only a batch with tallies gets this answer.
 	Repeated
+	// Uncompared says that the batch is stored, but that the leader cannot tell whether its points behind the watermark
+	// count. Only a live batch gets this answer, and none before cluster version 10.
+	Uncompared
 
 	numOutcomes
 )
@@ -91,7 +94,7 @@ type Ack struct {
 	Outcome Outcome
 	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict or Repeated is about.
 	Series []int
-	// Detail explains NoMemory, Throttled, Malformed and Outdated. For a Conflict, see Loss.
+	// Detail explains NoMemory, Throttled, Malformed, Outdated and Uncompared. For a Conflict, see Loss.
 	Detail string
 
 	leader rpc.NodeID // for notLeader; 0 if unknown

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -36,17 +37,55 @@ func (h *AppendHandler) completeByReadingBack(
 		if t.newSeries > 0 {
 			t.endCreation()
 		}
-		h.finish(alone, h.readBack(ctx, replica, t), r)
+		if !h.mayStayUncompared(replica, t) {
+			h.finish(alone, h.readBack(ctx, replica, t, t.claim().Flow), r)
+			return
+		}
+		h.readBackLate(ctx, replica, t, func(ack Ack) { r.complete(alone, ack, nil) })
+		h.release(alone)
 	})
+}
+
+// mayStayUncompared reports whether a batch is live and has points behind the watermark, for which no alert waits.
+func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admittedBatch) bool {
+	owner, ok := h.cfg.Tenant(t.holder.Tenant)
+	return ok && t.class == Live && !h.cfg.Replicas.ClusterVersion().WritesV9() && t.minT <= replica.Mark(owner)
+}
+
+// readBackLate is readBack for a batch that may need the bucket. It calls answer once, and before the intake gives up:
+// an intake that hears nothing must take the points for missing, and hold all of the tenant's alerts.
+func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t admittedBatch, answer func(Ack)) {
+	const patience = 4 * time.Second
+	impatient := time.AfterFunc(patience, func() {
+		answer(Ack{Outcome: Uncompared, Detail: cannotCompare(replica, "its blocks are slow to read; check the bucket")})
+	})
+	// Retries of current points must not queue behind reads that hang.
+	flow := t.claim().Flow
+	flow.Group = 1
+	var ack Ack
+	// The read outlives the answer, so that the retry finds the block in the cache.
+	if failed := h.contain(t.holder.Tenant, func() { ack = h.readBack(context.WithoutCancel(ctx), replica, t, flow) }); failed != nil {
+		ack = *failed
+	}
+	if ack.Outcome == Throttled {
+		ack.Outcome = Uncompared
+	}
+	if impatient.Stop() {
+		answer(ack)
+	}
+}
+
+func cannotCompare(replica *partition.Replica, why any) string {
+	return fmt.Sprintf("partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), why)
 }
 
 // readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
 // requests was first, and every later leader finds the same.
-func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t admittedBatch) Ack {
+func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t admittedBatch, flow scheduler.Flow) Ack {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	permit, err := h.readingBack.Acquire(ctx, scheduler.Claim{
-		Flow: t.claim().Flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
+		Flow: flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
 	})
 	if err != nil {
 		return *throttled(t.holder.Tenant, replica)
@@ -62,8 +101,7 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 			err = fmt.Errorf("%s: %w", blockIsLost, err)
 		}
 		// This is not called unavailable, because that would hold up the other tenants' batches.
-		return Ack{Outcome: Throttled, Detail: fmt.Sprintf(
-			"partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), err)}
+		return Ack{Outcome: Throttled, Detail: cannotCompare(replica, err)}
 	}
 	loss := Loss{T: found.T, Points: found.Points, Histograms: found.Histograms}
 	switch {

@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // The reasons for a refusal. A tenant's limit goes by the name of its setting.
@@ -29,6 +31,7 @@ const (
 	Overload           = "overload"
 	Memory             = "memory"
 	Unavailable        = "unavailable"
+	Uncompared         = watermark.HoldUncompared
 )
 
 // A Refusal says why a write was not taken, or not all of it.

@@ -238,7 +238,7 @@ func unbrokenUntil(o watermark.Outlook, e watermark.Evidence, failed func(i int)
 }
 
 func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {
-	if err := set.ReadFrom(ctx, i, o.Tenant-watermark.History, buffer); err != nil {
+	if err := readHistory(ctx, set, i, o.Tenant, buffer); err != nil {
 		return watermark.Evidence{}, err
 	}
 	// This comes second, so that it tells of every write whose points were read.
