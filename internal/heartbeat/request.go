@@ -20,7 +20,7 @@ var (
 )
 
 // A Request is one write, from its headers to its answer. It must end with
-// Accepted, Refused, Abandoned, Rejected or Superseded; only the first such call counts. The zero
+// Accepted, Refused, Failed, Abandoned, Rejected or Superseded; only the first such call counts. The zero
 // Request does nothing, as befits a backfill.
 type Request struct {
 	sender *Sender
@@ -272,12 +272,17 @@ func (r Request) LeavesOut(newSeries watermark.Patterns) {
 // Refused reports that the request got a 503, and will be sent again.
 func (r Request) Refused(reason, detail string) {
 	r.end(func(tr *tracker, now int64) {
-		if len(r.active.newSeries) > 0 || reason == watermark.HoldUncompared || r.spannedPause(now) {
+		if len(r.active.newSeries) > 0 || r.spannedPause(now) {
 			tr.fail(r.active, reason, detail, now)
 		} else {
 			tr.refuse(r.active, reason, detail, now)
 		}
 	})
+}
+
+// Failed is Refused for a reason that lies in this very request, and so says nothing of the tenant's other senders.
+func (r Request) Failed(reason, detail string) {
+	r.end(func(tr *tracker, now int64) { tr.fail(r.active, reason, detail, now) })
 }
 
 // Abandoned reports that the sender went away before it had an answer. That is the sender's own

@@ -2,6 +2,8 @@ package intake
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/budget"
@@ -58,8 +60,20 @@ func (in *Intake) decodeNextPart(ctx context.Context, j *job, r *request) error 
 	return in.reserveToStore(j, r, 0)
 }
 
-// build fills the job's builder.
+// build fills the job's builder. A request that is too large for the node is taken in parts. That is the second choice,
+// since the body must then stay in memory beside each part.
 func (in *Intake) build(plain []byte, j *job, r *request) error {
+	err := in.buildFirstPart(plain, j, r, 0)
+	// Storing a part takes twice its size.
+	partSize := (int(in.memory.Writes.Most()) - requestOverhead - len(plain)) / 3
+	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && refusal.Reason == limits.NodeTooSmall && partSize > 0 {
+		return in.buildFirstPart(plain, j, r, partSize)
+	}
+	return err
+}
+
+// buildFirstPart takes a partSize as in decode.Rules.
+func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int) error {
 	j.base = len(plain)
 	// Small buffers that come from the pool are free, or every small write would be charged for the largest before it.
 	free := j.builder.Capacity()
@@ -67,14 +81,15 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 		free = 0
 	}
 	j.kept.rules = in.rulesFor(r, j.reserve)
+	j.kept.rules.PartSize = partSize
 	err := j.builder.Decode(r.Decoder, plain, j.kept.rules)
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
 		return err
 	}
-	r.respelt = j.builder.Respelt
+	r.warning = j.builder.Warning()
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
-		r.newMetadata = in.metadata.Note(r.tenant, metadata)
+		r.newMetadata += in.metadata.Note(r.tenant, metadata)
 	}
 	if !j.builder.HasMoreParts() {
 		j.base = 0
@@ -105,7 +120,9 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
 	// and only points that agree with the new time can show that, so points are accepted by either time.
 	wall := in.clock.Now().UnixMilli()
-	oldest := min(in.ago(s.Retention()), wall-s.Retention().Milliseconds())
+	expired := in.ago(s.Retention())
+	r.lacksCutoff = expired == math.MinInt64
+	oldest := min(expired, wall-s.Retention().Milliseconds())
 	oldest = max(oldest, now-tenant.MaxRetentionDays*24*time.Hour.Milliseconds()) // A new node has no cutoff yet.
 	replicaLabel := s.HAReplicaLabel
 	if r.RuleOutput {

@@ -85,7 +85,7 @@ type Written struct {
 	Points, Histograms, Exemplars int
 	// SkippedStrings is as in decode.Builder.
 	SkippedStrings int
-	// Warning, unless empty, tells the sender of deltas that were taken for a retry.
+	// Warning, unless empty, tells the sender of deltas that were taken for a retry, or is the decode.Builder's.
 	Warning string
 	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
 	Dropped  decode.Dropped
@@ -149,8 +149,10 @@ type request struct {
 	watch  watch
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
-	// respelt is as in decode.Builder.
-	respelt string
+	// warning is the decode.Builder's.
+	warning string
+	// lacksCutoff says that it was decoded before the node could tell which points have expired.
+	lacksCutoff bool
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -179,7 +181,7 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	served := &request{Request: r, reached: reached}
 	written, err := in.accept(ctx, served)
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
-	written.Warning = cmp.Or(written.Warning, served.respelt)
+	written.Warning = cmp.Or(written.Warning, served.warning)
 	return written, err
 }
 

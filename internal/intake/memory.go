@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"fmt"
 	"math/bits"
 	"sync"
 	"time"
@@ -72,7 +71,9 @@ func (a *reservation) grow(bytes int) error {
 func (a *reservation) resize(bytes int) error {
 	switch more := int64(bytes - a.bytes); {
 	case int64(bytes) > a.pool.Most():
-		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", decode.ErrTooLarge, a.pool.Most()>>20)
+		// The request is valid, and another node may take it, or this one with more memory.
+		return limits.Refuse(limits.NodeTooSmall, 30*time.Second,
+			"the request needs over %d MiB, which is all that this node's --memory allows one; raise that, or send smaller batches", a.pool.Most()>>20)
 	case more <= 0:
 		a.pool.Give(a.holder, -more)
 	case !a.pool.Take(a.holder, more):

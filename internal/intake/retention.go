@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 )
@@ -21,4 +22,14 @@ func (in *Intake) bindRetention(ctx context.Context, r *request, oldest int64) e
 			"some points need the longer retention of tenant %s, which most replicas of partition %d have yet to confirm", r.Tenant, r.tenant.Layout.First())
 	}
 	return nil
+}
+
+// deferExpired refuses for now a request with points that look expired, if the node has yet to learn how long the cluster
+// has run. Acknowledged, they might never be read. Rejected, they might be lost to a clock that is ahead.
+func (in *Intake) deferExpired(b *decode.Builder, r *request) error {
+	if !r.lacksCutoff || len(b.Series) == 0 || b.Oldest >= in.now().Add(-r.tenant.Settings.Retention()).UnixMilli() {
+		return nil
+	}
+	return limits.Refuse(limits.Unavailable, time.Second,
+		"some points may be older than retention_days, and this node has yet to learn the cluster's time")
 }

@@ -18,6 +18,9 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 	if err := in.checkTime(b, r); err != nil {
 		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 	}
+	if err := in.deferExpired(b, r); err != nil {
+		return Written{}, err
+	}
 	if err := in.deferFuture(b, r); err != nil {
 		return Written{}, err
 	}

@@ -2,20 +2,22 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Lost data
-
-**This bug is open.**
-
-## Known issue
-
-In its first second a node acknowledges points that have already expired. No test shows it yet.
+A review of the documents of 1a1dfa2e found it among our limits.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+An intake that had yet to hear the cluster's time answered 204 to a backfill from before the retention. Its neighbour answered 400.
 
-The reviewer's opinion: Fixable: 503 until it knows the cluster's time.
+## The cause
 
-## What has been tried
+Points expire by how long the cluster has run. A node that does not know that has no cutoff, and took every point.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+**The rule:** where the node cannot tell whether a point would be kept, the answer is 503.
+
+## The fix
+
+Until it has a cutoff, a node answers 503 to a request with a point that has expired by its own clock. To reject the point would lose it if that clock is ahead. Other requests do not wait, and no format changes.
+
+## The test
+
+`TestANodeThatLacksTheClustersTimeAcknowledgesNoExpiredPoint` in `intake`.

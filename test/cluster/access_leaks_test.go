@@ -31,9 +31,6 @@ func TestATokenEndsWithTheTokenThatMadeIt(t *testing.T) {
 
 func TestARefusalOfAnInfluxDB1WriteNamesNoNode(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T606", "a refusal names a node") {
-		return
-	}
 	c := start(t, 3)
 	m := team{t, c.Nodes[0].URL, "a"}
 	m.must("POST", "/write", "m v=1")

@@ -16,22 +16,26 @@ import (
 
 func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T649", "the point is stored without its exemplar") {
-		return
-	}
 	n, now := start(t, 1).Nodes[0], time.Now().UnixMilli()
-	m := team{t, n.URL, "a"}
-	m.must("PUT", "/admin/tenants/a", `{"metric_relabel_configs": [{"action": "keep", "source_labels": ["__replica__"], "regex": "a"}]}`)
-	body := remoteWrite(prompb.TimeSeries{
-		Labels:    []prompb.Label{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: "a"}},
-		Samples:   []prompb.Sample{{Timestamp: now, Value: 1}},
-		Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "abc"}}, Timestamp: now, Value: 1}},
-	})
-	eventually(t, func(t *assert.CollectT) {
-		require.Equal(t, http.StatusNoContent, post(m.url, body, "X-Scope-OrgID", m.id).status)
-	})
-	require.Equal(t, 1, pointsIn(t, n, m.id, "x[1h]"))
-	require.Contains(t, m.must("GET", "/api/v1/query_exemplars?query=x", "").body, "trace_id", "the point is stored without its exemplar")
+	half := func(name string) prompb.TimeSeries {
+		return prompb.TimeSeries{
+			Labels:    []prompb.Label{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: name}},
+			Samples:   []prompb.Sample{{Timestamp: now, Value: 1}},
+			Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "of-" + name}}, Timestamp: now, Value: 1}},
+		}
+	}
+	for action, regex := range map[string]string{"keep": "a", "drop": "b"} {
+		m := team{t, n.URL, action}
+		m.must("PUT", "/admin/tenants/"+m.id,
+			fmt.Sprintf(`{"metric_relabel_configs": [{"action": %q, "source_labels": ["__replica__"], "regex": %q}]}`, action, regex))
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusNoContent, post(m.url, remoteWrite(half("a"), half("b")), "X-Scope-OrgID", m.id).status)
+		})
+		require.Equal(t, 1, pointsIn(t, n, m.id, "x[1h]"))
+		exemplars := m.must("GET", "/api/v1/query_exemplars?query=x", "").body
+		require.Contains(t, exemplars, "of-a", action)
+		require.NotContains(t, exemplars, "of-b", action)
+	}
 }
 
 func TestLiftingADropRuleLeavesATeamWithinMaxSeries(t *testing.T) {

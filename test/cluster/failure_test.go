@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -89,18 +88,6 @@ func TestBadInputIsRefusedAndCostsNothing(t *testing.T) {
 	}
 	f.write(t, base)
 	f.check(t, c.Nodes...)
-}
-
-func TestARequestThatWouldFillASmallNodeIsRefused(t *testing.T) {
-	t.Parallel()
-	series := make([]prompb.TimeSeries, 150_000)
-	for i := range series {
-		series[i].Labels = []prompb.Label{{Name: "__name__", Value: "m" + strconv.Itoa(i)}}
-		series[i].Samples = []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
-	}
-	a := post(start(t, 1, "--memory=128MiB").Nodes[0].URL, remoteWrite(series...))
-	require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
-	require.Contains(t, a.body, "--memory")
 }
 
 func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {

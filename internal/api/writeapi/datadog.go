@@ -69,5 +69,5 @@ func DatadogHandshake() []rest.Route {
 func discard(w http.ResponseWriter, r *http.Request, _ string) {
 	conntrack.MarkSeen(r.Context())
 	_, _ = io.CopyN(io.Discard, r.Body, decode.MaxBodyBytes) // Nothing depends on it.
-	rest.JSON(w, http.StatusAccepted, object{"status": "ok"})
+	rest.JSON(w, http.StatusAccepted, object{"status": "ok", "warnings": []string{"not stored: Tidemark keeps only metrics"}})
 }

@@ -33,6 +33,11 @@ func bucketOf(query url.Values) string {
 	return strings.TrimSuffix(bucket, "/autogen")
 }
 
+// splitsRequests reports whether the sender answers 413 by sending the request again in halves. All others drop it.
+func splitsRequests(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "/api/v2/write") && strings.HasPrefix(r.UserAgent(), "Telegraf/")
+}
+
 func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string) {
 	err := h.acceptLines(r, tenant)
 	if err == nil {
@@ -60,7 +65,7 @@ func (h handlers) influx1(w http.ResponseWriter, r *http.Request, tenant string)
 		return
 	}
 	status := prepareFailure(w, r, err)
-	message := err.Error()
+	message := explain(err)
 	if status == http.StatusBadRequest {
 		// Older releases of Telegraf send a request again for ever, unless they find these words.
 		message = "partial write: " + message

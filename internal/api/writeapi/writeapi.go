@@ -216,6 +216,8 @@ func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status i
 	}
 	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
+	case refused && refusal.Reason == limits.NodeTooSmall && splitsRequests(r):
+		return http.StatusRequestEntityTooLarge
 	case refused && !refusal.Final:
 		seconds := min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
 		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))

@@ -53,6 +53,8 @@ type Rules struct {
 	MaxLabels, MaxLabelBytes int
 	// PartBytes, unless 0, is how many bytes of labels a Builder holds at a time. See NextPart.
 	PartBytes int
+	// PartSize, unless 0, also ends a part once the Builder's Size has reached it.
+	PartSize int
 	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
@@ -130,6 +132,8 @@ type findings struct {
 	SkippedStrings int
 	// Respelt, unless empty, warns of a series that an earlier request has sent with other names.
 	Respelt string
+
+	skippedExemplars int
 
 	bad            int
 	firstBad       string
@@ -253,10 +257,15 @@ func (b *Builder) fits(more int) bool {
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return b.LabelBytes() + len(b.data) + b.scratch + bytesPerCopy*len(b.copies) +
-		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
+	return b.seriesSize() + b.scratch + bytesPerCopy*len(b.copies) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
-		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
+		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{}))
+}
+
+// seriesSize is the part of Size that ending a part frees.
+func (b *Builder) seriesSize() int {
+	return b.LabelBytes() + len(b.data) +
+		len(b.deltas)*int(unsafe.Sizeof(pendingDelta{})) +
 		len(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{})) +
 		len(b.Series)*int(unsafe.Sizeof(model.Series{})) +
 		len(b.points)*int(unsafe.Sizeof(model.Point{})) +

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -20,20 +21,22 @@ const (
 	maxPointExemplars = 256
 )
 
-// Exemplar adds one to the open series, and may reorder its labels. One that is invalid is left out without an error,
-// since senders would log that for every request, though all their points are stored.
+// Exemplar adds one to the open series, and may reorder its labels. One that is invalid is left out with a warning.
+// An error would have senders count the request's points as lost, though all are stored.
 func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 	labels = slices.DeleteFunc(labels, func(p pair) bool { return len(p.value) == 0 })
 	size := 0
 	for _, p := range labels {
 		size += len(p.name) + len(p.value)
 		if size > maxExemplarBytes || len(p.name) == 0 || !utf8.Valid(p.name) || !utf8.Valid(p.value) {
+			b.skippedExemplars++
 			return
 		}
 	}
 	b.tooOld = b.tooOld || t < b.rules.MinT
 	b.exemplarTooNew = b.exemplarTooNew || t > b.rules.MaxT
 	if t < b.rules.MinT || t > b.rules.MaxT || sortPairs(labels) >= 0 || !b.fits(size) {
+		b.skippedExemplars++
 		return
 	}
 	start := len(b.data)
@@ -44,10 +47,25 @@ func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 	b.Exemplars = append(codec.Double(b.Exemplars, 1), model.Exemplar{Labels: slices.Clip(b.data[start:]), T: t, V: v})
 }
 
-// keepExemplars tells the open series' exemplars whose they are.
+// Warning returns what the sender of a request that succeeds should be told, if anything.
+func (b *Builder) Warning() string {
+	if b.Respelt != "" || b.skippedExemplars == 0 {
+		return b.Respelt
+	}
+	return fmt.Sprintf("all points are stored, but not %d of the exemplars: each may have %d bytes, and needs valid labels "+
+		"and a time that a point could have; a point may have %d", b.skippedExemplars, maxExemplarBytes, maxPointExemplars)
+}
+
+// keepExemplars tells the open series' exemplars whose they are, unless Rules.Filter drops that series.
 func (b *Builder) keepExemplars(series model.Labels) {
 	b.growLabels(len(series))
 	start := len(b.labels)
+	// This is the last moment to judge them, since an exemplar forgets which half of a pair it came with.
+	if b.rules.Filter != nil && b.drops(b.asHalf(append(b.labels[start:], series...))) {
+		b.Dropped.Exemplars += len(b.Exemplars) - b.open.exemplars
+		b.Exemplars = b.Exemplars[:b.open.exemplars]
+		return
+	}
 	for name, value := range series.All() {
 		if string(name) != b.rules.ReplicaLabel {
 			b.labels = model.AppendLabel(b.labels, name, value)
@@ -62,6 +80,7 @@ func (b *Builder) keepExemplars(series model.Labels) {
 // given each time that it occurs.
 func remoteWriteExemplar(message []byte, b *Builder, readLabels func(f fields, into []pair) ([]pair, error)) (err error) {
 	if len(message) > maxExemplarBytes {
+		b.skippedExemplars++
 		return nil
 	}
 	var t, bits uint64
@@ -133,6 +152,7 @@ type otlpExemplar struct {
 
 func (d *otlpDecoder) noteExemplar(message []byte) error {
 	if len(message) > maxExemplarBytes || len(d.exemplars) == maxPointExemplars {
+		d.b.skippedExemplars++
 		return nil
 	}
 	e := otlpExemplar{message: message}
@@ -160,6 +180,8 @@ func (d *otlpDecoder) giveExemplars(bound float64) {
 		d.exemplars = d.exemplars[:n-1]
 		if d.readExemplarLabels(e.message) == nil {
 			d.b.Exemplar(cmp.Or(e.t, d.t), e.v, d.exemplar.pairs)
+		} else {
+			d.b.skippedExemplars++
 		}
 	}
 }

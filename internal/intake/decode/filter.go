@@ -15,17 +15,18 @@ type Filter interface {
 // Dropped counts what a Filter has taken out of a request.
 type Dropped struct{ Points, Histograms, Exemplars int }
 
-// filter takes out the series that Rules.Filter drops, and their exemplars.
-func (b *Builder) filter() {
-	drops := func(series model.Labels) (dropped bool) {
-		if b.err == nil {
-			dropped, b.err = b.rules.Filter.Drops(series)
-		}
-		return dropped
+func (b *Builder) drops(series model.Labels) (dropped bool) {
+	if b.err == nil {
+		dropped, b.err = b.rules.Filter.Drops(series)
 	}
-	points, histograms, exemplars := b.Points, b.Histograms, len(b.Exemplars)
+	return dropped
+}
+
+// filter takes out the series that Rules.Filter drops. keepExemplars has left out their exemplars.
+func (b *Builder) filter() {
+	points, histograms := b.Points, b.Histograms
 	b.Series = slices.DeleteFunc(b.Series, func(s model.Series) bool {
-		if !drops(s.Labels) {
+		if !b.drops(s.Labels) {
 			return false
 		}
 		b.Points -= len(s.Points)
@@ -38,8 +39,6 @@ func (b *Builder) filter() {
 		}
 		return true
 	})
-	b.Exemplars = slices.DeleteFunc(b.Exemplars, func(e model.Exemplar) bool { return drops(e.Series) })
 	b.Dropped.Points += points - b.Points
 	b.Dropped.Histograms += histograms - b.Histograms
-	b.Dropped.Exemplars += exemplars - len(b.Exemplars)
 }

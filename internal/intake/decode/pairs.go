@@ -19,12 +19,20 @@ func (b *Builder) nameHalves() {
 		return
 	}
 	for i := range b.Series {
-		b.Series[i].Labels = nameHalf(b.Series[i].Labels, name)
+		b.Series[i].Labels = b.asHalf(b.Series[i].Labels)
 	}
 	// No target gives its own series a reserved name.
 	if !strings.HasPrefix(name, "__") && b.hasSeveralHalves() {
 		b.checkHalves()
 	}
+}
+
+// asHalf gives a series the labels under which it is stored, in place.
+func (b *Builder) asHalf(series model.Labels) model.Labels {
+	if b.rules.ReplicaLabel == "" || b.rules.Verbatim {
+		return series
+	}
+	return nameHalf(series, b.rules.ReplicaLabel)
 }
 
 func (b *Builder) hasSeveralHalves() bool {

@@ -20,7 +20,7 @@ const maxRequestLabelBytes = 1 << 30
 // errUnwanted ends the second reading early.
 var errUnwanted = errors.New("the rest of the request is not wanted")
 
-// parts is the state of a request whose labels exceed Rules.PartBytes.
+// parts is the state of a request that exceeds Rules.PartBytes or Rules.PartSize.
 type parts struct {
 	// count, labelBytes and cost add up the parts that the first reading has let go of.
 	count, labelBytes, cost int
@@ -36,9 +36,17 @@ type parts struct {
 
 // cut ends the current part if it is full. No series may be open.
 func (b *Builder) cut() {
-	if b.rules.PartBytes > 0 && b.LabelBytes() >= b.rules.PartBytes && b.err == nil {
+	if b.isFull() && b.err == nil {
 		b.endPart()
 	}
+}
+
+func (b *Builder) isFull() bool {
+	if b.rules.PartBytes > 0 && b.LabelBytes() >= b.rules.PartBytes {
+		return true
+	}
+	// Symbols and metadata outlast a part. If they take most of the room, each series must not become a part of its own.
+	return b.rules.PartSize > 0 && b.Size() >= b.rules.PartSize && b.seriesSize() >= b.rules.PartSize/4
 }
 
 // endPart hands over the current part, or in the first reading only counts it, and begins the next.
@@ -60,6 +68,7 @@ func (b *Builder) endPart() {
 		b.err = errUnwanted
 	}
 	b.emptySeries()
+	b.pattern.labels = b.pattern.labels[:0] // It points into the labels that are gone.
 	b.scratch = scratch
 }
 

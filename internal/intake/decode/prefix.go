@@ -26,7 +26,7 @@ const (
 // with timestamps. They begin as those of the whole body would. Rules.Reserve is asked for all the memory, the body's included.
 func (b *Builder) DecodePrefix(decode Decoder, body *Body, e Encoding, rules Rules) bool {
 	rules.Now = rules.MinT - 1 // A point whose timestamp did not arrive is left out.
-	rules.PartBytes = 0
+	rules.PartBytes, rules.PartSize = 0, 0
 	reserve := rules.Reserve
 	rules.Reserve = func(bytes int) error { return reserve(body.Size() + prefixOverhead + bytes) }
 	if len(body.bytes) == 0 || rules.Reserve(0) != nil {

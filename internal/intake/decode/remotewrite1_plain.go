@@ -31,6 +31,7 @@ func plainSeries1(message []byte, b *Builder) bool {
 		return false
 	}
 	b.keepPlain(b.labels[:start+written], point)
+	b.cut()
 	return true
 }
 
