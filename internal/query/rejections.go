@@ -17,9 +17,14 @@ func (r *read) noteSelection(t *scan.Task) {
 }
 
 // noteRejection marks a read if one of its tasks could have selected series that the tenant has rejected.
+// It must follow confirmRetention, which brings the catalog up to date if the nodes know of a later rejection.
 func (r *read) noteRejection(t *scan.Task) {
+	rejections := r.tenant.Rejections
+	if now, ok := r.cfg.Catalog.Tenant(r.id); ok && now.Generation == r.tenant.Generation {
+		rejections = now.Rejections
+	}
 	// The tables of cardinality are of the series that take up room, which rejected ones do not.
-	if len(r.tenant.Rejections) == 0 || t.Kind == scan.Cardinality {
+	if len(rejections) == 0 || t.Kind == scan.Cardinality {
 		return
 	}
 	var metric string
@@ -27,7 +32,7 @@ func (r *read) noteRejection(t *scan.Task) {
 		metric = named[0]
 	}
 	oldest := r.cfg.Clock.Now().Add(-r.retentionInForce()).UnixMilli()
-	if found := r.tenant.Rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT); found != nil {
+	if found := rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT); found != nil {
 		r.coverage.Rejection = found
 	}
 }

@@ -11,15 +11,22 @@ import (
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment) *intake.Writer {
 	cluster := n.catalog.Cluster()
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
+	noteRejected := func(ctx context.Context, t *tenant.Tenant, r tenant.Rejection) error {
+		if err := rejections.Note(ctx, t, r); err != nil {
+			return err
+		}
+		return n.catalog.BindRejections(ctx, t)
+	}
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes, Prompt: n.cfg.PromptWrites,
-		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: rejections.Note,
+		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: noteRejected,
 		AllowFor:    n.catalog.AllowFor,
 		Containment: containment, Guard: n.guard,
 	})

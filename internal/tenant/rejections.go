@@ -86,6 +86,13 @@ func (all Rejections) With(r Rejection) Rejections {
 	return append(all, r)
 }
 
+// Cover reports whether each of some rejections is covered by one of these.
+func (all Rejections) Cover(some ...Rejection) bool {
+	return !slices.ContainsFunc(some, func(r Rejection) bool {
+		return !slices.ContainsFunc(all, func(noted Rejection) bool { return noted.Covers(r) })
+	})
+}
+
 func (r Rejection) overlaps(minT, maxT int64) bool { return r.From <= maxT && minT <= r.Until }
 
 // Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.

@@ -4,18 +4,34 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**A part of this bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-The warning `rejected:` is missing at a node whose catalog is behind, perhaps after a restore or recovery, and always in remote read (`expired:` too): short and unmarked. No test shows it yet.
+The warning `rejected:` is missing after a restore, and after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A node was cut off from the catalog, and another rejected a series with 400. The first went on giving complete answers without the warning. A remote read never had it, nor `expired:`.
 
-The reviewer's opinion: Fixable: record it in the partition's log, and in backups.
+## The cause
 
-## What has been tried
+Rejections are kept in the catalog, and a query went by its node's copy. **The rule:** before a sender is told to drop a point, every node that can give a complete answer must be bound to learn of it.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The fix
+
+Retentions had that problem solved, so rejections now go the same way. Most replicas of the tenant's first partition have the rejection before the 400 is sent. A query's probe then shows that its node's catalog is behind. The node catches up, or else marks the answers of that tenant incomplete.
+
+A remote read has both warnings in the header `X-Tidemark-Warning`. To refuse it, as an incomplete one is refused, would keep a tenant from ever exporting those hours.
+
+## What it costs
+
+A rejection gets 503 in place of 400 while its tenant's first partition has no majority. The answer to `catalog.retention` has one more field, which the last release passes over.
+
+## What is left
+
+A backup has the rejections in its catalog, but a restore works through the API, which has no way to set them. That has not been built.
+
+## The tests
+
+`TestANodeThatHasMissedARejectionMarksItsAnswers` and `TestARemoteReadHasItsWarningsInHeaders` in `test/cluster`. `TestARestoredTenantStillWarnsOfItsRejectedSeries` is marked as expected to fail.

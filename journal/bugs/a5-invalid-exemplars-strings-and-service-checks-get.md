@@ -4,18 +4,33 @@ Area: Queries, the UI and the commands
 
 Harm: Lost data
 
-**This bug is open.**
+**A part of this bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-Exemplars that are invalid or over 1 KiB, strings, and Datadog's service checks get 2xx and are dropped. A crash loses metadata, 30 s of usage and 3 s of alert history. No test shows it yet.
+Exemplars that are invalid or over 1 KiB, strings, and Datadog's service checks get 2xx and are not stored. A crash loses metadata, 30 s of usage and 3 s of alert history.
 
-## How it showed
+## What was done
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+**The rule:** where a format has room for it, the answer says what was left out.
 
-The reviewer's opinion: By design.
+| Left out | Where that is said |
+|---|---|
+| Exemplars in OTLP | Now in a partial success that rejects no point, which senders log |
+| Exemplars in remote write 2.0 | In the count of exemplars written, as before |
+| Exemplars in remote write 1.0 | Nowhere, since its answer has no content |
+| Service checks | Now in `warnings` |
+| Strings | In the tenant's usage and metadata, as before. InfluxDB's 204 has no body |
 
-## What has been tried
+## Why the rest is open
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+There are no two histories here: the node knows what it leaves out. But each format has one status for a whole request, and every other status does more harm.
+
+- On 400, Prometheus and the Collector count all of the request's points as lost, and Telegraf's stock inputs have a string in every flush.
+- Datadog's Agent sends service checks unasked. It keeps retrying those that get 404 or 503, which pushes metrics out of its queue, and logs each 400 as an error.
+
+To store strings or service checks would be a new feature. Metadata, usage and history are written in the background, and we have not tried to make a write wait for them.
+
+## The tests
+
+`TestAnExportIsToldOfTheExemplarsThatAreLeftOut` in `test/cluster`. `TestAServiceCheckThatIsAcknowledgedIsStored` is marked as expected to fail.

@@ -4,18 +4,21 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-A Collector that batches an export with its own retry has the deltas counted twice. New since 8159ec6b, and against "stored once". No test shows it yet.
+A Collector that batches another Collector's export with its retry has the deltas counted twice. Batch deltas only in the first Collector that they pass.
 
-## How it showed
+## Two histories
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A request has the same resource twice, to the byte, with a delta of 1 and nothing that names a process.
 
-The reviewer's opinion: Y9's other side: no fix, unless the resource names one process, which is done.
+In one history, a Collector's StatsD receiver has two clients that each counted 1. It exports a resource for each, with the same times and attributes. The right count is 2.
+In the other it has one client. It sends its export to a gateway, misses the answer and sends it again, and the gateway batches both. The right count is 1.
 
-## What has been tried
+The same bytes come from the same gateway, and no request to Tidemark has failed. We count 2, since the first history recurs in every interval, and the second takes a fault. Where the resource names one process, only the second is possible, and [it counts once](q13-retry-in-one-batch.md). [Y9](y9-deltas-of-one-series.md) is the same doubt between two requests.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The test
+
+`TestAnExportThatIsBatchedWithItsRetryCountsOnce` in `test/cluster` is marked as expected to fail.

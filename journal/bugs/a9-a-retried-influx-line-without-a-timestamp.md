@@ -4,18 +4,21 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-An Influx line without a timestamp that is retried after 503 is stored twice. No test shows it yet.
+An Influx line without a timestamp is stored twice if it is sent again after a 503 or a lost answer. Send timestamps, as Telegraf does.
 
-## How it showed
+## Two histories
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A node stores `order price=5`, and answers 204. A second later the same bytes come from the same address.
 
-The reviewer's opinion: No fix: nothing names the retry.
+In one history a proxy has lost the answer, and this is the retry. There must be one point. In the other the answer arrived, and a second order had the same price. There must be two.
+Line protocol has no id for a request, and the node cannot see what became of its answer. We store two, as InfluxDB does, since the other choice loses an acknowledged point.
 
-## What has been tried
+A 503 that the node itself sent tells no more. A client without a queue drops that line, and its next one is a new measurement, which must not be given the earlier time.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The test
+
+`TestALineWithoutATimestampIsStoredOnceIfItIsRetried` in `test/cluster` is marked as expected to fail.

@@ -8,14 +8,14 @@ Harm: Lost data
 
 ## Known issue
 
-Equal deltas of one series and time in two requests get 200 and count once, so a stock StatsD receiver undercounts unless `ignore_host` is set. No test shows it yet.
+Equal deltas of one series and time in two requests get 200 and count once, so a stock StatsD receiver undercounts unless `ignore_host` is set.
 
 ## As it was closed
 
 **Fixed for deltas that differ, and settled for those that do not.** Deltas are now stored as [tallies](../tallies-of-deltas.md). Those that differ in value, start time or nanoseconds add up, whichever leader takes them, and so do equal ones in one request.
 The sections from "How it showed" on describe what cluster version 8 still does.
 
-## Why the rest is a limit
+## Two histories
 
 Take two histories. In one, a Collector exports the equal counts of two StatsD clients, each in a request of its own. In the other, it has one client, misses the answer to its request, and sends it again. The same bytes come from the same address.
 The first must count twice and the second once, so no design gets both right, and the promise that a retry is stored once decides. The first history gets a warning in its answer, and the receiver's `ignore_host` avoids it.
@@ -23,6 +23,7 @@ The first must count twice and the second once, so no design gets both right, an
 Within one request the doubt is the same, but the odds are not: a Collector that batches makes equal resources of StatsD in every interval, and seldom has an export beside its retry. So equal deltas of one request add up, unless a resource that names one process is repeated to the byte ([Q13](q13-retry-in-one-batch.md)).
 
 [The guarantees](../../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once) state both limits. `TestADeltaThatIsSentAgainToTheByteCountsOnce` in `test/cluster` asserts the first, and `testdata/formats/otlp` in `internal/intake/decode` the second.
+`TestTheEqualDeltasOfTwoClientsBothCountInSeparateRequests` plays the history that loses, and is marked as expected to fail.
 
 Second reading: agreed for both limits, since in each two histories send the same bytes and need different counts.
 The second limit is a step back for one case: 8159ec6b counted a Collector's export once when a second Collector batched it with its retry. More attributes cannot mend that, because a Collector gives all its clients of StatsD the same `host.name`. Nor can the scope's name, because dropping an attribute makes any scope's resources alike.

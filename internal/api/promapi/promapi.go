@@ -146,6 +146,7 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 		case answer == nil:
 			w.WriteHeader(http.StatusNoContent)
 		case answer.remoteRead != nil:
+			warnInHeaders(w.Header(), answer.coverage)
 			writeRemoteRead(w, answer.remoteRead)
 		case !partial && answer.coverage != nil && !answer.coverage.Complete:
 			rest.Fail(w, http.StatusServiceUnavailable, "%s", answer.whyIncomplete())

@@ -31,6 +31,7 @@ func (a api) remoteRead(q *request) (*response, error) {
 			r.remoteRead, err = request.Encode(ctx, selected, grow)
 			return err
 		})
+	r.coverage = &coverage
 	if err == nil && !coverage.Complete {
 		err = errors.New(incomplete(&coverage))
 	}
@@ -62,6 +63,19 @@ func (a api) parseRead(q *request, o *query.Options, queries []remoteread.Query)
 		return err
 	})
 	return selections, err
+}
+
+// warnInHeaders gives the warnings of a complete remote read. To refuse it would keep the tenant from exporting what it has.
+func warnInHeaders(h http.Header, c *query.Coverage) {
+	const name = "X-Tidemark-Warning"
+	if c.ExpiredUntil != 0 {
+		h.Add(name, expired(c.ExpiredUntil))
+	}
+	if c.Rejection != nil {
+		// A metric's name may have bytes that a header may not.
+		quoted := strconv.QuoteToASCII(c.Rejection.Warning())
+		h.Add(name, quoted[1:len(quoted)-1])
+	}
 }
 
 func writeRemoteRead(w http.ResponseWriter, r *remoteread.Response) {

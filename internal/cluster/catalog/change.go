@@ -90,7 +90,7 @@ func (s *state) applyAttempt(a attempt) error {
 		return err
 	}
 	s.noteRaises(retentions)
-	if a.Configure != nil && BindsLikeRetention(a.Configure.Overrides) {
+	if a.NoteRejection != nil || (a.Configure != nil && BindsLikeRetention(a.Configure.Overrides)) {
 		s.retentionsVersion = s.Version
 	}
 	if a.Keep {

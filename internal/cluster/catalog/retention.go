@@ -17,6 +17,7 @@ import (
 // voters of a tenant's first partition have a retention before a client can rely on it: before its change is reported as
 // done, and before a point is acknowledged that only it admits. Any majority of them then includes one that knows it.
 // The mark of a restored loss is bound in the same way, since a query that missed it would call a short answer complete.
+// So are a tenant's Rejections, of which an answer must warn.
 
 const (
 	methodRetention rpc.Method = "catalog.retention"
@@ -33,6 +34,8 @@ type knownRetention struct {
 	Retention time.Duration `json:"retention"`
 	// RestoredLossAt is the tenant's setting.
 	RestoredLossAt int64 `json:"restored_loss_at,omitempty"`
+	// Rejections are the tenant's.
+	Rejections tenant.Rejections `json:"rejections,omitempty"`
 }
 
 // BindsLikeRetention reports whether a change of settings needs BindRetentions.
@@ -45,6 +48,7 @@ func (c *Catalog) retentionOf(id string) knownRetention {
 		known := knownRetention{Version: s.Version}
 		if t := s.tenants[id]; t != nil {
 			known.Retention, known.RestoredLossAt = t.Settings.Retention(), t.Settings.RestoredLossAt
+			known.Rejections = t.Rejections
 		}
 		return known
 	})
@@ -63,10 +67,20 @@ func (c *Catalog) UnconfirmedRetentions() bool {
 // BindRetentions returns nil once BoundRetention finds the retentions that this copy has for some tenants, or later ones.
 // It needs no catalog, and makes no call if this node has bound them before.
 func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error {
+	return c.bindFirstPartitions(ctx, 0, tenants)
+}
+
+// BindRejections is BindRetentions for the Rejections that this copy has for a tenant.
+func (c *Catalog) BindRejections(ctx context.Context, t *tenant.Tenant) error {
+	return c.bindFirstPartitions(ctx, c.RetentionsVersion(), []*tenant.Tenant{t})
+}
+
+// bindFirstPartitions binds each tenant's Revision, and at least the given version.
+func (c *Catalog) bindFirstPartitions(ctx context.Context, version uint64, tenants []*tenant.Tenant) error {
 	req, placements := bindRequest{Version: c.Version(), Fetch: true}, map[model.Partition]Placement{}
 	for _, t := range tenants {
 		p := t.Layout.First()
-		if _, listed := placements[p]; !listed && c.retentionsBound[p].Load() < t.Revision {
+		if _, listed := placements[p]; !listed && c.retentionsBound[p].Load() < max(version, t.Revision) {
 			placements[p] = read(c, func(s *state) Placement { return s.retentionKeepers(p) })
 			req.Partitions = append(req.Partitions, p)
 		}
@@ -94,7 +108,7 @@ func (s *state) retentionKeepers(p model.Partition) Placement {
 
 // BoundRetention asks the voters of a tenant's first partition for its retention, and returns the newest that most of them, or
 // this node, know. That is 0 if the tenant has been deleted. It is false if too few answer, or if they know of a restored
-// loss that this copy lacks.
+// loss or a rejection that this copy lacks.
 func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool) {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
@@ -119,7 +133,8 @@ func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.No
 			newest = a.knownRetention
 		}
 		if heard++; 2*heard > len(voters) {
-			return newest.Retention, newest.RestoredLossAt <= c.retentionOf(id).RestoredLossAt
+			own := c.retentionOf(id)
+			return newest.Retention, newest.RestoredLossAt <= own.RestoredLossAt && own.Rejections.Cover(newest.Rejections...)
 		}
 	}
 	return 0, false

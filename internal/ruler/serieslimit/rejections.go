@@ -49,7 +49,7 @@ func (g *Register) Note(ctx context.Context, of *tenant.Tenant, r tenant.Rejecti
 	for {
 		t, ok := g.Catalog.Tenant(of.ID)
 		isGone := !ok || t.Generation != of.Generation
-		if isGone || slices.ContainsFunc(t.Rejections, func(noted tenant.Rejection) bool { return noted.Covers(r) }) {
+		if isGone || t.Rejections.Cover(r) {
 			return nil
 		}
 		// The change may be another request's, so this one looks again afterwards.

@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+func TestAnExportIsToldOfTheExemplarsThatAreLeftOut(t *testing.T) {
+	t.Parallel()
+	n, now := start(t, 1).Nodes[0], time.Now()
+	export := func(at time.Time, note string) string {
+		a := postUntilFinal(t, n.URL+"/v1/metrics", exportOf(fmt.Sprintf(`{"name": "x", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": 1,
+			"exemplars": [{"timeUnixNano": "%d", "asInt": 1, "filteredAttributes": [{"key": "note", "value": {"stringValue": %q}}]}]}]}}`,
+			now.UnixNano(), at.UnixNano(), note)), "Content-Type", "application/json")
+		require.Equal(t, http.StatusOK, a.status, a.body)
+		return a.body
+	}
+	require.NotContains(t, export(now, "short"), "exemplars")
+	require.Contains(t, export(now, strings.Repeat("x", 2000)), "not 1 of the exemplars")
+	require.Contains(t, export(now.AddDate(-20, 0, 0), "expired"), "not 1 of the exemplars")
+}
+
+func TestAServiceCheckThatIsAcknowledgedIsStored(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A5", "the service check is not stored") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	a := postUntilFinal(t, n.URL+"/datadog/api/v1/check_run",
+		fmt.Sprintf(`[{"check": "db.up", "host_name": "a", "status": 2, "timestamp": %d}]`, time.Now().Unix()), "Content-Type", "application/json")
+	require.Equal(t, http.StatusAccepted, a.status, a.body)
+	require.Contains(t, a.body, "warnings")
+	require.Equal(t, 1, pointsIn(t, n, "default", `{host="a"}[1h]`), "the service check is not stored")
+}
+
+// The sender's operator has forgotten to replace its token, and will do so within the hour.
+func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "A74", "senders drop what gets this status") {
+		return
+	}
+	n := startGuarded(t, 1).Nodes[0]
+	made := call("POST", n.URL+"/admin/tokens", `{"tenant": "a", "scopes": ["write"], "expires_in": "1s"}`, bearer(adminToken)...)
+	time.Sleep(5 * time.Second)
+	a := post(n.URL, upAt(time.Now()), bearer(decode[issued](t, made).Token)...)
+	require.Equal(t, http.StatusServiceUnavailable, a.status, "senders drop what gets this status")
+}

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// Nothing in these formats names a retry. Each test plays the one of two histories that gets the wrong answer.
+
+// statsdResource is what a Collector makes of one client's count of 1.
+func statsdResource(at time.Time) string {
+	return fmt.Sprintf(`{"scopeMetrics": [{"metrics": [{"name": "requests",
+		"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": 1}]}}]}]}`, at.UnixNano())
+}
+
+func TestTheEqualDeltasOfTwoClientsBothCountInSeparateRequests(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "Y9", "the counts of both clients") {
+		return
+	}
+	require.Equal(t, 2.0, sendDeltasApart(t, 1, 1), "the counts of both clients")
+}
+
+func TestAnExportThatIsBatchedWithItsRetryCountsOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A8", "the retry has counted") {
+		return
+	}
+	n, export := start(t, 1).Nodes[0], statsdResource(time.Now().Add(-time.Minute))
+	require.True(t, exportJSON(t, n, `{"resourceMetrics": [`+export+","+export+`]}`))
+	require.Equal(t, 1.0, instantValue(t, n.URL, "sum(increase(requests[10m]))"), "the retry has counted")
+}
+
+func TestALineWithoutATimestampIsStoredOnceIfItIsRetried(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A9", "the retry is a second point") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	for range 2 { // The sender has missed the first answer.
+		team{t, n.URL, "a"}.must("POST", "/api/v2/write", "order price=5")
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Equal(t, 1, pointsIn(t, n, "a", "order_price[1h]"), "the retry is a second point")
+}
