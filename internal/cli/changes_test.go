@@ -74,6 +74,8 @@ func TestApplyWaitsForRoomButForNothingElse(t *testing.T) {
 		node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost && posts.Add(1) < 3 {
 				http.Error(w, refusal.Error(), http.StatusServiceUnavailable)
+			} else {
+				_, _ = w.Write([]byte("{}"))
 			}
 		})
 		out := runAt(t, node, "rules apply n.yml")

@@ -100,7 +100,7 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 // groupsToReplay reads the files, and finds how far those of their groups that are running have come.
 // It also returns replay.Replay's Namesakes.
 func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, namesakes map[string]bool, _ error) {
-	set, err := readRuleFiles(paths)
+	set, _, err := c.readRulesFor(paths)
 	if err != nil {
 		return nil, nil, err
 	}

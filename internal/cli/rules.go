@@ -92,7 +92,7 @@ func (c *invocation) runningRules() (ruleSet, error) {
 }
 
 func (c *invocation) diffRules(paths []string) error {
-	wanted, err := readRuleFiles(paths)
+	wanted, moved, err := c.readRulesFor(paths)
 	if err != nil {
 		return err
 	}
@@ -101,6 +101,7 @@ func (c *invocation) diffRules(paths []string) error {
 		return err
 	}
 	changes := wanted.changesFrom(running)
+	c.reportMove(moved, changes)
 	err = c.show(changes, func(t table) {
 		for _, change := range changes {
 			name := change.Namespace + "/" + change.Group
@@ -116,7 +117,7 @@ func (c *invocation) diffRules(paths []string) error {
 }
 
 func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
-	wanted, err := readRuleFiles(paths)
+	wanted, moved, err := c.readRulesFor(paths)
 	if err != nil {
 		return err
 	}
@@ -128,6 +129,7 @@ func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 		return err
 	}
 	changes := wanted.changesFrom(running)
+	c.reportMove(moved, changes)
 	var texts [][]byte
 	for _, change := range changes {
 		texts = append(texts, []byte(change.After))
@@ -231,7 +233,8 @@ type groupState struct {
 	File, Name string
 	Rules      []struct {
 		Name, Type, State, LastError string
-		Warning                      string
+		Warning, Query               string
+		Labels                       map[string]string
 		Alerts                       []struct{}
 		LastEvaluation               time.Time
 		WaitingFor                   waitState `json:"waiting_for"`

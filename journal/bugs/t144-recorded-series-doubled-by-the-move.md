@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-Moving from a Prometheus with `external_labels` splits recorded series in two, so sums double and page falsely. It takes an operator's ordinary step. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3.
@@ -24,16 +16,33 @@ Got:
 
 On a cluster of three, multi-window SLO rules paged twice for each alert, with and without `cluster`. They also gave two remaining budgets, -99.7 and -18.3, because the rule over 30 days goes on recording the dead twin.
 
-## The cause, as the tester gave it
+## The cause
 
-Prometheus adds its external labels to recorded series as it sends them, and `import --label` does too. Tidemark adds the tenant's `external_labels` only to alerts. `present` in internal/ruler/replay/record.go compares whole sets of labels. I am sure of this.
+Prometheus adds its external labels to recorded series as it sends them. Tidemark adds the tenant's only to alerts. And the replay compared whole sets of labels.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The rule that was broken: a rule file that is moved as the manual says gives the same series and pages, or the move names each rule that will differ.
 
-Any rule whose aggregation drops the external labels is affected. T145 is the other half: reads see labels that they did not see in Prometheus.
+## The fix
 
-Add the tenant's `external_labels` to recorded series that lack them, in the ruler and in the replay. Until then, the documents should say so, and `--record` should refuse a metric that is stored with just those further labels.
+`rules apply`, `diff` and `replay` add an external label to the `labels` of the recording rules that drop it, if they are new, and one of their metrics is stored with that label. A running rule keeps the label if it has it, and never gets it otherwise. If the label would keep the sides of some operator from matching, none is added, and the recorders and their readers are named. Package `ruler/moving` decides that.
 
-## What has been tried
+A replay also takes a stored series that has the external labels for the one that lacks them, and so does not fill it in again.
 
-No fix has been tried yet.
+## What else was weighed
+
+| Design | Why not |
+|---|---|
+| The ruler adds the labels to all recorded series | It renames the series of running tenants, which doubles their sums in just this way. Where the labels are only for alerts, `raw / recorded` no longer matches. |
+| The same, for new tenants only | They still meet that mismatch, and each change of `external_labels` renames all that they record. |
+| Rules do not see the external labels, as in Prometheus | That is exact, but `$labels.cluster` and `{cluster="eu-1"}` work today and would stop. |
+| The label is added to each `by` | `sum(x) or vector(0)` then gives two series, and pages on `== 0`. |
+
+None was built. In the rule's own text the label is visible, is backed up, and changes only by an edit.
+
+## What it cost
+
+One more request for each of these commands, and for a tenant with external labels a list of rules and one query for each label. With a token that may not read, the command warns and loads the file as it is, which also takes off the labels that an earlier one added. So do mimirtool and the API, without a warning: the manual says to put the labels into the file for them. No format changes.
+
+## The tests
+
+`TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster`, and `TestWhichRulesGetTheLabelAndWhichAreNamed` in `ruler/moving`.

@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-**This bug is open.**
-
-## Known issue
-
-Rules that are moved unchanged from Prometheus stop firing, or fire falsely, with no warning. It takes an operator's ordinary step. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3.
@@ -24,19 +16,20 @@ A real Prometheus has `evaluation_interval: 15s` and `external_labels: {cluster:
 
 None selects on `cluster`, and `rules apply` gives no warning. With real node exporters, `node_load1 / count by (instance, job) (node_cpu_seconds_total{mode="idle"})` was likewise empty in Tidemark. With an interval of 30 s, `count_over_time(x[5m:])` was 5 and not 10.
 
-## The cause, as the tester gave it
+## The cause
 
-1. A subquery without a step takes Prometheus's `evaluation_interval`. Tidemark has the constant `SubqueryStep`, one minute, in internal/query/plan/subplans.go. No setting changes it, and no document names it. So `rate` or `deriv` over `[1m:]` never has two points.
-2. Inside Prometheus, series do not have the external labels. In Tidemark they do, and `by` takes them off one side only, so the sides no longer match.
+A subquery without a step, and a group without an interval, take Prometheus's `evaluation_interval`, which no rule file shows. And inside Prometheus no series has the external labels. Here they do, and `by` takes them off one side of an operator only.
 
-I am sure of both. The second is true of other remote stores too, but the documents promise the opposite.
+## The fix
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+`rules diff` and `rules apply` name each such rule of a changed group, with what to write instead. The manual lists the three cases, and has `external_labels` set before the rules are loaded. Package `ruler/moving` follows each external label through the expressions and the recorded metrics, and looks for an operator that matches by it although only some series have it.
 
-A group without an `interval` also takes Prometheus's `evaluation_interval`, and 30 s in Tidemark. That changes `sum_over_time` and `count_over_time` of what it records.
+The rules are not rewritten, and their meaning is not changed, because running tenants rely on it: see [T144](t144-recorded-series-doubled-by-the-move.md). A setting `evaluation_interval` would be one more step to forget in silence.
 
-Give tenants an `evaluation_interval` for both uses, and make it a step of the move. Have `rules apply` name each rule that has a subquery without a step, or an operator of which only one side keeps the tenant's `external_labels`. List both under "What is different".
+## What it cost
 
-## What has been tried
+A team that never had a Prometheus is also told of a subquery without a step, whenever that group changes. The exit status stays 0. A rule that asks whether an external label is there, or reads `ALERTS` by it, is not named.
 
-No fix has been tried yet.
+## The tests
+
+`TestEachRuleWhoseResultTheLabelChangesIsNamed` in `ruler/moving` runs 2,023 expressions in Prometheus's engine, with and without the label. `TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster` has the commands.
