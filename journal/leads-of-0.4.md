@@ -4,8 +4,6 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 
 | Part | Lead | Evidence |
 |---|---|---|
-| Rules | Renaming a five-minute recorder that was just created stalls its reader's whole group | 4 runs of 4, also in 1a1dfa2e |
-| Rules | A deleted SLO's series lingers while a new, slow neighbour has yet to begin | Run, also in 1a1dfa2e |
 | Rules | A burst of five seconds over `max_query_series` holds a recorder's readers until someone acts, with notices. 1a1dfa2e left a hole and went on | Run; a cost of T293's fix |
 | Rules | Posting `rules/skip` ten times a second keeps a group from its next window | Once |
 | Rules | The ruler's test world runs versions 8 and 10, and never 9 | Read |

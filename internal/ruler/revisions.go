@@ -149,6 +149,8 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 		return 0, false
 	case len(s.work.succession.Unrecorded) == 0:
 		return immediately, true
+	case s.owner.Rules().Ahead(s.lane) == nil && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return len(r.Outputs) > 0 }):
+		return end, true // It has no series to hand over.
 	}
 	return s.tenantGroups.graph().HandedOverBy(s.id, s.work.succession.Unrecorded, end, s.tenantGroups.changedAt), true
 }

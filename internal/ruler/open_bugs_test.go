@@ -1,0 +1,77 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+func TestDeletingARecorderBesideANewSlowOneDelaysNoPage(t *testing.T) {
+	if knownbug.Open(t, "T1021", "the page is delayed") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load 0-40=0 40-900=1`)
+		w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
+		w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 5}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
+		w.runTo(15)
+		w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
+		w.runTo(35)
+		w.delete("a")
+		require.Contains(t, w.runTo(90), "Busy{} fires", "the page is delayed")
+	})
+}
+
+func TestARecorderThatCatchesUpSeesWhatItWouldHaveOnTime(t *testing.T) {
+	if knownbug.Open(t, "A13", "it has seen newer values") {
+		return
+	}
+	recorded := func(fails bool) (points string) {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`costly 0-200=1`)
+			w.load(`{name: g, interval: 10s, rules: [{record: clock, expr: time() % 1000}, {record: ahead, expr: costly * clock offset -20s}]}`, 0)
+			w.runTo(80)
+			w.fail("bug-in-engine", fails)
+			w.runTo(200)
+			w.fail("bug-in-engine", false)
+			w.runTo(400)
+			points = w.points("ahead")
+		})
+		return points
+	}
+	require.Equal(t, recorded(false), recorded(true), "it has seen newer values")
+}
+
+// The silent host breaches from 150 s to 170 s, and the other from 300 s. An outside Alertmanager routes by the alert's name.
+func TestAnEarlierBreachReachesTheRouteOfItsAlert(t *testing.T) {
+	if knownbug.Open(t, "A31", "nothing has the alert's name") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Full, expr: max(disk) > 5}`)
+		w.send(`disk{host="a"} 0-300=1 300-2000=9` + "\n" + `disk{host="b",late="yes"} 0-150=1 150-170=9 170-2000=1`)
+		w.runTo(400)
+		w.fail("sender", false)
+		require.Contains(t, w.runTo(1000), "a: Full{", "nothing has the alert's name")
+	})
+}
+
+func TestTenantsThatCameFirstLeaveAnotherAnEqualShareOfAlertState(t *testing.T) {
+	if knownbug.Open(t, "A35", "its neighbours have taken its share") {
+		return
+	}
+	const limit, tenants = 64 << 20, 8
+	var q nodeQuota
+	for i := range tenants {
+		for range 1000 {
+			q.reserve(0, nil, stateRequest{tenant: fmt.Sprint(i), wanted: 1 << 20}, limit)
+		}
+	}
+	require.GreaterOrEqual(t, q.held[fmt.Sprint(tenants-1)], limit/(tenants+1), "its neighbours have taken its share")
+}

@@ -1,0 +1,25 @@
+# T1021: a deleted recorder's series lingers, and its readers stall, until a new and slow neighbour begins
+
+Area: Rules and the pager
+
+**This bug is open.**
+
+## Known issue
+
+If a recording rule is deleted while a new group that records the same metric has yet to begin, the groups that read that metric wait for up to five minutes, and the deleted series lasts as long.
+
+## How it showed
+
+An outside test of the fixes to pages saw it, also in 1a1dfa2e. One group records `slo{slo="a"}` every two seconds. Another is added, which records `slo{slo="b"}` every five minutes, first at 160 s. The first is deleted at 35 s. Its series ends at 160 s. A breach at 40 s, of an unrelated alert in a reader's group, pages only after that.
+
+## The cause
+
+The new rule may be the old one with new labels, and may yet be edited. So `HandedOverBy` has the deleted group wait for its first window, and `estate.endOf` ends the old series there, to leave no gap.
+
+## What has been tried
+
+A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. The handover could wait in a lane of its own, as an owed one does, which would free all but the metric's readers.
+
+## The test
+
+`TestDeletingARecorderBesideANewSlowOneDelaysNoPage` in `internal/ruler`.
