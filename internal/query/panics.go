@@ -44,10 +44,15 @@ func (r *read) notePanic(c fanout.Call, err error) {
 func (r *read) ownBug(unserved []model.Partition) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var bug error
 	for _, p := range unserved {
-		if 2*len(r.panics.nodes[p]) > len(r.cfg.Catalog.Replicas(p)) {
+		switch panicked, all := len(r.panics.nodes[p]), len(r.cfg.Catalog.Replicas(p)); {
+		case 2*panicked <= all:
+		case panicked >= all:
 			return failure{ErrExecution, failure{ErrBug, r.panics.last}}
+		default:
+			bug = failure{ErrExecution, failure{ErrBug, failure{ErrNotOnAll, r.panics.last}}}
 		}
 	}
-	return nil
+	return bug
 }

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ func TestARuleWhoseScanPanicsOnMostReplicasHasMetABug(t *testing.T) {
 				a, err := w.askWithFaults(query.Options{Background: c.isRule}, c.faults...)
 				if c.bug {
 					require.ErrorIs(w, err, query.ErrBug)
+					require.Equal(w, c.faults[2] != panics, errors.Is(err, query.ErrNotOnAll))
 					return
 				}
 				require.NoError(w, err)

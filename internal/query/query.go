@@ -48,6 +48,8 @@ var (
 	// ErrTooCostly comes with ErrLimit or ErrExecution: the query took all the memory or time
 	// that it could have, or crashed the process that it ran in. Asking again would cost as much.
 	ErrTooCostly = errors.New("query too costly")
+	// ErrNotOnAll comes with ErrBug: some replica has not panicked, and may serve the query once it has caught up or is back.
+	ErrNotOnAll = errors.New("a replica has yet to try the query")
 	// ErrBug comes with ErrExecution: the query panicked.
 	ErrBug = errors.New("query met a bug")
 	// ErrUnavailable: the cluster can't take the query now; it may later.

@@ -57,7 +57,7 @@ func (s *step) Guard(ctx context.Context, r *rules.Rule, evaluate func(context.C
 	case crash.Doubtful: // The rule may be healthy, and a window that it passed over could never page.
 		return waitf(WaitBug, "%v", crash)
 	default:
-		return crashed{crash.Error()}
+		return crashed{cause: crash.Error()}
 	}
 }
 
@@ -71,7 +71,13 @@ func (s *step) evaluateBatchGuarded(ctx context.Context, requests []query.Reques
 }
 
 // crashed is the error of a rule that has met a bug. Its tenant hears of it as of any rule that is set aside.
-type crashed struct{ cause string }
+type crashed struct {
+	cause string
+	// notOnAll is as query.ErrNotOnAll.
+	notOnAll bool
+}
 
-func (c crashed) Unwrap() []error { return []error{query.ErrExecution, rules.ErrSetAside} }
-func (c crashed) Error() string   { return setAsidePrefix + c.cause }
+func (c crashed) Error() string { return setAsidePrefix + c.cause }
+func (c crashed) Is(target error) bool {
+	return target == query.ErrExecution || target == rules.ErrSetAside || (c.notOnAll && target == query.ErrNotOnAll)
+}

@@ -165,6 +165,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		panic("a bug")
 	case w.fails("bug-in-engine") && strings.Contains(r.Expr.String(), "costly"):
 		return nil, errors.Join(query.ErrExecution, query.ErrBug)
+	case w.fails("bug-on-most") && strings.Contains(r.Expr.String(), "costly"):
+		return nil, errors.Join(query.ErrExecution, query.ErrBug, query.ErrNotOnAll)
 	case w.fails("suspicion") && strings.Contains(r.Expr.String(), "costly_too"):
 		return nil, &crashguard.Error{Doubtful: true}
 	case w.fails("queries"):

@@ -70,7 +70,7 @@ func (s *step) evaluateUnlessSetAside(ctx context.Context, expr *query.Prepared,
 		return answer, nil
 	}
 	if errors.Is(err, query.ErrBug) {
-		return nil, crashed{"this rule has met a bug in Tidemark and will be tried again; please report it: " + err.Error()}
+		return nil, crashed{"this rule has met a bug in Tidemark and will be tried again; please report it: " + err.Error(), errors.Is(err, query.ErrNotOnAll)}
 	}
 	certain := errors.Is(err, query.ErrTooCostly)
 	excess, overLimit := errors.AsType[*budget.Excess](err)

@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost pages
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-A rule loses a window if two replicas panic on its query while the third is behind. No test shows it yet.
-
 ## How it showed
 
 A second reader of [X29](x29-another-nodes-rule-crashes-again.md) built three real nodes with a panic in the scan of one metric. One rule read that metric. The same group had a healthy recording rule, and an alert on its total. That alert had not paged after 55 s, and no rule was said to be set aside.
@@ -38,4 +30,10 @@ Nothing.
 ## How it was attacked
 
 A second reader saw its test fail without the fix, and followed each way by which a scan's panic reaches the rule's node. One outside the scan's turns was not recognized, which is [X32](x32-a-panic-before-the-reading.md).
-By reading, a rule also loses a window if two replicas panic while the third is only behind. That follows from blaming the query for what most replicas do, and was left.
+By reading, an alert also lost a window if two replicas panicked while the third was only behind.
+
+## The rest of the fix
+
+The error now says whether some replica has yet to try the query. The alert then [owes its window](../owed-windows.md), as a recording rule does, and its group goes on. It catches up if that replica answers, and fails as before if that panics too. An edit or a skip also ends the wait. Making the whole group wait for the third replica would have brought the first bug back.
+
+Rules that read its `ALERTS` wait with it. `TestAnAlertWaitsAloneForTheReplicaThatHasNotPanicked` in `ruler` has the four ends.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 // A recording rule's window is either owed or final, and no window of a reader commits before all that it can see is
@@ -40,12 +41,12 @@ const (
 )
 
 // owes reports whether an error leaves a window owed. An alerting rule that is set aside or over a limit only fails: its alerts and its
-// ALERTS stay as they were, so it leaves no hole.
+// ALERTS stay as they were, so it leaves no hole. But it waits for a replica that may yet answer.
 func (p Policy) owes(err error, recording bool) bool {
 	if errors.Is(err, ErrUnreadable) {
 		return p != LeaveGaps
 	}
-	return p == Owe && (errors.Is(err, ErrLost) || (recording && (errors.Is(err, ErrSetAside) || isOverLimit(err))))
+	return p == Owe && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll) || (recording && (errors.Is(err, ErrSetAside) || isOverLimit(err))))
 }
 
 // giveUp makes a lost block the rule's own fault in a window that is skipped. Being set aside is that already.
@@ -61,7 +62,7 @@ func (w *Window) judge(r *Rule, err error) error {
 	if w.policy == LeaveGaps {
 		return w.leaveGap(r, err)
 	}
-	if _, replaced := w.succession.Replaced[r.Key]; replaced && !r.Recording && errors.Is(err, ErrLost) {
+	if _, replaced := w.succession.Replaced[r.Key]; replaced && !r.Recording && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll)) {
 		return fault{err} // Whoever has taken the alert out or changed it no longer wants its pages.
 	}
 	return w.policy.giveUp(err)
