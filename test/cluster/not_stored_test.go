@@ -49,6 +49,6 @@ func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
 	n := startGuarded(t, 1).Nodes[0]
 	made := call("POST", n.URL+"/admin/tokens", `{"tenant": "a", "scopes": ["write"], "expires_in": "1s"}`, bearer(adminToken)...)
 	time.Sleep(5 * time.Second)
-	a := post(n.URL, upAt(time.Now()), bearer(decode[issued](t, made).Token)...)
+	a := post(n.URL, pointOfEachHost("up", 1, time.Now()), bearer(decode[issued](t, made).Token)...)
 	require.Equal(t, http.StatusServiceUnavailable, a.status, "senders drop what gets this status")
 }
