@@ -40,6 +40,8 @@ type RestoreOptions struct {
 	Replace bool
 	// LoadOrder is rules.LoadOrder.
 	LoadOrder func(groups [][]byte) []int
+	// NewMending is replay.NewMending for a tenant's running groups.
+	NewMending func(ctx context.Context, tenant string, loss Loss) (Mending, error)
 }
 
 type restore struct {
@@ -72,6 +74,8 @@ type restore struct {
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
 	recoveredAt map[string]int64
+	// provisional has the tenants whose rules have run since a recovery.
+	provisional map[string]*provisionalRecords
 }
 
 // Restore sends a backup's settings, points and rules to a cluster.
@@ -133,7 +137,13 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 		return err
 	}
 	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.configured[t.ID] })
+	if err := r.eachTenant(ctx, r.findProvisional); err != nil {
+		return err
+	}
 	if err := r.replayAll(ctx, partitions, progress); err != nil {
+		return err
+	}
+	if err := r.eachTenant(ctx, r.mendRecords); err != nil {
 		return err
 	}
 	// The points may have taken hours, in which people have gone on editing.
@@ -166,6 +176,7 @@ func (r *restore) plan() (err error) {
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
+	r.provisional = map[string]*provisionalRecords{}
 	r.tooOld = map[string]int64{}
 	r.recoveredAt = map[string]int64{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
@@ -309,7 +320,8 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	defer body.Close()
 	if r.Tenant != "" {
-		return r.resend(ctx, readExtract(body, a.SHA256), users[0], r.expiredBefore(users[0], r.Began, timeline.Timeline{}))
+		series := r.holdBackRecords(readExtract(body, a.SHA256), users[0].ID, r.Began)
+		return r.resend(ctx, series, users[0], r.expiredBefore(users[0], r.Began, timeline.Timeline{}))
 	}
 	replica, err := unpackReplica(p, body, &a.SHA256, func(dir vfs.FS) error { return unpackEarlier(ctx, from, p, a.Earlier, dir) })
 	if err != nil {
@@ -334,7 +346,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
 			return err
 		}
-		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
+		err = r.resend(ctx, r.holdBackRecords(replica.seriesOf(ctx, t), t.ID, asOf), t, r.expiredBefore(t, asOf, replica.timeline))
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err
 		}

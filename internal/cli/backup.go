@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/ruler/replay"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -105,7 +107,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
-	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, LoadOrder: rules.LoadOrder}
+	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, LoadOrder: rules.LoadOrder, NewMending: c.newMending}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
@@ -118,6 +120,20 @@ func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup
 		return backup.Restored{}, err
 	}
 	return backup.Restore(c.ctx, store, c.cluster.As(""), how, c.progress())
+}
+
+func (c *invocation) newMending(ctx context.Context, tenant string, loss backup.Loss) (backup.Mending, error) {
+	asTenant := *c
+	asTenant.ctx, asTenant.cluster = ctx, c.cluster.As(tenant)
+	set, err := asTenant.runningRules()
+	if err != nil {
+		return nil, err
+	}
+	groups, _, err := asTenant.groupsToReplay(set)
+	if err != nil {
+		return nil, err
+	}
+	return replay.NewMending(ctx, asTenant.cluster, groups, replay.Loss(loss))
 }
 
 func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {

@@ -60,7 +60,11 @@ func replayCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	groups, namesakes, err := c.groupsToReplay(paths)
+	set, _, err := c.readRulesFor(paths)
+	if err != nil {
+		return err
+	}
+	groups, namesakes, err := c.groupsToReplay(set)
 	if err != nil {
 		return err
 	}
@@ -97,13 +101,9 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 	return err
 }
 
-// groupsToReplay reads the files, and finds how far those of their groups that are running have come.
+// groupsToReplay parses some groups, and finds how far those that are running have come.
 // It also returns replay.Replay's Namesakes.
-func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, namesakes map[string]bool, _ error) {
-	set, _, err := c.readRulesFor(paths)
-	if err != nil {
-		return nil, nil, err
-	}
+func (c *invocation) groupsToReplay(set ruleSet) (groups []replay.Group, namesakes map[string]bool, _ error) {
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
 		return nil, nil, err
@@ -119,7 +119,7 @@ func (c *invocation) groupsToReplay(paths []string) (groups []replay.Group, name
 			if err != nil {
 				return nil, nil, err
 			}
-			g := replay.Group{Group: parsed}
+			g := replay.Group{Group: parsed, Namespace: namespace}
 			if i := set.findRunning(others, namespace, parsed); i >= 0 {
 				g.Live = unixTime(others[i].Tidemark.EvaluatedThrough).UnixMilli()
 				others = slices.Delete(others, i, i+1)

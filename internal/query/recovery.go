@@ -10,6 +10,9 @@ import (
 // was allowed then, so an answer that reaches back to the recovery, or further, is marked. That ends when the operator accepts
 // the loss, or when those points would have expired. Rules cannot wait for either, so their answers are not marked.
 
+// RecoveryWarning begins the warning of an answer that is marked for a recovery, and for nothing else.
+const RecoveryWarning = "incomplete: a recovery"
+
 // noteRestoredLoss must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
 // A restore spreads the series anew, so any of the tenant's partitions may lack points.
 func (r *read) noteRestoredLoss(minT int64) {

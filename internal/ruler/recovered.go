@@ -45,7 +45,11 @@ func (s *step) withRecovery(ops ...rulestate.Op) []rulestate.Op {
 	if state == nil || until <= state.DoubtedUntil || until < state.Next {
 		return ops
 	}
-	return append([]rulestate.Op{rulestate.Recover{Group: s.lane, At: until}}, ops...)
+	recovery := rulestate.Recover{Group: s.lane, At: until}
+	if !s.cfg.writesV9() {
+		recovery.From = state.Next
+	}
+	return append([]rulestate.Op{recovery}, ops...)
 }
 
 // hasWrongDate reports whether a recovery lies in the future. It must not hold every page until then.

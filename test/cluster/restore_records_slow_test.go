@@ -116,27 +116,64 @@ func recoverWithoutOrders(t *testing.T) (survivor *localcluster.Node, backup str
 	return survivor, backup, lostFrom
 }
 
-// namesRecords is what a restore says as it exits with 3. With T233 fixed, it exits with 0.
+// namesRecords is what a restore says as it exits with 3.
 const namesRecords = "what the rules of tenant a may have recorded"
 
 func TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints(t *testing.T) {
+	t.Parallel()
+	n, place, from := recoverWithoutOrders(t)
+	m := team{t, n.URL, "a"}
+	shell{node: n}.run(t, "restore "+place, 0, "put back: the records of orders:count")
+	// A restore that is killed between a deletion and its replacement leaves such a hole.
+	m.must("POST", fmt.Sprintf("/api/v1/admin/tsdb/delete_series?match[]=orders:all&start=%d&end=%v", from.Unix(), m.awaitWindow(time.Now())), "")
+	shell{node: n}.run(t, "restore "+place, 0, "put back: the records of orders:all")
+	require.NotContains(t, shell{node: n}.run(t, "restore --json "+place, 0), "replaced")
+	acceptLoss(t, []*localcluster.Node{n})
+	require.Equal(t, 20, pointsIn(t, n, "a", "orders_total[1h]"))
+	team{t, n.URL, "a"}.requireRightRecords(from)
+}
+
+// editOrders adds a rule to the group, and returns a time just before.
+func (m team) editOrders() time.Time {
+	before := time.Now()
+	m.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), "rules: [", "rules: [{record: one, expr: vector(1)}, ", 1))
+	m.awaitWindow(time.Now())
+	return before
+}
+
+func TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "T233", "the records of orders:count") {
 		return
 	}
 	n, place, from := recoverWithoutOrders(t)
-	shell{node: n}.run(t, "restore "+place, 3, namesRecords)
+	m := team{t, n.URL, "a"}
+	m.editOrders()
+	shell{node: n}.run(t, "restore "+place, 3, namesRecords) // With T233 fixed, this is 0.
 	acceptLoss(t, []*localcluster.Node{n})
-	require.Equal(t, 20, pointsIn(t, n, "a", "orders_total[1h]"))
-	team{t, n.URL, "a"}.requireRightRecords(from)
+	m.requireRightRecords(from)
+}
+
+func TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss(t *testing.T) {
+	t.Parallel()
+	n, place, from := recoverWithoutOrders(t)
+	m := team{t, n.URL, "a"}
+	latest := m.awaitWindow(from).Time()
+	lost := latest.Add(-latest.Sub(from).Truncate(time.Second) + 5*time.Second)
+	m.backfillLines(fmt.Sprintf("orders:max,by=sender value=1 %d\norders:each,by=correction value=1 %d",
+		lost.Add(time.Millisecond).UnixNano(), lost.Add(-10*time.Minute).UnixNano()))
+	shell{node: n}.run(t, "restore "+place, 3, "the mending of the records of orders:max", "put back: the records of orders:each")
+	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:max{by="sender"}[1h]`))
+	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:each{by="correction"}[1h]`))
 }
 
 func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
 	t.Parallel()
 	n, place, from := recoverWithoutOrders(t)
 	m := team{t, n.URL, "a"}
+	edited := m.editOrders()
 	recorded := func() (points []string) {
-		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(`{__name__=~"orders:.+"}[1h]`), "")
+		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(fmt.Sprint(`{__name__=~"orders:.+"}[1h] @ `, edited.Unix())), "")
 		for _, series := range decode[struct{ Data struct{ Result model.Matrix } }](t, a).Data.Result {
 			for _, point := range series.Values {
 				points = append(points, fmt.Sprint(series.Metric, point))
@@ -165,9 +202,6 @@ func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
 
 func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T233", "the records of orders:") {
-		return
-	}
 	root := t.TempDir()
 	n := clustertest.Start(t, sealingInto("file://"+root, 1)).Nodes[0]
 	m := team{t, n.URL, "a"}
@@ -180,7 +214,7 @@ func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
 	m.awaitWindow(time.Now())
 	sealMore(t, n, "file://"+root, "after")
 
-	shell{node: n}.run(t, "restore --from-bucket file://"+root, 3, namesRecords)
+	shell{node: n}.run(t, "restore --from-bucket file://"+root, 0)
 	acceptLoss(t, []*localcluster.Node{n})
 	require.Equal(t, 10, pointsIn(t, n, "a", "orders_total[1h]"))
 	m.requireRightRecords(from)

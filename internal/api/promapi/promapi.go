@@ -170,7 +170,7 @@ func incomplete(c *query.Coverage) string {
 	// A failure comes before a recovery, since it is news.
 	failed := slices.DeleteFunc(slices.Clone(c.Missing), func(p model.Partition) bool { return slices.Contains(c.Recovered, p) })
 	if len(failed) == 0 {
-		return fmt.Sprintf("incomplete: a recovery at %s may have lost points of the partitions %s; once all that can be has been restored, "+
+		return fmt.Sprintf(query.RecoveryWarning+" at %s may have lost points of the partitions %s; once all that can be has been restored, "+
 			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.RecoveredAt).UTC().Format(time.RFC3339), listOf(c.Missing), c.RecoveredAt/1000)
 	}
 	list := listOf(failed)

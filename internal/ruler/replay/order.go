@@ -43,8 +43,18 @@ func asksForName(read rules.Read) bool {
 //
 // A selector without a name may seem to read its own rule, or a reader of that, although no series of theirs will match
 // it. Such rules are ordered by their other selectors, and checkOrder sees whether that was right.
-func InOrder(groups []Group) (ordered []Member, _ error) {
-	waiting := slices.DeleteFunc(membersOf(groups), func(m Member) bool { return !m.Rule.Recording })
+func InOrder(groups []Group) ([]Member, error) {
+	ordered, waiting := order(groups)
+	if len(waiting) > 0 {
+		return nil, fmt.Errorf("rule %s depends on a rule that reads its own output, so it cannot be filled in; leave those out of the file",
+			waiting[0].Rule.Name)
+	}
+	return ordered, nil
+}
+
+// order is InOrder, but returns apart the rules that depend on one which reads its own output.
+func order(groups []Group) (ordered, waiting []Member) {
+	waiting = slices.DeleteFunc(membersOf(groups), func(m Member) bool { return !m.Rule.Recording })
 	isReady := func(reader Member) bool {
 		return !slices.ContainsFunc(waiting, func(writer Member) bool { return reader.mayRead(writer.Rule) })
 	}
@@ -57,13 +67,12 @@ func InOrder(groups []Group) (ordered []Member, _ error) {
 			i = slices.IndexFunc(waiting, mayBeReady)
 		}
 		if i < 0 {
-			return nil, fmt.Errorf("rule %s depends on a rule that reads its own output, so it cannot be filled in; leave those out of the file",
-				waiting[0].Rule.Name)
+			break
 		}
 		ordered = append(ordered, waiting[i])
 		waiting = slices.Delete(waiting, i, i+1)
 	}
-	return ordered, nil
+	return ordered, waiting
 }
 
 // checkOrder fails if a rule that has had its turn would have read some of the series that are about to be written.

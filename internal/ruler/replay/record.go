@@ -182,7 +182,7 @@ func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Re
 		points := list.Points()
 		request := snappy.Encode(nil, list.Take())
 		err := client.Retry(ctx, patience, nil, func() error {
-			receipt, err := r.Cluster.Backfill(ctx, request, points, client.RuleOutputHeader, "true")
+			receipt, err := r.Cluster.Backfill(ctx, request, points, r.writeHeader(), "true")
 			total.Add(receipt)
 			return err
 		})
@@ -195,4 +195,12 @@ func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Re
 		total.Reason = errEnded
 	}
 	return total, nil
+}
+
+// writeHeader names the header that exempts a write from its tenant's limits. None may keep out what a Mending has deleted.
+func (r *Replay) writeHeader() string {
+	if r.mends {
+		return "X-Tidemark-Verbatim"
+	}
+	return client.RuleOutputHeader
 }

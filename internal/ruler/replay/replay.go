@@ -29,6 +29,7 @@ const windowsPerQuery = 1024
 // A Group is a rule group, and when its windows are.
 type Group struct {
 	*rules.Group
+	Namespace string
 	// Live is the latest window of the running group of this name, or 0. The replay's windows are in step with it.
 	Live int64
 }
@@ -48,6 +49,9 @@ type Replay struct {
 	Lateness  time.Duration
 	// Warnings has the first of each kind that answers came with.
 	Warnings []string
+
+	// mends is set for a Mending. Like the ruler, that takes answers which are marked only for a recovery.
+	mends bool
 }
 
 // A grid is some consecutive windows.

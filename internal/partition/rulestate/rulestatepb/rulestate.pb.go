@@ -2232,9 +2232,11 @@ func (x *Discard) GetSettled() []uint64 {
 
 // Recover has a lane hold the pages of the spells that began by a time. It needs cluster version 9.
 type Recover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	At    int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// From cluster version 10: the first window that the lane evaluates after the recovery.
+	From          int64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2279,6 +2281,13 @@ func (x *Recover) GetGroup() uint64 {
 func (x *Recover) GetAt() int64 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *Recover) GetFrom() int64 {
+	if x != nil {
+		return x.From
 	}
 	return 0
 }
@@ -2816,9 +2825,11 @@ type Group struct {
 	Of    uint64   `protobuf:"varint,18,opt,name=of,proto3" json:"of,omitempty"`
 	Names []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// From cluster version 9.
-	DoubtedUntil  int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DoubtedUntil int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	// From cluster version 10.
+	ProvisionalFrom int64 `protobuf:"varint,30,opt,name=provisional_from,json=provisionalFrom,proto3" json:"provisional_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -2952,6 +2963,13 @@ func (x *Group) GetNames() []uint64 {
 func (x *Group) GetDoubtedUntil() int64 {
 	if x != nil {
 		return x.DoubtedUntil
+	}
+	return 0
+}
+
+func (x *Group) GetProvisionalFrom() int64 {
+	if x != nil {
+		return x.ProvisionalFrom
 	}
 	return 0
 }
@@ -3503,10 +3521,11 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"/\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"C\n" +
 	"\aRecover\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"7\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"7\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\"\xa6\x01\n" +
@@ -3547,7 +3566,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaa\x03\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xd5\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -3563,7 +3582,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05paces\x18\x11 \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x0e\n" +
 	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
 	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
-	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\"\xed\x02\n" +
+	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x12)\n" +
+	"\x10provisional_from\x18\x1e \x01(\x03R\x0fprovisionalFrom\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +

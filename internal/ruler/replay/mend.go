@@ -1,0 +1,238 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+
+	common "github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/util/almost"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+const (
+	// windowsPerMend is how many windows of a metric are compared and replaced at a time.
+	windowsPerMend = 256
+	// roundingError is the share by which two evaluations may differ, since they add up in any order.
+	roundingError = 1e-9
+)
+
+var (
+	errHistograms   = errors.New("it has native histograms")
+	errNotOnlyRules = errors.New("it also has points between its rules' windows, which may be a sender's")
+	errEdited       = errors.New("its rules have just been changed; restore again")
+)
+
+// points are the values of one metric.
+type points map[place]float64
+
+// Mend makes a metric's provisional records what a backup has, and elsewhere what its rules give now. It deletes a span
+// only if that differs, and with the replacement at hand. It goes by what is stored and not by what it has done, so a
+// second call finishes the work of one that was killed.
+func (m *Mending) Mend(ctx context.Context, metric string, backedUp []model.Series) (replaced bool, _ error) {
+	p := m.spans[metric]
+	end, err := m.awaitDue(ctx, p)
+	if err != nil {
+		return false, err
+	}
+	shortest := int64(math.MaxInt64)
+	for i, rec := range p.rules {
+		now := m.progressOf(rec)
+		if now.ProvisionalFrom == 0 || int64(now.ProvisionalFrom) > p.from {
+			return false, errEdited
+		}
+		p.rules[i].Group.Live, shortest = int64(now.Last), min(shortest, rec.Group.Interval.Milliseconds())
+	}
+	var failure error
+	for from := p.from; from <= end && ctx.Err() == nil; from += windowsPerMend * shortest {
+		s := stretch{Mending: m, metric: metric, p: p, from: from, to: min(end, from+windowsPerMend*shortest-1), follows: replaced}
+		changed, err := s.mend(ctx, backedUp)
+		if errors.Is(err, errHistograms) {
+			break // The API does not give those as they are stored, so nothing shows that they are wrong.
+		}
+		replaced, failure = replaced || changed, cmp.Or(failure, err)
+	}
+	return replaced, cmp.Or(failure, ctx.Err())
+}
+
+// A stretch is the part of a metric's span that is mended at once.
+type stretch struct {
+	*Mending
+	metric   string
+	p        *provisional
+	from, to int64
+	// follows says that an earlier stretch was replaced, and so may have series that end in this one.
+	follows bool
+	// stored also has each rule's window before the stretch.
+	stored, wanted points
+}
+
+func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced bool, _ error) {
+	s.stored, s.wanted = points{}, points{}
+	if err := s.readStored(ctx); err != nil {
+		return false, err
+	}
+	for _, rec := range s.p.rules {
+		if err := s.evaluate(ctx, rec); err != nil {
+			return false, err
+		}
+	}
+	for _, series := range backedUp {
+		for _, point := range series.Points {
+			if s.from <= point.T && point.T <= s.to && s.isWindow(point.T) && !value.IsStaleNaN(point.V) {
+				s.wanted[place{string(series.Labels), point.T}] = point.V
+			}
+		}
+	}
+	first, last := s.difference()
+	if first > last {
+		if !s.follows {
+			return false, nil
+		}
+		_, err := s.replay.write(ctx, s.markers().within(s.from, s.to))
+		return false, err
+	}
+	for p := range s.stored {
+		if first <= p.at && p.at <= last && !s.isWindow(p.at) {
+			return false, errNotOnlyRules
+		}
+	}
+	// No rule may find the metric absent because its newest point is being replaced.
+	if err := s.await(ctx, s.p, func(Group) int64 { return last }); err != nil {
+		return false, err
+	}
+	return true, s.replace(ctx, first, last)
+}
+
+func (s *stretch) windowsOf(g Group) grid {
+	windows := s.replay.grid(g, s.from)
+	windows.last = s.to
+	return windows
+}
+
+func (s *stretch) isWindow(t int64) bool {
+	return slices.ContainsFunc(s.p.rules, func(rec Member) bool { return (t-rec.Group.Live)%rec.Group.Interval.Milliseconds() == 0 })
+}
+
+func (s *stretch) selector() string { return fmt.Sprintf("{%s=%q}", model.MetricName, s.metric) }
+
+func (s *stretch) readStored(ctx context.Context) error {
+	var step int64
+	for _, rec := range s.p.rules {
+		step = max(step, rec.Group.Interval.Milliseconds())
+	}
+	whole := grid{first: s.to - ((s.to-s.from)/step+1)*step, last: s.to, step: step}
+	return inParts(whole, s.p.rules[0].Rule, func(part grid) error {
+		raw := fmt.Sprintf("%s[%dms]", s.selector(), part.last-part.first+step)
+		found, err := s.replay.stored(ctx, raw, grid{first: part.last, last: part.last})
+		for at, vector := range found {
+			for _, sample := range vector {
+				if sample.H != nil {
+					return errHistograms
+				}
+				s.stored[place{string(model.FromPrometheus(sample.Metric)), at}] = sample.F
+			}
+		}
+		return err
+	})
+}
+
+// evaluate adds a rule's results to what is wanted. A window in which the rule fails keeps what it has.
+func (s *stretch) evaluate(ctx context.Context, rec Member) error {
+	trial := rec.Group.NewTrial(rec.Rule)
+	failed := map[int64]bool{}
+	whole := s.windowsOf(rec.Group)
+	whole.first -= whole.step // A trial records a series that is new to it even in a pause.
+	err := inParts(whole, rec.Rule, func(part grid) error {
+		results, err := s.replay.evaluateRecorded(ctx, rec, part)
+		if err != nil && (part.first < part.last || !errors.Is(err, errNotCarriedOut)) {
+			return err
+		}
+		for at := part.first; at <= part.last; at += part.step {
+			batch, fault := trial.Record(at, results[at])
+			if failed[at] = err != nil || fault != nil; failed[at] || at < s.from {
+				continue
+			}
+			for _, series := range batch {
+				if len(series.Histograms) > 0 {
+					return errHistograms
+				}
+				if v := series.Points[0].V; !value.IsStaleNaN(v) {
+					s.wanted[place{string(series.Labels), at}] = v
+				}
+			}
+		}
+		return nil
+	})
+	for p, v := range s.stored {
+		if failed[p.at] || p.at < s.from {
+			s.wanted[p] = v
+		}
+	}
+	return err
+}
+
+// difference returns the first and the last window in which what is stored is not what is wanted. Between the two, all
+// is written again. Elsewhere a value that differs only by rounding stays.
+func (s *stretch) difference() (first, last int64) {
+	first, last = math.MaxInt64, math.MinInt64
+	for _, pair := range [][2]points{{s.stored, s.wanted}, {s.wanted, s.stored}} {
+		for p, v := range pair[0] {
+			if other, ok := pair[1][p]; s.isWindow(p.at) && (!ok || !almost.Equal(v, other, roundingError)) {
+				first, last = min(first, p.at), max(last, p.at)
+			}
+		}
+	}
+	return first, last
+}
+
+// markers returns the stale markers that end the wanted series.
+func (s *stretch) markers() points {
+	markers := points{}
+	for p := range s.wanted {
+		for _, rec := range s.p.rules {
+			step := rec.Group.Interval.Milliseconds()
+			next := place{p.labels, p.at + step}
+			if _, goesOn := s.wanted[next]; !goesOn && (p.at-rec.Group.Live)%step == 0 {
+				markers[next] = math.Float64frombits(value.StaleNaN)
+			}
+		}
+	}
+	return markers
+}
+
+// replace deletes some windows and writes them again. An interrupt does not part the two, and neither does a deletion
+// that fails, since some partitions may have carried it out.
+func (s *stretch) replace(ctx context.Context, first, last int64) error {
+	span := url.Values{"match[]": {s.selector()}, "start": {common.Time(first).String()}, "end": {common.Time(last).String()}}
+	all := append(s.wanted.within(first, last), s.markers().within(s.from, s.to)...)
+	slices.SortStableFunc(all, func(a, b model.Series) int { return cmp.Compare(a.Points[0].T, b.Points[0].T) })
+	var receipt client.Receipt
+	err := client.Retry(ctx, patience, nil, func() (err error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
+		defer cancel()
+		_, deleting := s.replay.Cluster.Send(ctx, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+span.Encode(), nil)
+		receipt, err = s.replay.write(ctx, all)
+		return cmp.Or(err, deleting)
+	})
+	return cmp.Or(err, receipt.Shortfall())
+}
+
+// within returns a series of one point for each of the points in a span, in the order of time.
+func (all points) within(first, last int64) (series []model.Series) {
+	for _, p := range slices.SortedFunc(maps.Keys(all), func(a, b place) int { return cmp.Compare(a.at, b.at) }) {
+		if first <= p.at && p.at <= last {
+			series = append(series, model.Series{Labels: model.Labels(p.labels), Points: []model.Point{{T: p.at, V: all[p]}}})
+		}
+	}
+	return series
+}
