@@ -2,9 +2,13 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"net/url"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -21,9 +25,30 @@ func (r *restore) noteNaming(ctx context.Context, id string, now tenant.Settings
 	if !existed || len(changed) == 0 || r.lineages[id].follows || r.isKnownEmpty(ctx, id) {
 		return
 	}
-	r.leaveOut("the renaming of the series that tenant %s had before the restore changed its %s; they keep their labels, "+
-		"so a sender that goes on may count twice for five minutes (see \"Senders that came too early\" in docs/backup.md)",
+	r.leaveOut("the renaming of the series that tenant %s had before the restore changed its %s; their points keep their labels, "+
+		"so a pair may count twice in that time (see \"Senders that came too early\" in docs/backup.md)",
 		id, strings.Join(changed, ", "))
+	if slices.Contains(changed, "ha_replica_label") && now.HAReplicaLabel != "" {
+		r.awaitPairs(ctx, id, now.HAReplicaLabel)
+	}
+}
+
+// awaitPairs waits until each half of a pair has sent once more, which ends the series that it had begun by itself. Until
+// then the pair counts twice, and the restored rules would page. A half that is down is not waited for beyond a slow scrape.
+func (r *restore) awaitPairs(ctx context.Context, id, replicaLabel string) {
+	const slowScrape = 75 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, slowScrape)
+	defer cancel()
+	path := "/api/v1/query?query=" + url.QueryEscape(fmt.Sprintf(`group by (%q) ({%[1]q!=""})`, replicaLabel))
+	type result struct{ Metric map[string]string }
+	for {
+		var answer struct{ Data struct{ Result []result } }
+		err := get(ctx, r.to.As(id), path, &answer)
+		countsTwice := slices.ContainsFunc(answer.Data.Result, func(s result) bool { return s.Metric[replicaLabel] != "" })
+		if err != nil || !countsTwice || !clock.Sleep(ctx, time.Second) {
+			return
+		}
+	}
 }
 
 func (r *restore) isKnownEmpty(ctx context.Context, id string) bool {

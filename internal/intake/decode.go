@@ -22,7 +22,13 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 	ctx, cancel := in.boundQueueing(ctx, r)
 	defer cancel()
 	wait := r.queued + scheduler.MaxWriteWait - in.clock.Mono()
-	err := in.decompress(ctx, body, j, r, wait, func(plain []byte) error { return in.build(plain, j, r) })
+	err := in.decompress(ctx, body, j, r, wait, func(plain []byte) error {
+		err := in.build(plain, j, r)
+		if err == nil {
+			in.findRenamed(plain, j, r)
+		}
+		return err
+	})
 	if err == nil {
 		j.keepBody(body, r)
 	}

@@ -153,6 +153,8 @@ type request struct {
 	warning string
 	// lacksCutoff says that it was decoded before the node could tell which points have expired.
 	lacksCutoff bool
+	// endings are the stale markers of the series that its own have replaced. See renaming.go.
+	endings []model.Series
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.

@@ -64,6 +64,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	if uncompared != nil {
 		return Written{}, uncompared
 	}
+	if err := in.endRenamed(ctx, r); err != nil {
+		return Written{}, err
+	}
 	all.Dropped = j.builder.Dropped
 	all.SkippedStrings = j.builder.SkippedStrings
 	return all, final

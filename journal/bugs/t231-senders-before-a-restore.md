@@ -4,11 +4,11 @@ Area: Storage, backups and imports
 
 Harm: False pages
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-Series that senders write before a restore has given their tenant its replica label, OTLP or InfluxDB settings keep other labels, so sums double for five minutes and can page. The restore names the tenant and exits with 3. It does not happen if the tenant gets those settings before its senders come.
+A pair that writes before a restore has given its tenant its replica label counts twice in that time, so a sum over a range that reaches back to it can page. Points of OTLP and InfluxDB from that time keep other labels too. The restore names the tenant and exits with 3. It does not happen if the tenant gets those settings before its senders come.
 
 ## How it showed
 
@@ -42,10 +42,20 @@ A restore waits for 10 s, and if it finds suspects for a scrape interval and the
 
 An outside test of the fix showed, before any release had it, that it destroyed right data. It ended series that nothing had renamed ([T843](t843-a-restore-ended-a-jobs-series.md)), doubled the past when it was stopped between copy and deletion ([T844](t844-a-half-done-renaming.md)), and merged another tenant's history ([T845](t845-a-restore-merged-old-series.md)). That is worse than this bug.
 
-*A restore deletes or ends only what it has proven to be wrong, and has the replacement for. It is safe to interrupt and to run again, and it names what it has replaced.* No narrower version was built. Stored labels do not say which sender or setting made them, so a witness is a guess, and a copy and a deletion are two steps. Left to try: have the intake, which knows both names, end the old series when a setting changes.
+*A restore deletes or ends only what it has proven to be wrong, and has the replacement for. It is safe to interrupt and to run again, and it names what it has replaced.* Stored labels do not say which sender or setting made them, so a witness is a guess, and a copy and a deletion are two steps.
 
-Now the restore only names the tenant and the settings (`backup/misnamed.go`), and the manual has the settings come first. A second run names nothing, since it changes nothing.
+## The second fix
+
+*A series that a setting has renamed ends where its successor begins.* The catalog keeps a tenant's former naming with the time of the change. For ten minutes each intake reads a live request by both, and writes a stale marker at the time of the new point into each former series that exists (`intake/renaming.go`). So only a sender's own next point ends its series, which rules out T843, and nothing is copied or deleted, which rules out T844 and T845. It works for any change of such a setting, also without a restore.
+
+The restore waits up to 75 s for each half of a pair to send once more, before it loads any rule.
+
+It costs two fields in the catalog, from cluster version 10. For those ten minutes the tenant's requests are decoded three times, and are answered after a second write. If a sender that was not renamed shares a series with one that was, that series has gaps between its points for as long.
+
+## What is left
+
+The points from before the change keep their labels. A pair counts twice in that time, and so in a range that reaches back to it. Only a copy and a deletion could change that, with the risks above.
 
 ## The tests
 
-`TestSendersThatComeBeforeARestoreAreCountedOnce` is marked as expected to fail. It sends a pair, OTLP's gauges and deltas, line protocol and a scraped scope to both clusters, and compares every step. `TestSendersThatComeAfterTheirTenantsSettingsAreCountedOnce` does the same in the manual's order, and passes.
+`TestAChangeOfHowSeriesAreNamedDoublesNoSum` changes each setting under five kinds of sender, there and back, also through `_default` and across a restart. `TestSendersThatComeBeforeARestoreAreCountedOnce` compares every step with the source's, also those before the restore, and is marked as expected to fail. `TestSendersThatComeAfterTheirTenantsSettingsAreCountedOnce` does the same in the manual's order, and passes.

@@ -4,11 +4,11 @@ Area: Joining, replacing and recovering
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-After `recover`, recording rules write wrong values over the lost time, and a restore does not put the true ones back. It names the tenant and exits with 3 where the backup has other values. Deleting that time of the recorded metrics, and then `rules replay --record`, mends them.
+What a rule recorded over a recovery's lost time stays wrong if its group is edited before the restore, or if it reads its own output or records native histograms. The restore names the tenant and exits with 3 where the backup has other values. Deleting that time of the recorded metrics, and then `rules replay --record`, mends those of an edited group.
 
 ## How it showed
 
@@ -41,10 +41,26 @@ No page is delayed, and no format changes. Such a restore reads the tenants' par
 
 An outside test of the fix showed, before any release had it, that it destroyed right data. It undid a team's correction ([T840](t840-a-restore-undid-corrected-records.md)), left a hole when the replay failed or was interrupted ([T841](t841-a-restore-left-records-deleted.md)), and recorded the past by a rule's later text ([T842](t842-a-restore-recorded-by-a-later-rule.md)). That is worse than this bug, which leaves the raw points whole. The wrong guesses were that a difference from the backup proves a value wrong, and that rules can always write their output again.
 
-*A restore deletes or ends only what it has proven to be wrong, and has the replacement for. It is safe to interrupt and to run again, and it names what it has replaced.* No narrower version was built. The first value stays, so a deletion must precede its replacement, and a restore that is killed between the two leaves a hole. Left to try: one log entry that replaces a series' points in a range, and a record of which windows were evaluated without lost points.
+*A restore deletes or ends only what it has proven to be wrong, and has the replacement for. It is safe to interrupt and to run again, and it names what it has replaced.* The first value stays, so a deletion must precede its replacement, and a restore that is killed between the two leaves a hole.
 
-Now the restore only names the tenant (`backup/records.go`), and the manual has the steps that mend it.
+## The second fix
+
+*The node that evaluates a window says whether it is provisional. A restore goes by that, and by what is stored.*
+
+- With its first window after a recovery, a group logs that window's time (`provisional_from`). Nothing earlier is ever touched, which rules out T840. An edit of the group moves that time up to the edit, which rules out T842.
+- A rule's span ends where it stops reading the time before the recovery. Once the loss is accepted, it ends with the backup.
+- The restore holds back the backup's records of that span, and loads all else. Metric by metric, inputs first, it then works out what should be stored: the backup's value, or else what the rule gives now (`ruler/replay/mend.go`).
+- Only the windows from the first to the last that differ are deleted, 256 at most at a time, and with their replacement in memory. An interrupt waits for the write. A window in which the rule fails keeps what it has. After a kill, a second run sees the hole as a difference and fills it, which rules out T841.
+- It deletes nothing where a metric also has points between its windows, or where an answer warns of expired input. It names that metric, and exits with 3.
+
+To leave the lost windows unwritten would have been less code. But alerts on recorded series would miss the time that senders make up, and a long range would still be wrong after the recovery. One log entry that replaces a range would close the last gap, of one write's time. It was not built, for lack of time.
+
+It costs a field in the rule state, from cluster version 10. No page is delayed. Such a restore waits up to two minutes for running groups, keeps the backup's records of the span in memory, and makes a deletion for each metric that differs. A rule that reads a range of that metric in that very moment finds it short.
+
+## What is left
+
+Records stay as they are for a group that was edited after the recovery, a rule that reads its own output, native histograms, `ALERTS`, and a recovery before the upgrade is finalized. Of two recoveries, only the later is mended. For an edited group, the ruler could say which of its rules are unchanged.
 
 ## The tests
 
-`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` are marked as expected to fail. They compare six recorded metrics with their expressions, in every window up to the present. `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` does so after the manual's steps, and passes.
+`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` compare six recorded metrics with their expressions, in every window up to the present. The first also fills the hole of a killed run. `TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss` and `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` guard against T840 to T842. `TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery` is marked as expected to fail.

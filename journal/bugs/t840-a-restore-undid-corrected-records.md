@@ -14,8 +14,8 @@ A rule recorded `cents / 10`, and a backup was taken. The team corrected it to `
 
 ## The fix
 
-Commit 27a33830 is undone, so a restore neither deletes nor replays what rules have recorded. The cost is that T233 is open again.
+Commit 27a33830 is undone. [The second fix](t233-records-of-lost-time.md#the-second-fix) of T233 says how it avoids this.
 
 ## The test
 
-The code of the cause is gone. `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` asserts that every recorded point outlasts two restores after a recovery.
+The code of the cause is gone. `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` asserts that every point of a group that was edited after a recovery outlasts two restores. T233's page names the other tests.

@@ -14,7 +14,7 @@ A tenant had `otlp_promote_resource_attributes`. A job sent `job_failed` of 0 to
 
 ## The fix
 
-Commit 3ca25786 is undone, so a restore copies, deletes and ends none of the cluster's series. The cost is that T231 is open again.
+Commit 3ca25786 is undone, so a restore copies, deletes and ends none of the cluster's series. [The second fix](t231-senders-before-a-restore.md#the-second-fix) of T231 is in the intake.
 
 ## The test
 

@@ -14,7 +14,7 @@ A pair and OTLP senders wrote to a cluster before the restore gave their tenant 
 
 ## The fix
 
-Commit 3ca25786 is undone, so a restore copies, deletes and ends none of the cluster's series. The cost is that T231 is open again.
+Commit 3ca25786 is undone, so a restore copies, deletes and ends none of the cluster's series. [The second fix](t231-senders-before-a-restore.md#the-second-fix) of T231 is in the intake.
 
 ## The test
 

@@ -38,6 +38,7 @@ func sendEachKind(t *testing.T, base, id string, at time.Time) {
 		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()))
 }
 
+// The points from before the restore keep their names, so the sums are right only from then on.
 func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "T231", "the series of tenant labels") {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -160,8 +161,17 @@ func TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss(t *testing.T
 	m := team{t, n.URL, "a"}
 	latest := m.awaitWindow(from).Time()
 	lost := latest.Add(-latest.Sub(from).Truncate(time.Second) + 5*time.Second)
-	m.backfillLines(fmt.Sprintf("orders:max,by=sender value=1 %d\norders:each,by=correction value=1 %d",
-		lost.Add(time.Millisecond).UnixNano(), lost.Add(-10*time.Minute).UnixNano()))
+	point := func(metric, by string, at time.Time) prompb.TimeSeries {
+		return prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "by", Value: by}},
+			Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 1}},
+		}
+	}
+	body := remoteWrite(point("orders:max", "sender", lost.Add(time.Millisecond)), point("orders:each", "correction", lost.Add(-10*time.Minute)))
+	eventually(t, func(t *assert.CollectT) {
+		a := post(n.URL, body, "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
+		require.Equal(t, 2, a.status/100, a.body)
+	})
 	shell{node: n}.run(t, "restore "+place, 3, "the mending of the records of orders:max", "put back: the records of orders:each")
 	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:max{by="sender"}[1h]`))
 	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:each{by="correction"}[1h]`))

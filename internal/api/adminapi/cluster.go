@@ -28,15 +28,20 @@ type server struct {
 	meter   *usage.Meter
 	// checkBucket fails unless the newest cluster version can seal into the bucket.
 	checkBucket func(context.Context) error
-	// ago is heartbeat.NodeTime.Ago.
-	ago func(time.Duration) int64
+	time        NodeTime
+}
+
+// NodeTime is heartbeat.NodeTime.
+type NodeTime interface {
+	Now() time.Time
+	Ago(time.Duration) int64
 }
 
 // Routes returns the endpoints under /admin/nodes, /admin/upgrade, /admin/partitions, /admin/tenants and /admin/usage.
 func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkBucket func(context.Context) error,
-	ago func(time.Duration) int64,
+	nodeTime NodeTime,
 ) []rest.Route {
-	s := server{c, network, meter, checkBucket, ago}
+	s := server{c, network, meter, checkBucket, nodeTime}
 	return []rest.Route{
 		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
 		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},

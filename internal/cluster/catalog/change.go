@@ -178,6 +178,8 @@ type Configure struct {
 	Restored bool `json:"restored,omitempty"`
 	// ByTenant says that the team itself asks for the change. See tenant.OwnChanges.
 	ByTenant bool `json:"by_tenant,omitempty"`
+	// At is when the change was asked for. Without it no tenant.Renaming begins, as before cluster version 10.
+	At int64 `json:"at,omitempty"`
 }
 
 // RejectSeries adds a metric to a tenant's rejected_metrics, or with Undo removes it. Without a Metric it sets
@@ -331,6 +333,7 @@ func (s *state) configure(c Configure) error {
 		record.ShardSize = shardSize
 		s.topologyVersion = s.Version
 	}
+	defer s.noteRenaming(s.tenants[c.Tenant], c)
 	return s.setTenant(c.Tenant, record)
 }
 

@@ -77,6 +77,7 @@ type TenantRecord struct {
 	// TokensMade counts the tokens that the team has made itself.
 	TokensMade int `json:"tokens_made,omitempty"`
 	KeptNames
+	Renamings []tenant.Renaming `json:"renamings,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -266,7 +267,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections,
+		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 	}
 	return nil
 }

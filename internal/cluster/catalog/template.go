@@ -45,6 +45,7 @@ func (s *state) configureTemplate(c Configure) error {
 		}
 		if t.Revision != old.Revision {
 			s.tenants[id] = new(t)
+			s.noteRenaming(old, c)
 		}
 	}
 	return nil

@@ -6,7 +6,7 @@ import "maps"
 // while those of this release made it.
 const settingOfV10 = "otlp_exact_labels"
 
-// checkSettingsOfV9 keeps that setting out of a change until the upgrade is finalized.
+// checkSettingsOfV9 keeps that setting and Configure.At out of a change until the upgrade is finalized.
 func (c *Catalog) checkSettingsOfV9(change *Change) (err error) {
 	if change.Configure != nil && c.Versions().Current.WritesV9() {
 		change.Configure, err = change.Configure.withoutSettingOfV10()
@@ -19,7 +19,7 @@ func (c *Catalog) checkSettingsOfV9(change *Change) (err error) {
 func (c Configure) withoutSettingOfV10() (*Configure, error) {
 	switch string(c.Overrides[settingOfV10]) {
 	case "", "null", "false":
-		c.Overrides = maps.Clone(c.Overrides)
+		c.Overrides, c.At = maps.Clone(c.Overrides), 0
 		delete(c.Overrides, settingOfV10)
 		return &c, nil
 	}

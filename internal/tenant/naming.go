@@ -1,0 +1,41 @@
+package tenant
+
+import "time"
+
+// RenamingLasts is how long after a change of its Naming a tenant's senders end their former series. It is twice the
+// time for which a series counts after its last point.
+const RenamingLasts = 10 * time.Minute
+
+// A Naming is the settings that decide under which labels a sender's series are stored.
+type Naming struct {
+	HAReplicaLabel                string   `json:"ha_replica_label"`
+	OTLPScopeLabels               bool     `json:"otlp_scope_labels"`
+	InfluxBucketLabel             bool     `json:"influx_bucket_label"`
+	OTLPExactLabels               bool     `json:"otlp_exact_labels"`
+	OTLPTranslationStrategy       string   `json:"otlp_translation_strategy"`
+	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
+}
+
+// A Renaming is a change of a tenant's Naming.
+type Renaming struct {
+	At     int64  `json:"at"`
+	Former Naming `json:"former"`
+}
+
+// IsUnderWay reports whether series of the former names may still count.
+func (r Renaming) IsUnderWay(now int64) bool {
+	return max(now-r.At, r.At-now) < RenamingLasts.Milliseconds()
+}
+
+// Naming returns that part of the settings.
+func (s *Settings) Naming() Naming {
+	return Naming{s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes}
+}
+
+// WithNaming returns a copy of the tenant that names its series in another way.
+func (t Tenant) WithNaming(n Naming) *Tenant {
+	s := &t.Settings
+	s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel = n.HAReplicaLabel, n.OTLPScopeLabels, n.InfluxBucketLabel
+	s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes = n.OTLPExactLabels, n.OTLPTranslationStrategy, n.OTLPPromoteResourceAttributes
+	return &t
+}
