@@ -1,12 +1,6 @@
-# T406: `export` cannot copy a tenant with many active series, though it is within its limits
+# T406: `export` could not copy a tenant with many active series, though it was within its limits
 
 Area: Storage, backups and imports
-
-**This bug is open.**
-
-## Known issue
-
-`export` cannot copy a tenant with many active series, though it is within its limits. It takes plain use.
 
 ## How it showed
 
@@ -21,18 +15,16 @@ Got: exit 1, `query over the limit memory: it needs over 96 MiB on one node`, an
 
 By the code, more memory does not help a tenant with over 2 million active series, which meets `max_query_series`. The way out is to split the series by hand with many `--match` selectors, which the manual does not say.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure. `copyPart` in internal/transfer/transfer.go halves a part only in time, down to one minute. Every live series has a point in each minute, so the number of series never falls. The node also holds a whole remote read in memory.
+`copyPart` in internal/transfer/transfer.go halves a part only in time, down to one minute. Every live series has a point in each minute, so the number of series never falls. The node also holds a whole remote read in memory.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-`import` by remote read shares `copyPart`, so it stops at the source's limit on series in the same way. Split a part by metric name, and then by another label, once halving the time has failed. Or export from the partitions' archives, as `backup --tenant` does.
+*What is too large to read at once is cut where that makes it smaller.* If even one minute of a part is refused, the part is cut in two by a short pattern on one label, and by its negation (`transfer/split.go`). The source's lists of labels only choose the pattern, so a list that is cut short loses no series. An import by remote read does the same, if the source has Prometheus's API beside that endpoint.
 
-## What has been tried
-
-No fix has been tried yet.
+To cut by metric alone fails for one wide metric. To cut only at the last minute would write 128 times as many blocks. The cost is up to 14 more reads for each part that is refused, and blocks that overlap in time.
 
 ## The test
 
-`TestAnExportCopiesMoreSeriesThanOneQueryMayRead` in `test/cluster` shows it. A low `max_query_series` stands in for the limit on memory.
+`TestAnExportCopiesMoreSeriesThanOneQueryMayRead` in `test/cluster`. A low `max_query_series` stands in for the limit on memory.
