@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Claim struct {
 	token   []byte // tokenBytes that are random, and then the place
 	written bool
 	since   time.Duration
+	// predecessors are the tokens of the earlier processes of this data folder.
+	predecessors [][]byte
 	// isDuplicate says that this process met another in the same place before it was established.
 	isDuplicate bool
 	// isHome says that the bucket has this place as the one where the node last ran without the marker.
@@ -67,6 +70,13 @@ func (s *Store) NewClaim(node rpc.NodeID, place string) *Claim {
 		store: s, object: s.claimObject(node),
 		token: append(binary.LittleEndian.AppendUint64(nil, rand.Uint64()), place...),
 	}
+}
+
+// Succeed takes the tokens of the node's earlier processes, and returns those to keep for the next. It must precede Renew.
+func (c *Claim) Succeed(earlier [][]byte) [][]byte {
+	const remembered = 16
+	c.predecessors = earlier
+	return append(slices.Clip(earlier[max(0, len(earlier)+1-remembered):]), c.token)
 }
 
 func (s *Store) claimObject(node rpc.NodeID) string { return claimObjectIn(s.cfg.Cluster, node) }
@@ -120,7 +130,7 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	isOwn := bytes.Equal(found, c.token)
 	if !isOwn {
 		moved := len(found) > tokenBytes && !bytes.Equal(found[tokenBytes:], c.token[tokenBytes:])
-		if err == nil && (c.written || moved) {
+		if err == nil && (moved || (c.written && !c.isOfPredecessor(ctx, found))) {
 			c.hasRival.Store(c.written)
 			c.isDuplicate = c.isDuplicate || (!moved && !c.established.Load())
 			if err := c.presumeHome(ctx, found[min(tokenBytes, len(found)):]); err != nil {
@@ -152,6 +162,16 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 		return false, fmt.Errorf("%w; once no other copy will ever run again, delete the object %s", ErrShared, marker)
 	}
 	return false, err
+}
+
+// isOfPredecessor reports whether a token that has replaced this one's is of an earlier process, as in a bucket that is
+// mounted late. This folder may be a copy of one whose process still runs, but that leaves the marker before its token.
+func (c *Claim) isOfPredecessor(ctx context.Context, token []byte) bool {
+	if !slices.ContainsFunc(c.predecessors, func(earlier []byte) bool { return bytes.Equal(earlier, token) }) {
+		return false
+	}
+	shared, err := MayBeShared(ctx, c.store.cfg.Bucket, c.store.cfg.Cluster)
+	return err == nil && !shared
 }
 
 func (c *Claim) homeObject() string { return c.object + ".home" }

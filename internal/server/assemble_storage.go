@@ -32,6 +32,9 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	leader := leadership{node: n}
 	if n.bucket != nil {
 		leader.claim = blocks.NewClaim(n.self.ID, n.place())
+		if err := n.dir.UpdateClaims(leader.claim.Succeed); err != nil {
+			n.cfg.Logger.Warn("cannot note this process's claim on the bucket in the data folder; check the disk", "error", err)
+		}
 	}
 	store := shard.New(shard.Config{
 		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,

@@ -1,12 +1,6 @@
-# T403: a node that starts just before its bucket is mounted takes itself for a copy, so it seals nothing and deleted data stays
+# T403: a node that started just before its bucket was mounted took itself for a copy
 
 Area: Storage, backups and imports
-
-**This bug is open.**
-
-## Known issue
-
-A node that starts just before its bucket is mounted takes itself for a copy, so it seals nothing and deleted data stays. It takes an ordinary fault. No test shows it yet.
 
 ## How it showed
 
@@ -24,16 +18,18 @@ Got, five minutes later:
 
 By the code, both last until an operator deletes that object. The log speaks of a move or a copy, and there was neither.
 
-## The cause, as the tester gave it
+## The cause
 
 By reading, and it fits the log. `openFolder` in internal/bucket/folder.go makes a missing folder, on the local disk. So `checkRoot`, which is there to take a missing mount for an outage, passes. The node writes its claim there.
 
 Once the share is mounted, `Claim.Renew` in internal/blockstore/claim.go finds the token of the node's own previous process. As `c.written` is true, it takes that for a rival, sets `isDuplicate` and writes the marker.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Whatever shows an earlier token should do the same, such as a second `rsync` in a move of the bucket. Have each process keep its token in the data folder, so that the node knows its own earlier ones. And let only a new cluster make the bucket's folder.
+*Only a process that runs is a rival.* The data folder keeps the tokens of its last 16 processes, in `node/claims`. A node that meets one of those replaces it without a marker, unless there is one. If the folder is a copy of a running node's, that node has left the marker before it wrote its token again.
 
-## What has been tried
+To refuse a missing folder would not help where the mount point exists and is empty. To forgive each token only once failed at the second late mount, which finds the first one's claim. The cost is one small write at each start.
 
-No fix has been tried yet.
+## The tests
+
+`TestANodeThatStartsBeforeItsBucketIsMountedIsNoCopy` and `TestACopyOfARunningNodeDoesNotTakeItForItsPredecessor` in `internal/blockstore`.
