@@ -1,12 +1,6 @@
-# T409: with fewer than three replicas, a removal that leaves under three nodes is accepted and never ends
+# T409: with fewer than three replicas, a removal that left under three nodes never ended
 
 Area: Storage, backups and imports
-
-**This bug is open.**
-
-## Known issue
-
-With fewer than three replicas, a removal that leaves under three nodes is accepted and never ends. It takes an operator's ordinary step, with `--replicas` 1 or 2.
 
 ## How it showed
 
@@ -21,18 +15,16 @@ Got: the command prints `it holds 0 replicas`, and waits. The node stays `leavin
 
 No point is lost. But the node still votes in the catalog, which its count of replicas leaves out. Whoever believes the 0 and turns off one of two nodes would lose the catalog's majority.
 
-## The cause, as the tester gave it
+## The cause
 
 By reading. `setState` in internal/api/adminapi/cluster.go demands only as many nodes as a partition has replicas. `catalogReplicas` in internal/cluster/balancer/policy.go never wants fewer than three. So `repair` in internal/cluster/placement/placement.go finds no other node for the catalog's replica, and leaves it there.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Let the catalog shrink to the nodes that the operator keeps, or refuse the step. Have `status` name any move that has nowhere to go.
+*A step that is accepted can end.* The catalog shrinks to the storage nodes that are neither leaving nor draining, while all of those answer. It grows again when a node joins or resumes.
 
-## What has been tried
-
-No fix has been tried yet.
+To refuse the step would also refuse the removal of a dead node, which is how its partitions heal at once. The cost is that a catalog on two nodes needs both, as their partitions do.
 
 ## The test
 
-`TestARemovalThatLeavesTwoNodesEndsOrIsRefused` in `test/cluster` shows it.
+`TestARemovalThatLeavesTwoNodesEndsOrIsRefused` in `test/cluster`.

@@ -3,6 +3,7 @@ package balancer
 import (
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -150,7 +151,7 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: loads[id], Leaderless: is.Leader == 0,
 		}
 		if id == catalog.Group {
-			g.Replicas, g.Urgent = catalogReplicas(inService), true
+			g.Replicas, g.Urgent = min(catalogReplicas(inService), v.mostCatalogReplicas()), true
 		}
 		if want.Moving && !g.Leaderless {
 			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id rpc.NodeID) bool {
@@ -168,6 +169,21 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 		moves = append(moves, catalog.Move{Group: id, Version: v.placements[id].Version, Voters: plan[i]})
 	}
 	return moves
+}
+
+// mostCatalogReplicas lets the catalog shrink to the storage nodes that the operator keeps, or a removal that leaves fewer
+// than three would never end. It does not shrink while one of those is away, since the rest might be no majority.
+func (v view) mostCatalogReplicas() (kept int) {
+	for _, m := range v.members {
+		if !m.Has(catalog.Storage) || m.State.Gone() || m.State == catalog.Leaving || m.State == catalog.Draining {
+			continue
+		}
+		if _, answered := v.reports[m.ID]; !answered || m.State != catalog.Active {
+			return math.MaxInt
+		}
+		kept++
+	}
+	return max(kept, v.cluster.Replicas)
 }
 
 // moveComplete reports whether a moving group has the voters that it should have. Its leader must also have seen
