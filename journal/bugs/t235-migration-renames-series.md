@@ -1,14 +1,6 @@
-# T235: the migration from b60e70b renames every OTLP and InfluxDB series, and pages
+# T235: the migration from b60e70b renamed every OTLP and InfluxDB series, and paged
 
 Area: Storage, backups and imports
-
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-The migration from b60e70b renames every OTLP and InfluxDB series, and pages. It takes an operator's ordinary step. No test shows it yet.
 
 ## How it showed
 
@@ -20,14 +12,16 @@ Expected: they go on with their four series.
 
 Got: the live series gain `otel_scope_name` or `influx_bucket`, and part from their history. Each tenant shows eight series, and `sum(queue_length) > 60` pages where the true sum is 40.
 
-## The cause, as the tester gave it
+## The cause
 
-Only the new program's `restoreSettings` (`internal/backup/settings.go`) turns those labels off, and this migration must use the old program. I am sure.
+Only the new program's `restoreSettings` (`internal/backup/settings.go`) turns those labels off, and this migration must use the old program.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-The `restore` of 8159ec6b also leaves `otlp_scope_labels` on. Add a step that turns both settings off, or have the node do so for a tenant that an older program restores. If the fix is such a step, put it into the script, as `--control` does.
+*A moved tenant's series keep their names.* The migration in docs/upgrading.md lacked a step, and now turns the three newer kinds of label off for `_default` before any sender comes. Whoever takes that step late gets no doubled sum either, by the fix of [T231](t231-senders-before-a-restore.md).
 
-## What has been tried
+The node cannot do it unasked. The old program's restore sets tenants and sends backfill just as an operator and an import do, with no header of its own. So to guess would rename the series of a cluster that was never migrated.
 
-No fix has been tried yet.
+## The test
+
+`TestTheDataOfB60e70bIsMigrated` takes the manual's steps, and requires that an InfluxDB sender gains no label.

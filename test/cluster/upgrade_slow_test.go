@@ -222,6 +222,7 @@ func TestTheDataOfB60e70bIsMigrated(t *testing.T) {
 	requireRefusal(t, old, n.Command[0], "tidemark backup", "tidemark token import "+old.Data, "tidemark restore")
 	asAdmin(n).run(t, "restore "+place, 1, "run that program's `tidemark restore`")
 	asAdmin(n).run(t, "token import "+n.Data, 1, "as a data folder of Tidemark b60e70b")
+	asAdmin(n).run(t, "tenant set _default otlp_scope_labels=false influx_bucket_label=false otlp_exact_labels=false", 0)
 	for range 2 {
 		asAdmin(n).run(t, "token import "+old.Data, 0, "Tokens imported: 1.")
 	}
@@ -235,6 +236,8 @@ func TestTheDataOfB60e70bIsMigrated(t *testing.T) {
 		require.Contains(t, ask(n, token, "GET", "/api/v1/alerts", "").body, "Always")
 	})
 	require.Equal(t, http.StatusNoContent, ask(n, token, "POST", "/api/v2/write", "m value=1").status)
+	require.Equal(t, http.StatusNoContent, ask(n, token, "POST", "/api/v2/write?bucket=b", "disk,host=h0 used=1").status)
+	require.NotContains(t, ask(n, token, "GET", "/api/v1/labels", "").body, "influx_bucket", "a sender goes on with its series")
 	require.Equal(t, http.StatusForbidden, ask(n, token, "GET", "/admin/tokens", "").status)
 	require.Equal(t, http.StatusUnauthorized, ask(n, revoked, "GET", "/api/v1/labels", "").status)
 }
