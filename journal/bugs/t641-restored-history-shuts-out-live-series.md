@@ -1,4 +1,4 @@
-# T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages
+# T641: restored or imported history takes the room of live series
 
 Area: Tenants, strangers and overload
 
@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-Restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages. It takes an operator's ordinary step.
+Restored or imported history fills `max_series` for half an hour, so under `tenant reject` a live new pod gets 400 and does not page. Without that setting, or if it is a node's memory that is full, the pod gets 503.
 
 ## How it showed
 
@@ -24,18 +24,18 @@ The fine print warns only of `max_series`, which gives 503, and advises raising 
 
 `import` shuts out the pod too. It also loses half of the history (exit 3), although its fine print says that it waits for limits.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure. `serveCensus` in internal/intake/containment/census.go counts a series as active by when it was written, however old its points. `replacedBy` in internal/backup/settings.go undoes the raise.
+`serveCensus` in internal/intake/containment/census.go counts a series as active by when it was written, however old its points. `replacedBy` in internal/backup/settings.go undoes the raise.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix so far
 
-By reading, `max_series` with `tenant reject` loses live series in the same way, and without it a sender is stuck. Do not count a series that only backfill has written against live ones. Give backfill 503, not 400, at the cap.
+*A cap bounds the series that run at one time.* A series counts against `max_series_per_metric` only if a live sender has written it, or it has a point of the last 20 minutes. Backfill whose points are all older is not held to the cap.
 
-## What has been tried
+## What is left
 
-No fix has been tried yet.
+`max_series` and a node's memory still count history, because it really is in memory for half an hour. To let it leave sooner, a series' record must say that only backfill wrote it. Today it looks like the output of a rule with a long `query_offset`, which would then be made anew in every window.
 
-## The test
+## The tests
 
-`TestRestoredHistoryLeavesRoomForAMetricsLiveSeries` in `test/cluster` shows it.
+`TestRestoredHistoryLeavesRoomForAMetricsLiveSeries` in `test/cluster` restores and imports. `TestRestoredHistoryLeavesRoomForATenantsLiveSeries` is marked as expected to fail.

@@ -40,10 +40,19 @@ func TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved(t *testing.T) {
 
 func TestRestoredHistoryLeavesRoomForAMetricsLiveSeries(t *testing.T) {
 	t.Parallel()
-	// A metric whose series cannot be counted in time is taken to have room.
-	if knownbug.OpenByChance(t, "T641", "the only live pod is refused: .*max_series_per_metric") {
+	moveDeadPods(t, `{"max_series_per_metric": 100}`)
+}
+
+func TestRestoredHistoryLeavesRoomForATenantsLiveSeries(t *testing.T) {
+	t.Parallel()
+	// The tenant's series may not have been counted yet.
+	if knownbug.OpenByChance(t, "T641", "the only live pod is refused|rejected: .*max_series") {
 		return
 	}
+	moveDeadPods(t, `{"max_series": 100, "over_series_limit": "reject"}`)
+}
+
+func moveDeadPods(t *testing.T, limits string) {
 	sh := shell{node: start(t, 1).Nodes[0], dir: t.TempDir()}
 	source := team{t, sh.node.URL, "a"}
 	var lines strings.Builder
@@ -51,25 +60,36 @@ func TestRestoredHistoryLeavesRoomForAMetricsLiveSeries(t *testing.T) {
 		fmt.Fprintf(&lines, "http,pod=%d errors=0 %d\n", pod, time.Now().Add(-6*time.Hour-time.Duration(pod)*time.Minute).Unix())
 	}
 	source.importLines(lines.String())
-	source.must("PUT", "/admin/tenants/a", `{"max_series_per_metric": 100}`)
+	source.must("PUT", "/admin/tenants/a", limits)
+	sh.run(t, "export blocks --tenant a", 0)
 	sh.run(t, "backup saved", 0)
 
 	sh.node = start(t, 1).Nodes[0]
 	sh.run(t, "restore saved", 0)
-	a := team{t, sh.node.URL, "a"}.settled("POST", "/api/v2/write", "http,pod=deployed errors=9")
-	require.Equal(t, http.StatusNoContent, a.status, "the only live pod is refused: %s", a.body)
+	deploy := func(id string) {
+		a := team{t, sh.node.URL, id}.settled("POST", "/api/v2/write", "http,pod=deployed errors=9")
+		require.Equal(t, http.StatusNoContent, a.status, "the only live pod is refused: %s", a.body)
+	}
+	deploy("a")
+	team{t, sh.node.URL, "b"}.must("PUT", "/admin/tenants/b", limits)
+	sh.run(t, "import blocks --tenant b", 0, "200 points")
+	deploy("b")
 }
 
 // A low max_query_series stands in for a query's memory, which it takes over a million series to fill.
 func TestAnExportCopiesMoreSeriesThanOneQueryMayRead(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T406", "the source refused: query over the limit max_query_series") {
-		return
-	}
 	sh := shell{node: start(t, 1).Nodes[0], dir: t.TempDir()}
 	team{t, sh.node.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_query_series": 100}`)
 	for metric := range 10 {
 		writeHosts(t, sh.node, "a", fmt.Sprint("m", metric), 50, time.Now().Add(-time.Hour))
 	}
-	sh.run(t, "export blocks --tenant a", 0, "500 points")
+	writeHosts(t, sh.node, "a", "wide", 700, time.Now().Add(-time.Hour))
+	sh.run(t, "export blocks --tenant a", 0, "1,200 points")
+	sh.run(t, "import blocks --tenant b", 0)
+	sh.run(t, "import "+sh.node.URL+"/api/v1/read --source-header X-Scope-OrgID:a --tenant c", 0)
+	for _, id := range []string{"b", "c"} {
+		require.Equal(t, 700, pointsIn(t, sh.node, id, "wide[2h]"))
+		require.Equal(t, 50, pointsIn(t, sh.node, id, "m7[2h]"))
+	}
 }

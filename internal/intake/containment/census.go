@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
@@ -84,7 +85,7 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	}
 	answer := census{}
 	for _, p := range q.Partitions {
-		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}
+		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli()}
 		for _, metric := range q.Metrics {
 			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.MetricName, Value: metric}}
 			n, err := s.cfg.CountActive(ctx, sel, isKept)
