@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/model/timeseries"
@@ -18,11 +21,15 @@ import (
 // requestBytes is the size at which a request is sent, before compression.
 const requestBytes = 2 << 20
 
+// memoryPatience is well over the time in which the series that have been restored fall idle, and make room for more.
+const memoryPatience = time.Hour
+
 // A sender builds remote write requests.
 type sender struct {
-	to    client.Cluster
-	reach reach
-	lost  *client.LostBlocks
+	to      client.Cluster
+	reach   reach
+	lost    *client.LostBlocks
+	waiting func(reason error)
 	// oldest is the time of the oldest point that the next request may have.
 	oldest int64
 	// expired is the time before which the source no longer served points, so that nobody will miss them.
@@ -36,7 +43,7 @@ type sender struct {
 
 // resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
-	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, expired: expired}
+	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, waiting: r.how.Waiting, expired: expired}
 	s.moveOldest()
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	if !isOutage(err) {
@@ -109,19 +116,31 @@ func (s *sender) flush(ctx context.Context) error {
 		return nil
 	}
 	request := snappy.Encode(nil, s.request.Take())
-	err := persist(ctx, "writing points", func() error {
+	try := func() error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		receipt, err := s.to.Backfill(ctx, request, points, verbatim()...)
 		receipt, err = s.lost.PassOver(points, receipt, err)
 		s.receipt.Add(receipt)
 		return err
-	})
+	}
+	var err error
+	for began := time.Now(); ; {
+		err = outageUnlessRefused("writing points", client.Retry(ctx, retryTimeout, s.waiting, try))
+		if !lacksMemory(err) || time.Since(began) > memoryPatience || ctx.Err() != nil {
+			break
+		}
+	}
 	if err == nil || isOutage(err) {
 		return err
 	}
 	s.receipt.Add(client.Receipt{LeftOut: points, Reason: err})
 	return nil
+}
+
+func lacksMemory(err error) bool {
+	refusal, ok := errors.AsType[*client.Refusal](err)
+	return ok && strings.HasPrefix(refusal.Message, limits.Memory+":")
 }
 
 func (s *sender) moveOldest() { s.oldest = s.reach.oldestNow() }

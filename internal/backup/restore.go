@@ -38,6 +38,8 @@ type RestoreOptions struct {
 	Only []string
 	// Replace undoes the edits that are later than the backup.
 	Replace bool
+	// Waiting, unless nil, is told now and then why points are being sent again.
+	Waiting func(reason error)
 	// LoadOrder is rules.LoadOrder.
 	LoadOrder func(groups [][]byte) []int
 	// NewMending is replay.NewMending for a tenant's running groups.

@@ -36,7 +36,10 @@ func outageIf(err error) error {
 // persist makes a request that is safe to repeat, until the cluster answers it. Its error is an outage,
 // unless the cluster has refused this request in particular.
 func persist(ctx context.Context, what string, request func() error) error {
-	err := retry(ctx, request)
+	return outageUnlessRefused(what, retry(ctx, request))
+}
+
+func outageUnlessRefused(what string, err error) error {
 	switch client.StatusOf(err) {
 	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return err

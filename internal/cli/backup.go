@@ -107,7 +107,9 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
-	how := backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace, LoadOrder: rules.LoadOrder, NewMending: c.newMending}
+	how := backup.RestoreOptions{
+		Only: strings.Fields(c.cluster.Tenant), Replace: replace, Waiting: c.waiting, LoadOrder: rules.LoadOrder, NewMending: c.newMending,
+	}
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {

@@ -1,12 +1,6 @@
-# T402: a backup with churn cannot be restored into a cluster of the size that it came from
+# T402: a backup with churn could not be restored into a cluster of the size that it came from
 
 Area: Storage, backups and imports
-
-**This bug is open.**
-
-## Known issue
-
-A backup with churn cannot be restored into a cluster of the size that it came from. It takes an operator's ordinary step. No test shows it yet.
 
 ## How it showed
 
@@ -25,17 +19,19 @@ The script's source is larger only to save time. In one variant the source had 2
 
 A restore thus needs memory for every series of the whole retention, while docs/capacity.md sizes a cluster by the active ones. The fine print warns only of `max_series`.
 
-## The cause, as the tester gave it
+## The cause
 
 By reading, and it fits the numbers. Three things meet:
 - A restored series is active for 20 minutes from its arrival, however old its points are.
 - `retryTimeout` in internal/backup/retry.go gives up after 5 minutes. `import` has 30 for just this reason (internal/transfer/cluster.go).
 - A restore notes no progress. The next attempt sends the same series first, which keeps them active.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-`--from-bucket` uses the same sender. Let a series that has only old backfill leave memory with the next snapshot, and not count as active. Or at least wait as `import` does, and note the partitions that are done. Load each tenant's rules once its own points are in.
+*A restore waits for what passes by itself.* A refusal for memory is now tried again for up to an hour, which is twice the time in which restored series leave memory, and the command says why it waits. Any other outage still ends it after five minutes.
 
-## What has been tried
+Such a restore takes half an hour for each time that it fills the memory, and its rules come last. That live senders' new series get 503 meanwhile is what is left of [T641](t641-restored-history-shuts-out-live-series.md), whose page says why history does not leave sooner.
 
-No fix has been tried yet.
+## The test
+
+`TestARestoreWaitsUntilEarlierSeriesHaveLeftMemory` in `internal/backup`, in simulated time. No restore of this size has been run to its end.

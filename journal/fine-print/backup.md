@@ -47,7 +47,7 @@ A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers
 It exits with 1 if the cluster or the store stops answering. A read that stalls for a minute is taken up again where it stopped.
 
 A tenant's limits do not apply to what a restore sends, and stay in force for its own senders. Every restored series counts as active for about half an hour, so a tenant
-with much churn may need a higher `max_series` for that long. Rules are loaded last and start from the present: point the agents at the new cluster first, or "no data" rules will fire, rightly.
+with much churn may need a higher `max_series` for that long. History takes no room under `max_series_per_metric`. If the series fill a node's memory, the restore says so, and waits up to an hour at a time for them to leave it. Rules are loaded last and start from the present: point the agents at the new cluster first, or "no data" rules will fire, rightly.
 
 ## From a cluster's bucket
 
