@@ -173,6 +173,7 @@ func TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss(t *testing.T
 		require.Equal(t, 2, a.status/100, a.body)
 	})
 	shell{node: n}.run(t, "restore "+place, 3, "the mending of the records of orders:max", "put back: the records of orders:each")
+	acceptLoss(t, []*localcluster.Node{n})
 	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:max{by="sender"}[1h]`))
 	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:each{by="correction"}[1h]`))
 }

@@ -28,7 +28,7 @@ type server struct {
 	meter   *usage.Meter
 	// checkBucket fails unless the newest cluster version can seal into the bucket.
 	checkBucket func(context.Context) error
-	time        NodeTime
+	date        NodeTime
 }
 
 // NodeTime is heartbeat.NodeTime.

@@ -58,7 +58,7 @@ func (s server) configureOwn(w http.ResponseWriter, r *http.Request, id string) 
 			return
 		}
 	}
-	if !s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: asked, ByTenant: true, At: s.time.Now().UnixMilli()}}) {
+	if !s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: asked, ByTenant: true, At: s.date.Now().UnixMilli()}}) {
 		return
 	}
 	if err := s.bind(r.Context(), id, asked); err != nil {
