@@ -2,9 +2,11 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,18 +25,102 @@ func (p pairedNode) sendScrapes(metric, instance, half string, v float64, times 
 	p.Write("t", s)
 }
 
+// sendReports writes what a half says of its scrapes. From 100 s to 130 s they time out, or else find the target empty.
+func (p pairedNode) sendReports(half string, offset float64, timeOut, areEmpty bool) {
+	for _, at := range scrapeTimes(5, offset, 200) {
+		up, samples, duration := 1.0, 7.0, 0.25
+		if at >= 100 && at <= 130 && timeOut {
+			up, samples, duration = 0, 0, 4
+		} else if at >= 100 && at <= 130 && areEmpty {
+			samples = 0
+		}
+		for metric, v := range map[string]float64{
+			"up": up, "scrape_samples_scraped": samples, "scrape_samples_post_metric_relabeling": samples, "scrape_duration_seconds": duration,
+		} {
+			p.sendScrapes(metric, "i", half, v, []float64{at})
+		}
+	}
+}
+
 func TestAPairShowsTheReportOfTheScrapeWhoseUpItShows(t *testing.T) {
-	if knownbug.Open(t, "T622", "neither half has an empty scrape that succeeded") {
-		return
+	for _, preferredFails := range []bool{true, false} {
+		p := newPairedNode(t)
+		p.sendReports(p.preferred, 0, preferredFails, false)
+		p.sendReports(p.other, 2, !preferredFails, false)
+		for _, expr := range []string{
+			"scrape_samples_scraped == 0 and up == 1", "sum(scrape_samples_post_metric_relabeling) < 7", "scrape_duration_seconds > 1",
+			"max(max_over_time(scrape_duration_seconds[1m])) > 1", "sort(scrape_duration_seconds) > 1", "changes(scrape_samples_scraped[20s]) > 0",
+		} {
+			assert.Empty(t, p.graph(expr, 50, 190, 1), expr)
+		}
 	}
+}
+
+func TestAPairShowsTheReportsOfATargetThatIsDownOrEmpty(t *testing.T) {
+	for expr, fail := range map[string][2]bool{
+		"scrape_duration_seconds > 1 and scrape_samples_scraped == 0 and up == 0": {true, true},
+		"scrape_duration_seconds < 1 and scrape_samples_scraped == 0 and up == 1": {true, false},
+		"scrape_samples_scraped == 0 and up == 1":                                 {false, false},
+	} {
+		p := newPairedNode(t)
+		p.sendReports(p.preferred, 0, fail[0], true)
+		p.sendReports(p.other, 2, fail[1], true)
+		assert.Len(t, p.graph(expr, 105, 129, 1), 25, expr)
+	}
+}
+
+// lags reports whether a selected series may still change, when a source has been silent from one second until another.
+func (p pairedNode) lags(selector string, from, until float64) bool {
+	held, limit := afterEpoch(from), afterEpoch(until)
+	silence := watermark.Trouble{Span: watermark.Span{From: held + 1, To: limit}, Strangers: true}
+	outlook := watermark.Outlook{Tenant: held, Unseen: limit, Limit: limit, Troubles: []watermark.Trouble{silence}}
+	a, err := p.Nodes[0].Instant(p.t.Context(), "t", selector, time.UnixMilli(limit), query.Options{Background: true, Outlook: &outlook})
+	require.NoError(p.t, err)
+	return slices.ContainsFunc(a.Lagging, func(s query.LaggingSeries) bool { return s.Watermark < limit })
+}
+
+func TestOnlyTheReportsOfAFailedScrapeWaitForTheLateHalf(t *testing.T) {
+	for _, fails := range []bool{true, false} {
+		p := newPairedNode(t)
+		p.sendReports("b", 0, fails, true)
+		for _, metric := range []string{"up", "scrape_samples_scraped", "scrape_duration_seconds"} {
+			p.sendScrapes(metric, "i", "a", 1, scrapeTimes(5, 2, 90))
+			assert.Equal(t, fails, p.lags(metric, 80, 200), metric)
+		}
+	}
+}
+
+func TestAFailedScrapeDoesNotWaitForAHalfThatHasNeverHadItsOldTarget(t *testing.T) {
 	p := newPairedNode(t)
-	for _, metric := range []string{"up", "scrape_samples_scraped"} {
-		p.sendScrapes(metric, "i", p.preferred, 1, scrapeTimes(5, 0, 95))
-		p.sendScrapes(metric, "i", p.preferred, 0, scrapeTimes(5, 100, 130))
-		p.sendScrapes(metric, "i", p.preferred, 1, scrapeTimes(5, 135, 200))
-		p.sendScrapes(metric, "i", p.other, 1, scrapeTimes(5, 2, 200))
+	p.sendScrapes("up", "old", "b", 0, scrapeTimes(10, 50, 200))
+	p.sendScrapes("up", "recent", "b", 0, scrapeTimes(10, 95, 200))
+	p.sendScrapes("up", "new", "b", 0, scrapeTimes(10, 120, 200))
+	p.sendScrapes("up", "reached", "b", 1, scrapeTimes(10, 120, 200))
+	for selector, lags := range map[string]bool{
+		`up{instance="old"}`: false, `up{instance="reached"}`: false, `up{instance="new", __replica__="b"}`: false,
+		`up{instance="new"}`: true, `up{instance="recent"}`: true,
+	} {
+		assert.Equal(t, lags, p.lags(selector, 100, 200), selector)
 	}
-	require.Empty(t, p.graph("scrape_samples_scraped == 0 and up == 1", 50, 190, 5), "neither half has an empty scrape that succeeded")
+}
+
+// Half a is late. Half b has failed to scrape once, or never.
+func TestAStaleMarkerThatIsAHistogramDoesNotMakeUpForALateHalf(t *testing.T) {
+	for _, failedAt := range []float64{152, 0} {
+		p := newPairedNode(t)
+		for half, times := range map[string][]float64{"a": scrapeTimes(5, 5, 105), "b": scrapeTimes(5, 2, 202)} {
+			s := model.Series{Labels: model.FromStrings("__name__", "wait", "instance", "i", model.HalfLabel, half)}
+			for _, at := range times {
+				h := &histogram.FloatHistogram{Count: at, ZeroCount: at}
+				if at == failedAt {
+					h = &histogram.FloatHistogram{Sum: staleMarker(at)}
+				}
+				s.Histograms = append(s.Histograms, model.Histogram{T: afterEpoch(at), Data: model.AppendHistogram(nil, h)})
+			}
+			p.Write("t", s)
+		}
+		assert.Equal(t, failedAt != 0, p.lags("wait", 100, 200))
+	}
 }
 
 // Both halves go from a scrape each 20 s to one each 5 s, and miss none.
@@ -59,9 +145,6 @@ func TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval(t *testing.T) {
 
 // Half a is cut off, and b cannot reach the targets in a's zone. One of those is new, so none of a's points of it have come.
 func TestANewTargetsFailedScrapeWaitsForTheLateHalf(t *testing.T) {
-	if knownbug.Open(t, "T621", "the up of the new target is taken for complete") {
-		return
-	}
 	simulate(t, func(w world) {
 		const held, limit = epoch + 600_000, epoch + 700_000
 		p := pairedNode{Cluster: w.Cluster, t: w.T}

@@ -241,6 +241,7 @@ func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pai
 		if err := set.pairs.halves[n].readHalves(ctx, readers[:], from, to, buffer); err != nil {
 			return nil, err
 		}
+		set.learnFailures(ctx, i, histories[n], buffer)
 		if !buffer.pair.NeedsLongHistory(minT) {
 			break
 		}

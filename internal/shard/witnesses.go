@@ -170,25 +170,27 @@ func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []pair.Witnes
 	if found, ok := cache.Get(key); ok {
 		return found
 	}
-	asked := &set.f.sel
-	ofReplica, _ := splitByLabel(asked.Matchers, asked.ReplicaLabel)
-	equal := func(name, value string) *labels.Matcher {
-		return &labels.Matcher{Type: labels.MatchEqual, Name: name, Value: value}
-	}
-	ofTarget := append(ofReplica, equal(pair.JobLabel, key.Job), equal(pair.InstanceLabel, key.Instance))
-	sel := Selection{
-		Tenant: asked.Tenant, Partitions: set.store.openAmong(slices.Concat(asked.Partitions, asked.TenantPartitions)),
-		MaxSeries: mostCandidates, ReplicaLabel: asked.ReplicaLabel, Retention: asked.Retention, SureTime: asked.SureTime,
-	}
+	sel := set.selectionOfWitnesses()
+	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, key.Job), equalMatcher(pair.InstanceLabel, key.Instance))
 	sel.MinT, sel.MaxT = key.span()
 	var found []pair.Witness
-	for _, sel.Matchers = range [][]*labels.Matcher{append(slices.Clip(ofTarget), equal(model.MetricName, pair.UpMetric)), ofTarget} {
+	for _, sel.Matchers = range [][]*labels.Matcher{append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric)), ofTarget} {
 		if found, _ = set.store.readWitnesses(ctx, sel); len(found) > 0 {
 			break
 		}
 	}
 	cache.keep(key, found)
 	return found
+}
+
+// selectionOfWitnesses selects the same halves as the set does, in all of the tenant's partitions that the node holds.
+func (set *Set) selectionOfWitnesses() Selection {
+	asked := &set.f.sel
+	ofReplica, _ := splitByLabel(asked.Matchers, asked.ReplicaLabel)
+	return Selection{
+		Tenant: asked.Tenant, Partitions: set.store.openAmong(slices.Concat(asked.Partitions, asked.TenantPartitions)), Matchers: ofReplica,
+		MaxSeries: mostCandidates, ReplicaLabel: asked.ReplicaLabel, Retention: asked.Retention, SureTime: asked.SureTime,
+	}
 }
 
 // openAmong returns each of some partitions once, if it is open. It overwrites them.

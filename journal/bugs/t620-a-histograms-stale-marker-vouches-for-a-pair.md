@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-A stale marker that is a histogram makes a pair look complete, so its alerts page and resolve on late data. It takes a rare combination: one half is late, the other misses a scrape, and its sender writes the marker as a histogram. No test shows it yet.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes; the control, with a float as the marker, passed 1 of 1.
@@ -18,14 +10,16 @@ Half a is cut off for 60 s, is awaited, and misses nothing. Half b misses one sc
 
 **The Prometheus of `make tools` did not show it,** in one run. By reading, it sends such markers as floats. Remote write allows either form, and Tidemark itself makes the histogram form of OTLP's "no recorded value".
 
-## The cause, as the tester gave it
+## The cause
 
-`readEvidence` in internal/query/scan/lagging.go gives an `IsStale` that knows only floats. So `unbrokenUntil` takes the marker for a measurement, and half b for whole. The control confirms it.
+`readEvidence` in `query/scan` knew only floats as stale markers. So `unbrokenUntil` took the marker for a measurement, and half b for whole.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a stale marker means the same in either form.
 
-Every other user of `Evidence.IsStale` takes such a series for running too. Use `model.IsStaleHistogram` there, or store all markers as floats.
+## The fix
 
-## What has been tried
+`Evidence.IsStale` knows both forms, which mends all its users. Storing every marker as a float would have changed a format, and left the stored ones. The fix costs a look at each histogram's sum while a tenant is held.
 
-No fix has been tried yet.
+## The test
+
+`TestAStaleMarkerThatIsAHistogramDoesNotMakeUpForALateHalf`, in which a whole half still makes up for the late one.

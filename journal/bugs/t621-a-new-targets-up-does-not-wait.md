@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-A new target's `up` of 0 does not wait for the pair's late half, and pages. It takes an ordinary fault.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes; the control, in which the pod starts before the cut, passed 1 of 1.
@@ -18,18 +10,20 @@ Two real Prometheus servers are a pair, each with its own `X-Tidemark-Source`. H
 
 `up == 0` pages for the pod at 42 to 45 s, well within the horizon. An older target that b cannot reach either rightly waits. Once a's points have come, `up == 0` is true at no moment.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading, and the control fits. `CheckSeries` in internal/query/scan/lagging.go goes by the halves that are stored. The pod has only b's, so `to-from` is 1, `isUp` is false, and it counts as one sender's complete series. `up == 0` is `unexposed` in rules/influence.go, so it does not wait for series never seen.
+`CheckSeries` in `query/scan` went by the halves that are stored. The pod had only b's, so it counted as one sender's complete series. And `up == 0` does not wait for series that have never been seen, since those would be other alerts.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: an early pass decides only what late points cannot change. A half that has never been seen can change an existing series.
 
-A half that has never been seen can change an existing output, which no other unseen series can. Hold an `up` of 0 that has a replica label at `Unseen`, and at `Strangers()` while another half may be awaited.
+## The fix
 
-## What has been tried
+`unseenHalf` holds a lone half's failed scrape for as long as series that have never been seen are awaited. It does so only if the half had scraped the target at most twice when the trouble began. Of an older target the other half would have sent a point by then.
 
-No fix has been tried yet.
+We rejected holding every `up` of 0 that has a replica label. Many single servers have that label, and each silent source would hold all their pages.
 
-## The test
+It costs this: a target that is new in a trouble, and really is down, waits as an older target of a pair does. That also holds for a single server with a replica label, since nothing says that the silent source is not its partner.
 
-`TestANewTargetsFailedScrapeWaitsForTheLateHalf` in `internal/query` shows it. It checks that the series is taken for complete, and does not wait for the page.
+## The tests
+
+`TestANewTargetsFailedScrapeWaitsForTheLateHalf`, and for the other side `TestAFailedScrapeDoesNotWaitForAHalfThatHasNeverHadItsOldTarget`.

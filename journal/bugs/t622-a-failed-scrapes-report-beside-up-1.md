@@ -2,14 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-A pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would. It takes an ordinary fault: the preferred half cannot reach a target.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes; the control, with no failed scrape, passed 1 of 1.
@@ -18,18 +10,22 @@ One half of a real pair fails to scrape a target for 30 s, and the other misses 
 
 `scrape_samples_scraped == 0 and up == 1`, which finds an empty exporter, pages. On either Prometheus it is never true.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `Pair.outcome` in internal/shard/pair/instants.go knows a failed scrape only by a stale marker, or by a 0 in `up` itself. Prometheus also writes `scrape_samples_scraped`, `scrape_samples_post_metric_relabeling`, `scrape_series_added` and `scrape_duration_seconds` for a failed scrape. Those look live, so the preferred half's are shown.
+`Pair.outcome` knew a failed scrape only by a stale marker, or by a 0 in `up` itself. Prometheus also writes `scrape_samples_scraped`, `scrape_duration_seconds` and others for a failed scrape. Those looked live, so the preferred half's were shown.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a pair answers as one of its servers would, for all of a target's series together.
 
-A half whose scrapes time out should show the timeout as `scrape_duration_seconds` (not run). It is T201's kind, but lasts as long as the fault, and a fix of stale markers alone would leave it. Choose one half for all of a target's series by its `up`.
+## The fix
 
-## What has been tried
+`pair/reports.go` names these series the scrape's *reports*. Each learns from the same half's `up` at the same timestamp whether its scrape failed, and then gives way as a 0 of `up` does: in selectors, in windows, and in early passes.
 
-No fix has been tried yet.
+A node may not hold that `up`, and a read across a resharding does not fetch it. A size of 0 then counts as a failure by itself, and a node's durations go by the sizes that it holds. A duration with none of those is a case of [T730](t730-a-change-of-label-without-witnesses.md).
 
-## The test
+We first meant to go by zeros alone. That says nothing of a duration, and a target that really is empty would have waited for a dead half.
 
-`TestAPairShowsTheReportOfTheScrapeWhoseUpItShows` in `internal/query` shows it.
+It costs one search, and a read of `up`, for each duration that a pair has sent, and for each size that has a 0.
+
+## The tests
+
+`TestAPairShowsTheReportOfTheScrapeWhoseUpItShows`, `TestAPairShowsTheReportsOfATargetThatIsDownOrEmpty` and `TestOnlyTheReportsOfAFailedScrapeWaitForTheLateHalf`.

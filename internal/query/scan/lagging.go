@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -12,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
-	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -198,7 +198,10 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 	awaited, vouches, stays := false, false, false
 	var dropped []watermark.Span
 	unbroken := int64(math.MinInt64)
-	isUp := to-from > 1 && string(set.Labels(i, nil).Get(model.MetricName)) == pair.UpMetric
+	failedAt, err := failedScrapes(ctx, set, i, buffer)
+	if err != nil {
+		return LaggingSeries{}, err
+	}
 	for half := from; half < to; half++ {
 		e, err := readEvidence(ctx, o, halves, half, buffer)
 		if err != nil {
@@ -210,31 +213,18 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 		awaited = awaited || isAwaited
 		stays = isAwaited && to-from == 1 && o.Stays(e, own)
 		vouches = vouches || (!isAwaited && o.Vouches(e))
+		failed := func(i int) bool { return failedAt != nil && failedAt(half-from, e.Times[i]) }
+		if to-from == 1 && failedAt != nil {
+			mark = min(mark, unseenHalf(o, e, failed))
+			stays = stays && mark == own
+		}
 		if to-from > 1 {
-			// A 0 of up may yet be replaced by the other half's 1, so it cannot make up for that half's being late.
-			failed := func(i int) bool { return isUp && len(buffer.V) == len(e.Times) && buffer.V[i] == 0 }
 			unbroken = max(unbroken, unbrokenUntil(*o, e, failed))
 		}
 	}
 	return LaggingSeries{
 		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Stays: stays, Vouches: vouches, Dropped: dropped,
 	}, nil
-}
-
-// unbrokenUntil returns the time up to which a half has measured without a gap, since the tenant's watermark.
-func unbrokenUntil(o watermark.Outlook, e watermark.Evidence, failed func(i int) bool) int64 {
-	// With this outlook no gap is given up, so the watermark stops at the first.
-	o.Unseen = o.Tenant
-	// A stale marker is no measurement. Nothing is taken on trust from how the half was written, either: one that was
-	// imported, or has left memory, would pass for the output of a rule.
-	measured := watermark.Evidence{At: e.At, Lag: e.Lag, Delta: e.Delta, IsStale: func(int) bool { return false }}
-	for i, t := range e.Times {
-		if !e.IsStale(i) && !failed(i) {
-			measured.Times = append(measured.Times, t)
-		}
-	}
-	mark, _ := o.Series(measured)
-	return mark
 }
 
 func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {
@@ -258,8 +248,11 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 		slices.Sort(e.Times)
 	}
 	e.IsStale = func(i int) bool {
-		at, isFloat := slices.BinarySearch(buffer.T, e.Times[i])
-		return isFloat && value.IsStaleNaN(buffer.V[at])
+		if at, isFloat := slices.BinarySearch(buffer.T, e.Times[i]); isFloat {
+			return value.IsStaleNaN(buffer.V[at])
+		}
+		at, _ := slices.BinarySearchFunc(buffer.Histograms, e.Times[i], func(h model.Histogram, t int64) int { return cmp.Compare(h.T, t) })
+		return model.IsStaleHistogram(buffer.Histograms[at].Data)
 	}
 	return e, nil
 }

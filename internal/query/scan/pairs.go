@@ -46,10 +46,10 @@ func (t *Task) takesInstants() bool {
 
 // History is how far before its range a task needs the halves of pairs.
 func (t *Task) History() int64 {
-	excludesUp := slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool {
-		return m.Name == model.MetricName && m.Type == labels.MatchEqual && m.Value != pair.UpMetric
+	excludesReports := slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricName && m.Type == labels.MatchEqual && pair.ReportOf(model.FromStrings(m.Name, m.Value)) == pair.NoReport
 	})
-	if t.takesInstants() && excludesUp {
+	if t.takesInstants() && excludesReports {
 		return pair.History
 	}
 	return pair.LongHistory

@@ -26,15 +26,15 @@ type outcome int
 // The outcomes, from the worst.
 const (
 	ended  outcome = iota // a stale marker
-	failed                // a 0 of UpMetric
+	failed                // the report of a failed scrape
 	live
 )
 
 func (p *Pair) outcome(at place) outcome {
-	switch v := valueAt(&p.halves[at.half].stored, int(at.at)); {
-	case value.IsStaleNaN(v):
+	switch h := &p.halves[at.half]; {
+	case value.IsStaleNaN(valueAt(&h.stored, int(at.at))):
 		return ended
-	case p.isUp && v == 0:
+	case p.hasFailed(h, int(at.at)):
 		return failed
 	}
 	return live

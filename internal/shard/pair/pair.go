@@ -14,7 +14,8 @@
 //     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
 //     That holds too if the earlier window lacked some points, as long as [Pair.SetLate] has told of them.
 //   - The window of an anchored or smoothed range includes its anchors. See anchors.go.
-//   - A stale marker, or a 0 of [UpMetric], counts as a missed scrape while another half is reaching the target.
+//   - A stale marker, or the report of a failed scrape, counts as a missed scrape while another half is reaching the
+//     target. See reports.go.
 //   - For an instant selector, a target's series begin and end when one half says so. See target.go.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph, and in a rule unless it begins at a late point.
@@ -41,16 +42,13 @@ const (
 	unknown = math.MaxInt64 / 128
 )
 
-// UpMetric is the one by which Prometheus says whether a scrape succeeded. Its 0 may be the half's own fault.
-const UpMetric = "up"
-
 // Before returns the time that lies a history before t, as far as there is one.
 func Before(t, history int64) int64 { return max(t, math.MinInt64+history) - history }
 
 // A Pair holds the halves of one series at a time, and reuses its memory. Call Reset, and Add for each half, before
 // any other method. It is not safe for concurrent use.
 type Pair struct {
-	isUp   bool
+	report Report
 	halves []half
 	target Scrapes
 
@@ -74,6 +72,8 @@ type half struct {
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
 	uneven []int32
 	late   Late
+	// learnedFailures says of each of stored whether its scrape failed. It is nil unless LearnFailures has set it.
+	learnedFailures []bool
 
 	// measured is what windows may have of stored. It is either stored itself or filtered.
 	measured *chunk.Points
@@ -89,7 +89,7 @@ type half struct {
 
 // Reset starts on the series with some labels.
 func (p *Pair) Reset(l model.Labels) {
-	p.isUp = string(l.Get(model.MetricName)) == UpMetric
+	p.report = ReportOf(l)
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
 	p.target = Scrapes{}
@@ -101,7 +101,7 @@ func (p *Pair) Reset(l model.Labels) {
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
 	h := &p.halves[len(p.halves)-1]
-	h.rank, h.late = len(p.halves)-1, nil
+	h.rank, h.late, h.learnedFailures = len(p.halves)-1, nil, nil
 	h.stored.Reset()
 	return &h.stored
 }
@@ -132,7 +132,7 @@ func (p *Pair) NeedsLongHistory(minT int64) bool {
 		stored := &p.halves[h].stored
 		earlier := countBefore(stored.T, minT)
 		fewest, most = min(fewest, earlier), max(most, earlier)
-		hasFailed = hasFailed || (p.isUp && slices.Contains(stored.V[earlier:], 0))
+		hasFailed = hasFailed || p.hasFailedFrom(&p.halves[h], earlier)
 	}
 	return most < 2 || (hasFailed && fewest <= usualGaps)
 }

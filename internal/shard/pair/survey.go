@@ -34,9 +34,9 @@ func (p *Pair) survey() *survey {
 		return s
 	}
 	*s = survey{isDone: true, gaps: noGaps(), isAllLive: true}
-	for _, stored := range p.Halves {
+	for rank, stored := range p.Halves {
 		s.include(stored.T)
-		hasFailed := p.isUp && slices.Contains(stored.V, 0)
+		hasFailed := p.hasFailedFrom(&p.halves[rank], 0)
 		if slices.ContainsFunc(stored.H, isStaleHistogram) || hasFailed || simd.Best().Numbers(stored.V) < stored.Len() {
 			s.isAllLive = false
 		}

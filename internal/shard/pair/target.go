@@ -47,7 +47,7 @@ type Scrapes struct {
 // SetSender names the half that was added last, in the same way for all series.
 func (p *Pair) SetSender(sender uint64) { p.halves[len(p.halves)-1].sender = sender }
 
-// sightings yields the stored points between two times, both included, but for the zeros of UpMetric.
+// sightings yields the stored points between two times, both included, but for the reports of failed scrapes.
 func (p *Pair) sightings(minT, maxT int64) iter.Seq[Sighting] {
 	return func(yield func(Sighting) bool) {
 		for rank := range p.halves {
@@ -78,7 +78,7 @@ func (p *Pair) before(at place) place {
 // Instants needs SetScrapes for a History around each.
 func (p *Pair) Changes(minT int64) (times []int64) {
 	s := p.survey()
-	if p.isUp || (s.shortest > slowestFollowed && s.shortest != unknown) {
+	if p.report != NoReport || (s.shortest > slowestFollowed && s.shortest != unknown) {
 		return nil
 	}
 	// The first point of the history that has been read is not the series' first.

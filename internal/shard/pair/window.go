@@ -111,7 +111,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	}
 	w := &p.windows
 	w.function = f
-	w.function.ofCounter = f.ofCounter && !p.isUp
+	w.function.ofCounter = f.ofCounter && p.report == NoReport
 	p.moveTo(minT, maxT)
 	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
@@ -223,7 +223,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 // points that would have spared some range its LongHistory.
 func (p *Pair) knownFrom() int64 {
 	minT := p.windows.minT
-	if p.isUp {
+	if p.report != NoReport {
 		return minT // Whether an earlier failure is excused depends on more history than has been read.
 	}
 	from := minT - LongHistory

@@ -30,7 +30,7 @@ type Witness struct {
 
 // AsWitness returns the series, which has some labels, as a witness of the time from minT to maxT.
 func (p *Pair) AsWitness(l model.Labels, minT, maxT int64) Witness {
-	return Witness{p.Sightings(minT, maxT), l, p.isUp, p.changesBetween(minT, maxT)}
+	return Witness{p.Sightings(minT, maxT), l, p.report == UpReport, p.changesBetween(minT, maxT)}
 }
 
 // IsAlone reports whether the series and some witnesses are all of one sender, which then always speaks.
