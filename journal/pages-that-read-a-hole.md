@@ -25,12 +25,12 @@ Only the last was built. The first is in d4e525f4.
 ## Which alerts a hole can change
 
 Holding every alert that reads a hole would hold a six-hour error ratio for six hours. So `rules/lack.go` walks down the expression with the effects that would start the alert, or end it: present, absent, low, high.
-It goes on through recording rules and `ALERTS`, and ends with the selectors whose missing points have that effect. What is missing on both sides of a ratio has none, and [on one side](bugs/w551-a-ratio-with-a-gap-on-one-side.md) it has. A function that it does not know has none, so the alert pages.
+It goes on through recording rules and `ALERTS`, and ends with the selectors whose missing points have that effect. What is missing on both sides of a ratio has none, and [on one side](bugs/w551-a-ratio-with-a-gap-on-one-side.md) it has. Every function of the parser [has a stated effect](bugs/t623-an-sdks-gap-ends-latency-alerts.md).
 
 For an outage there must also be evidence: an SDK's series, in the alert's group of labels, with a gap that lies within the outage. That takes one query for each selector, and only when such an alert starts or ends while it reads an outage.
 A recovery leaves no evidence, so every time before it counts as a hole.
 
-An alert that a gap would end is kept, for twice the gap at most. If a pending one comes to fire that way, it is held too. After a recovery nothing is kept, since its hole has no start.
+An alert that a gap would end is kept for twice the gap, and then [while the gap's share of the range explains its shortfall](bugs/t624-an-sdks-gap-resolves-a-long-range.md). If a pending one comes to fire that way, it is held too. After a recovery nothing is kept, since its hole has no start.
 
 ## What we guessed wrong
 

@@ -94,6 +94,7 @@ func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int)
 		return err
 	}
 	r.warning = j.builder.Warning()
+	r.MayDrop = r.MayDrop || (r.Anonymous && j.builder.NamesSDK)
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata += in.metadata.Note(r.tenant, metadata)
 	}

@@ -50,6 +50,8 @@ type Request struct {
 	Addressing heartbeat.Addressing
 	// MayDrop is as in model.SourceMayDrop.
 	MayDrop bool
+	// Anonymous says that the headers do not name the sender's program, so that the body decides MayDrop.
+	Anonymous bool
 	// Pace is what the sender needs of its tenant's settings.
 	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.

@@ -18,3 +18,7 @@ func SourceID(name string) uint32 {
 
 // SameSource reports whether two numbers stand for one source, whatever their flags.
 func SameSource(a, b uint32) bool { return (a^b)&sourceBits == 0 }
+
+// UsagePrefix begins the names of the series in which Tidemark tells a tenant its usage. They have no source, and like an
+// SDK's they lack the points that were due in an outage.
+const UsagePrefix = "tidemark_tenant_"

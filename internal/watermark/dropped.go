@@ -1,25 +1,30 @@
 package watermark
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // WidestGap returns the longest gap that a series can have whose points were dropped in the span.
 func (s Span) WidestGap() Span {
 	return Span{From: s.From - longestInterval, To: s.To + longestInterval}
 }
 
-// Dropped returns a series' gaps that are Tidemark's fault: all the missing points were due in one of the outlook's
-// Outages, and the sender may not have kept them.
+// A series that stops or begins in an outage shows only one *edge* of a gap. That alone excuses nothing, since its process
+// may have died or been started. But one that stops and one that then begins are a process that was replaced: see JoinEdges.
+// An edge is an empty span, whose unknown end is one of these.
+const unknownFrom, unknownTo = math.MaxInt64 / 2, 0
+
+// defaultExportInterval is an SDK's, and that of a series whose points are too few to show another.
+const defaultExportInterval = minute
+
+// Dropped returns a series' gaps that are Tidemark's fault: the missing points were due in one of the outlook's
+// Outages, and the sender may not have kept them. Some may be only edges.
 func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
-	if len(o.Outages) == 0 || !e.MayDrop || len(e.Times) < 3 {
+	if len(o.Outages) == 0 || !e.MayDrop || len(e.Times) == 0 {
 		return nil
 	}
-	// An SDK that has been kept waiting exports out of turn, so its shortest step says nothing.
-	steps := make([]int64, len(e.Times)-1)
-	for i := range steps {
-		steps[i] = e.Times[i+1] - e.Times[i]
-	}
-	slices.Sort(steps)
-	interval := min(steps[(len(steps)-1)/2], longestInterval)
+	interval := exportInterval(e.Times)
 	// A point may come a quarter of an interval off its time.
 	step := interval * 5 / 4
 	// usual is the longest step so far that no outage explains.
@@ -28,10 +33,75 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 		last, next := e.Times[i-1], e.Times[i]
 		isGap := next-last > usual*3/2 && !e.IsStale(i-1)
 		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
-		if !slices.ContainsFunc(o.Outages, explains) {
+		switch {
+		case e.Delta && isGap:
+			gaps = o.appendInOutages(gaps, Span{From: last + 1, To: next - 1}, step)
+		case e.Delta:
+		case !slices.ContainsFunc(o.Outages, explains):
 			usual = max(usual, next-last)
-		} else if isGap {
+		case isGap:
 			gaps = append(gaps, Span{From: last + 1, To: next - 1})
+		}
+	}
+	return o.appendEdges(gaps, e, step)
+}
+
+// exportInterval is the median step. An SDK that has been kept waiting exports out of turn, so its shortest says nothing.
+func exportInterval(times []int64) int64 {
+	if len(times) < 3 {
+		return defaultExportInterval
+	}
+	steps := make([]int64, len(times)-1)
+	for i := range steps {
+		steps[i] = times[i+1] - times[i]
+	}
+	slices.Sort(steps)
+	return min(steps[(len(steps)-1)/2], longestInterval)
+}
+
+// appendInOutages appends the parts of a silence that lie within a step of an outage. That is the gap of a series of deltas,
+// which has no points while it is idle, so that its silence may reach far beyond the outage.
+func (o *Outlook) appendInOutages(gaps []Span, silence Span, step int64) []Span {
+	for _, s := range o.Outages {
+		if s.From <= silence.To && silence.From <= s.To {
+			gaps = append(gaps, Span{From: max(silence.From, s.From-step), To: min(silence.To, s.To+step)})
+		}
+	}
+	return gaps
+}
+
+// appendEdges appends what a series shows by beginning or stopping in an outage.
+func (o *Outlook) appendEdges(gaps []Span, e Evidence, step int64) []Span {
+	first, last := e.Times[0], e.Times[len(e.Times)-1]
+	if slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From < first && first-step <= s.To }) {
+		gaps = append(gaps, Span{From: unknownFrom, To: first - 1})
+	}
+	// Deltas may have been idle for longer than History. Those that begin long after the outage are taken for a new process's.
+	if e.Delta && slices.ContainsFunc(o.Outages, func(s Span) bool { return first <= s.WidestGap().To }) {
+		gaps = o.appendInOutages(gaps, Span{To: first - 1}, step)
+	}
+	if slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From <= last+step && last+step <= s.To }) && !e.IsStale(len(e.Times)-1) {
+		gaps = append(gaps, Span{From: last + 1, To: unknownTo})
+	}
+	return gaps
+}
+
+// JoinEdges takes what Dropped has returned for series that can stand in for each other, and returns only gaps. Each series
+// that stops has one until the next begins.
+func JoinEdges(dropped []Span) (gaps []Span) {
+	var ends []int64
+	for _, s := range dropped {
+		if s.From == unknownFrom {
+			ends = append(ends, s.To)
+		}
+	}
+	slices.Sort(ends)
+	for _, s := range dropped {
+		if next, _ := slices.BinarySearch(ends, s.From); s.To == unknownTo && next < len(ends) {
+			s.To = ends[next]
+		}
+		if s.From <= s.To {
+			gaps = append(gaps, s)
 		}
 	}
 	return gaps

@@ -24,3 +24,11 @@ func TestOnlyRefusalsThatGoOnAreAnOutage(t *testing.T) {
 		assert.Equal(t, want, (&State{version: versionSources}).isOutage(refusals, terms))
 	}
 }
+
+func TestTheGapOfIdleDeltasIsThePartOfTheirSilenceInTheOutage(t *testing.T) {
+	o := Outlook{Outages: []Span{{From: 100_000, To: 200_000}}}
+	for _, before := range [][]int64{{40_000, 44_000, 48_000}, nil} {
+		e := Evidence{MayDrop: true, Delta: true, Times: append(before, 260_000, 264_000, 268_000), IsStale: func(int) bool { return false }}
+		assert.Equal(t, []Span{{From: 95_000, To: 205_000}}, JoinEdges(o.Dropped(e)))
+	}
+}

@@ -2,20 +2,20 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-The usage series have a gap after Tidemark's own outage, so `absent` on them pages. No test shows it yet.
-
 ## How it showed
 
 A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
 
 The reviewer's opinion: Fixable: treat it as an SDK's gap.
 
-## What has been tried
+## The cause
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+The usage series are written every 15 s, and a write that fails is not tried again. So they drop points as an SDK does. But they have no source that could say so.
+
+## The fix
+
+A series without a source whose name begins with `tidemark_tenant_` has its gaps judged as an SDK's are. Giving them a source would have made them count among the tenant's senders.
+
+## The test
+
+`TestOnlyTheUsageSeriesAmongThoseWithoutASourceDropPoints`.

@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-An SDK's gap resolves every `histogram_quantile` alert, and pages for a low `histogram_count`. It takes an ordinary fault: an outage longer than the rule's range. No test shows it yet.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes; the control, with one node down, passed 1 of 1.
@@ -26,14 +18,18 @@ Python's SDK exports ten slow requests a second over gRPC. Two nodes of three ar
 
 `absent(histogram_quantile(...))` paged too, in one run.
 
-## The cause, as the tester gave it
+## The cause
 
-internal/ruler/rules/lack.go. `walk` follows only `n.Args[0]` of a call, which for `histogram_quantile` is the number 0.99. So the rule has no dependence at all. And `ofArgument` drops `low` for a function that it does not list, such as `histogram_count` and `irate`.
+The walk in `rules/lack.go` followed only the first argument of a call, which for `histogram_quantile` is the number 0.99. So the rule depended on no selector at all. And a function that the walk did not list, such as `histogram_count` or `irate`, was taken never to fall for lack of points.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a gap that Tidemark's own outage left neither pages nor resolves, whatever function reads it.
 
-By reading, `quantile_over_time` is skipped too, `histogram_sum` and `idelta` lose `low`, and the holds after `recover` (D28) use the same walk. Walk every argument that is a vector or a range. Have a test fail for any function of `parser.Functions` that has no stated effect.
+## The fix
 
-## What has been tried
+The walk follows a call's *subject*, which is its first argument that has series. `effect.ofSubject` states an effect for every function, and a test fails when the parser gains one. The holds after `recover` use the same walk, and gain the same.
 
-No fix has been tried yet.
+It costs what any hold does: a true alert on one of those functions reaches its team as the report until its range has passed the gap.
+
+## The tests
+
+`TestEveryFunctionPassesOnTheLackOfItsSubject` takes its list from the parser. `TestAGapNeitherStartsNorEndsAnAlertOnAnyKindOfFunction` plays an outage. `TestWhateverTheStoredValuesProvePagesDespiteAGap` still checks the other side.

@@ -2,12 +2,6 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-An SDK's gap resolves a firing alert whose range is longer than twice the gap. It takes an ordinary fault. No test shows it yet.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes; the control, with one node down, passed 1 of 1.
@@ -16,14 +10,20 @@ Real SDKs count a steady 10 a second, and `sum(rate(orders[3m])) > 8.5` fires. T
 
 With deltas the alert ends at second 113, and pages anew for second 203. With a running total, which has lost no count, it ends at 183 and begins again at 208, while the gap leaves the range. No notice comes.
 
-## The cause, as the tester gave it
+## The cause
 
-`holeJudge.judge` in internal/ruler/rules/holes.go keeps an alert only for the gap's own length after it, since a gap "has no effect for long on a range that is much longer". But lost deltas lower a rate for the whole range, and a total's rate dips at the very end of it. journal/pages-that-read-a-hole.md names this bound. The manual does not.
+An alert was kept only for the gap's own length after it, since a gap "has no effect for long on a range that is much longer". But lost deltas lower a rate for the whole range, and a total's rate dips as the gap leaves the range.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a gap that Tidemark's own outage left resolves nothing.
 
-Keep an alert for as long as one is held for the same gap (`alwaysHeld`, `gapLengthsHeld`), or only while the gap's share of the range could explain the shortfall. Otherwise correct the manual.
+## The fix
 
-## What has been tried
+After that time, `rules/shortfall.go` asks whether the gap's share of the range could be why the alert misses its threshold. It scales up the greater side of the nearest inequality by that share, and a quarter more. An alert is kept if that makes the inequality true, within the bounds of any hold.
 
-No fix has been tried yet.
+We rejected keeping every alert until its range has passed the gap. An incident that really ends after an outage would then resolve up to twenty gaps late, and a pending alert would carry its `for` across a real recovery.
+
+It costs one more query in each window that keeps an alert, and a true resolution comes later by up to about the gap's length. An alert is not kept if the gap was much busier than the rest of its range, which nothing shows.
+
+## The test
+
+`TestAGapEndsNoAlertWhoseRangeIsMuchLonger` compares with the same story without the outage, also when the cause really ends while the range has the gap.

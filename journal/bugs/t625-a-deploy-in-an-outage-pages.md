@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-An SDK's gap pages if its process was replaced in the outage, or was idle just before. It takes an ordinary fault. No test shows it yet.
-
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes. The outage alone, and the rest without the outage, each passed 1 of 1.
@@ -22,14 +14,20 @@ Three services export with Python's SDK over gRPC. Each has the rule `absent_ove
 | Its process is replaced in the outage, with 15 s of overlap and a new `service.instance.id` | **Pages** |
 | It sends deltas, and had no orders in the 30 s before the outage | **Pages** |
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `Outlook.Dropped` in internal/watermark/dropped.go finds only gaps between two points of one series, the first within 1.25 intervals of the outage's start. The old process has no point after the gap, and the new one none before. A delta series has no points while it is idle, so its gap begins too early.
+`Outlook.Dropped` found only gaps between two points of one series, the first within 1.25 intervals of the outage's start. The old process has no point after the gap, and the new one none before. A series of deltas has no points while it is idle, so its gap began too early.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a gap belongs to all the series that an alert reads, and not to one of them.
 
-A series with under three points has no gap either. Count the part of any SDK's silence that lies in the outage, also before its first point and after its last. A process that really died then pages once it outlasts the hold.
+## The fix
 
-## What has been tried
+A series that stops or begins in an outage reports an *edge*. `watermark.JoinEdges` makes a gap of each stop and the next beginning among one alert's series. An edge travels as an empty span, which holds nothing at a node of the last release. For deltas, the gap is the part of any silence that lies in the outage. A series with under three points is given an SDK's default interval.
 
-No fix has been tried yet.
+The tester suggested counting every silence after a last point too. That would hold the page of each process that dies during the loss of one node, which is punctual today. So a stop without a successor still pages. That includes deltas that had counts in the outage, and none for a retry horizon after it: they leave the same points as a process that died.
+
+It costs this: when series really stop and begin during an outage, an alert that fires for the time in between is reported, and pages only if it outlasts its range.
+
+## The test
+
+`TestAnOutageExcusesTheSilenceOfAProcessThatWasReplacedOrIdle`, in which a process that has died still pages on time.

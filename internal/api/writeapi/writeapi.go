@@ -138,7 +138,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		ReadPrefix: readPrefix, Pace: paceOf(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
-		MayDrop: mayDrop(r), Task: writeloop.TaskOf(r.Context()),
+		MayDrop: mayDrop(r), Anonymous: r.UserAgent() == "", Task: writeloop.TaskOf(r.Context()),
 	})
 }
 

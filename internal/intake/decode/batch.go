@@ -132,6 +132,8 @@ type findings struct {
 	SkippedStrings int
 	// Respelt, unless empty, warns of a series that an earlier request has sent with other names.
 	Respelt string
+	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
+	NamesSDK bool
 
 	skippedExemplars int
 

@@ -33,8 +33,10 @@ func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 	return nil
 }
 
+func (a *attributes) namesSDK() bool { return a.get("telemetry.sdk.name") != nil }
+
 func (a *attributes) namesOneProcess() bool {
-	return a.get("telemetry.sdk.name") != nil || a.get("service.instance.id") != nil
+	return a.namesSDK() || a.get("service.instance.id") != nil
 }
 
 // A deltaKey names a series and a millisecond.

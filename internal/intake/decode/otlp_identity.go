@@ -31,6 +31,7 @@ func (d *otlpDecoder) keepsOldLabels() bool { return d.b.rules.Translation.OldLa
 // way if the tenant follows Prometheus, and otherwise stay.
 func (d *otlpDecoder) nameTarget() {
 	a := &d.resource
+	d.b.NamesSDK = d.b.NamesSDK || a.namesSDK()
 	job := a.get("service.name")
 	if namespace := a.get("service.namespace"); job != nil && namespace != nil {
 		job = slices.Concat(namespace, []byte("/"), job)

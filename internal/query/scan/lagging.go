@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -170,15 +171,19 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	return dst, nil
 }
 
-// mayDrop reports whether a series, or a half of a pair, came by OTLP. It reads no point.
+// mayDrop reports whether a series, or a half of a pair, may lack the points of an outage. It reads no point.
 func mayDrop(set *shard.Set, i int) bool {
 	halves, from, to := set.Halves(i)
 	for half := from; half < to; half++ {
-		if halves.LastWrite(half).Via&model.SourceMayDrop != 0 {
+		if halves.LastWrite(half).Via&model.SourceMayDrop != 0 || isUsageSeries(halves, half) {
 			return true
 		}
 	}
 	return false
+}
+
+func isUsageSeries(set *shard.Set, i int) bool {
+	return set.LastWrite(i).Via == 0 && bytes.HasPrefix(set.Labels(i, nil).Get(model.MetricName), []byte(model.UsagePrefix))
 }
 
 func appendSpan(b []byte, s watermark.Span) []byte { return codec.AppendVarints(b, s.From, s.To) }
@@ -237,6 +242,7 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	if !write.Ended {
 		e.Via, e.Roams, e.MayDrop = write.Via, write.Roams, write.Via&model.SourceMayDrop != 0
 	}
+	e.MayDrop = e.MayDrop || (len(o.Outages) > 0 && isUsageSeries(set, i))
 	if set.ID(i).IsDelta() {
 		e.Delta, e.Shared, e.HasTarget = true, write.Shared, watermark.HasTarget(set.Labels(i, nil))
 	}

@@ -90,7 +90,7 @@ type holeJudge struct {
 	asked map[gapQuery]gapAnswer
 }
 
-// A gapQuery asks for an expression's result, and for the gaps that an outage has left in the series that it reads.
+// A gapQuery asks for an expression's result, and for the gaps that an outage, if given, has left in the series that it reads.
 type gapQuery struct {
 	expr   string
 	at     int64
@@ -140,12 +140,11 @@ func (j *holeJudge) judge(
 		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 || len(j.Outages) == 0 {
 			continue
 		}
-		// It has no effect for long on a range that is much longer, and must not keep the alert firing all that time.
-		until, err := j.readsGapUntil(ctx, window, key, absent, func(gap int64) int64 { return gap })
+		isKept, err := j.mayEndForGap(ctx, window, key)
 		if err != nil {
 			return nil, err
 		}
-		if until == 0 {
+		if !isKept {
 			continue
 		}
 		if !a.Firing() && due(a) {
@@ -170,8 +169,7 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 		}
 	}
 	if h.Until == 0 && len(j.Outages) > 0 {
-		atMost := func(gap int64) int64 { return max(gapLengthsHeld*gap, alwaysHeld) }
-		h.Until, err = j.readsGapUntil(ctx, window, alert, present, atMost)
+		h.Until, err = j.readsGapUntil(ctx, window, alert, present, heededAfter)
 	}
 	return h, err
 }
@@ -182,37 +180,60 @@ func (j *holeJudge) readsGapUntil(
 	ctx context.Context, window int64, alert model.Labels, e effect, atMost func(gap int64) int64,
 ) (until int64, _ error) {
 	for _, d := range j.Dependences.of(j.rule, e) {
-		// through returns the last window that a gap affects, if it affects this one.
-		through := func(gap watermark.Span) int64 {
-			offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
-			last := gap.To + offset + min(d.length.Milliseconds(), atMost(gap.To-gap.From), mostHeld)
-			if gap.From+tolerated > min(gap.To+1, window-offset) || window > last {
-				return 0
-			}
-			return last
+		gaps, err := j.gapsRead(ctx, window, alert, d, atMost)
+		if err != nil {
+			return 0, err
 		}
-		for _, outage := range j.Outages {
-			if through(outage.WidestGap()) == 0 {
-				continue
-			}
-			gaps, err := j.gapsOf(ctx, d, outage, alert)
-			if err != nil {
-				return 0, err
-			}
-			last := slices.MaxFunc(append(gaps, watermark.Span{}), func(a, b watermark.Span) int {
-				return cmp.Compare(through(a), through(b))
-			})
-			if through(last) <= until {
-				continue
-			}
-			if counts, err := j.isUnbalanced(ctx, d, outage, last, alert); err != nil {
-				return 0, err
-			} else if counts {
-				until = through(last)
-			}
+		for _, gap := range gaps {
+			until = max(until, gap.lastWindow)
 		}
 	}
 	return until, nil
+}
+
+// heededAfter is how long after a gap of some length its effects are heeded.
+func heededAfter(gap int64) int64 { return max(gapLengthsHeld*gap, alwaysHeld) }
+
+// A readGap is a gap, and the last window that it affects.
+type readGap struct {
+	watermark.Span
+	lastWindow int64
+}
+
+// gapsRead returns, for each outage, the gap that affects an alert longest of those that affect it now by one selector.
+func (j *holeJudge) gapsRead(
+	ctx context.Context, window int64, alert model.Labels, d dependence, atMost func(gap int64) int64,
+) (read []readGap, _ error) {
+	// through returns the last window that a gap affects, if it affects this one.
+	through := func(gap watermark.Span) int64 {
+		offset, tolerated := d.offset.Milliseconds(), d.tolerated.Milliseconds()
+		last := gap.To + offset + min(d.length.Milliseconds(), atMost(gap.To-gap.From), mostHeld)
+		if gap.From+tolerated > min(gap.To+1, window-offset) || window > last {
+			return 0
+		}
+		return last
+	}
+	for _, outage := range j.Outages {
+		if through(outage.WidestGap()) == 0 {
+			continue
+		}
+		gaps, err := j.gapsOf(ctx, d, outage, alert)
+		if err != nil {
+			return nil, err
+		}
+		last := slices.MaxFunc(append(gaps, watermark.Span{}), func(a, b watermark.Span) int {
+			return cmp.Compare(through(a), through(b))
+		})
+		if through(last) == 0 {
+			continue
+		}
+		if counts, err := j.isUnbalanced(ctx, d, outage, last, alert); err != nil {
+			return nil, err
+		} else if counts {
+			read = append(read, readGap{last, through(last)})
+		}
+	}
+	return read, nil
 }
 
 // gapsOf returns what an outage has made the SDKs drop of the series that a selector reads for an alert.
@@ -225,7 +246,7 @@ func (j *holeJudge) gapsOf(
 			gaps = append(gaps, s.Dropped...)
 		}
 	}
-	return gaps, err
+	return watermark.JoinEdges(gaps), err
 }
 
 // isUnbalanced reports whether the other side of a ratio, if there is one, has points in a gap, and no gap of its own.
@@ -259,7 +280,10 @@ func (j *holeJudge) ask(ctx context.Context, q gapQuery) (answer gapAnswer, _ er
 	if err != nil {
 		return answer, nil
 	}
-	request := RangeQuery{Expr: expr, First: q.at, Last: q.at, Step: 1, Outlook: watermark.AskForDropped(q.outage)}
+	request := RangeQuery{Expr: expr, First: q.at, Last: q.at, Step: 1}
+	if q.outage != (watermark.Span{}) {
+		request.Outlook = watermark.AskForDropped(q.outage)
+	}
 	if answer.result, answer.gaps, err = j.store.QueryRange(ctx, request); err != nil && !isFault(err) {
 		return answer, err
 	}

@@ -54,6 +54,8 @@ type dependence struct {
 	recorded                  bool
 	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
 	against []dependence
+	// comparison is the nearest inequality that the points reach, if there is one.
+	comparison *parser.BinaryExpr
 }
 
 // maxSelectors bounds the selectors that are looked at for one alert, since rules may read each other in a circle.
@@ -99,14 +101,18 @@ func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
 	case *parser.AggregateExpr:
 		f.walk(n.Expr, e.ofAggregated(n.Op), d)
 	case *parser.BinaryExpr:
+		if isInequality(n) {
+			d.comparison = n
+		}
 		left, right, unbalanced := e.ofOperands(n)
 		f.walk(n.LHS, left, d)
 		f.walk(n.RHS, right, d)
 		f.walkAgainst(n.LHS, n.RHS, unbalanced, d)
 		f.walkAgainst(n.RHS, n.LHS, unbalanced.mirrored(), d)
 	case *parser.Call:
-		if len(n.Args) > 0 {
-			f.walk(n.Args[0], e.ofArgument(n.Func.Name), d)
+		if subject := subjectOf(n); subject != nil {
+			e, _ = e.ofSubject(n.Func.Name)
+			f.walk(subject, e, d)
 		}
 	case *parser.UnaryExpr:
 		if n.Op == parser.SUB {
@@ -201,27 +207,6 @@ func (e effect) ofAggregated(operator parser.ItemType) effect {
 		return e | e.gives(high, absent)
 	case parser.AVG, parser.TOPK, parser.BOTTOMK, parser.QUANTILE:
 		return e
-	}
-	return e & presence
-}
-
-func (e effect) ofArgument(function string) effect {
-	switch function {
-	case "absent", "absent_over_time":
-		return e.negated()
-	case "count_over_time", "timestamp", "changes", "resets":
-		return e&presence | e.gives(low, sparse)
-	case "rate", "increase", "delta":
-		return e&presence | e.gives(low, sparse|low)
-	case "sum_over_time", "max_over_time":
-		return e | e.gives(low, sparse)
-	case "min_over_time":
-		return e | e.gives(high, sparse)
-	case "avg_over_time", "last_over_time", "label_replace", "label_join", "clamp", "clamp_min", "clamp_max",
-		"round", "ceil", "floor", "scalar", "vector", "sort", "sort_desc":
-		return e
-	case "abs":
-		return e&presence | e.gives(high, values) | e&low
 	}
 	return e & presence
 }

@@ -91,7 +91,7 @@ type batch struct {
 }
 
 func (b *batch) add(name string, v float64, labels ...string) {
-	ls := model.FromStrings(append(labels, model.MetricName, "tidemark_tenant_"+name)...)
+	ls := model.FromStrings(append(labels, model.MetricName, model.UsagePrefix+name)...)
 	b.series = append(b.series, model.Series{Labels: ls, Points: []model.Point{{T: b.at, V: v}}})
 }
 
