@@ -33,7 +33,7 @@ func counterSubqueries(expr parser.Expr) (found []counterSubquery) {
 			return nil
 		}
 		if subquery, ok := withoutParens(call.Args[0]).(*parser.SubqueryExpr); ok {
-			if sampled := appendSampled(nil, subquery.Expr); len(sampled) > 0 {
+			if sampled := appendReaching(nil, subquery.Expr, keepsTotals()); len(sampled) > 0 {
 				found = append(found, counterSubquery{call, subquery, sampled})
 			}
 		}
@@ -54,6 +54,25 @@ func withoutParens(expr parser.Expr) parser.Expr {
 
 // appendSampled appends the selectors from whose single points a node's values are made.
 func appendSampled(sampled []*parser.VectorSelector, node parser.Node) []*parser.VectorSelector {
+	return appendReaching(sampled, node, picksOnePoint())
+}
+
+// picksOnePoint lists the functions that pick one point of their range, as an instant selector does.
+func picksOnePoint() []string {
+	return []string{"first_over_time", "last_over_time", "min_over_time", "max_over_time"}
+}
+
+// keepsTotals lists the range functions that make a running total of a running total, so that a query may take their rate.
+// Of deltas they make none.
+func keepsTotals() []string {
+	return append(picksOnePoint(),
+		"sum_over_time", "avg_over_time", "quantile_over_time", "integral", "predict_linear", "double_exponential_smoothing")
+}
+
+func isRange(e parser.Expr) bool { return e.Type() == parser.ValueTypeMatrix }
+
+// appendReaching appends the selectors whose values reach a node's, through no range functions but some.
+func appendReaching(sampled []*parser.VectorSelector, node parser.Node, through []string) []*parser.VectorSelector {
 	switch e := node.(type) {
 	case *parser.VectorSelector:
 		return append(sampled, e)
@@ -64,23 +83,22 @@ func appendSampled(sampled []*parser.VectorSelector, node parser.Node) []*parser
 			return sampled
 		}
 	case *parser.Call:
-		switch e.Func.Name {
-		case "timestamp", "absent":
+		if e.Func.Name == "timestamp" || e.Func.Name == "absent" {
 			return sampled
-		case "first_over_time", "last_over_time", "min_over_time", "max_over_time":
-			// These pick one point of their range, as an instant selector does.
-			for inner := range parser.ChildrenIter(withoutParens(e.Args[0])) {
-				sampled = appendSampled(sampled, inner)
+		}
+		if at := slices.IndexFunc(e.Args, isRange); at >= 0 && slices.Contains(through, e.Func.Name) {
+			for inner := range parser.ChildrenIter(withoutParens(e.Args[at])) {
+				sampled = appendReaching(sampled, inner, through)
 			}
 			return sampled
 		}
 	case *parser.BinaryExpr:
 		if e.Op == parser.LAND || e.Op == parser.LUNLESS {
-			return appendSampled(sampled, e.LHS)
+			return appendReaching(sampled, e.LHS, through)
 		}
 	}
 	for child := range parser.ChildrenIter(node) {
-		sampled = appendSampled(sampled, child)
+		sampled = appendReaching(sampled, child, through)
 	}
 	return sampled
 }

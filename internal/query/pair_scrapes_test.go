@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -125,9 +124,6 @@ func TestAStaleMarkerThatIsAHistogramDoesNotMakeUpForALateHalf(t *testing.T) {
 
 // Both halves go from a scrape each 20 s to one each 5 s, and miss none.
 func TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval(t *testing.T) {
-	if knownbug.Open(t, "T628", "the sum is neither half's") {
-		return
-	}
 	p := newPairedNode(t)
 	for offset := range 20 {
 		instance := fmt.Sprint(offset)

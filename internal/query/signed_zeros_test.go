@@ -8,14 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestAGraphOfAQuantileGivesZerosTheSignThatAnInstantQueryDoes(t *testing.T) {
-	if knownbug.Open(t, "T607", "the graph differs from the instant query") {
-		return
-	}
 	p, r := newPairedNode(t), rand.New(rand.NewPCG(607, 1))
 	gauge := model.Series{Labels: model.FromStrings("__name__", "m")}
 	for _, at := range scrapeTimes(1, 0, 300) {

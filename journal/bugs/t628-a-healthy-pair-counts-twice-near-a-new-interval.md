@@ -4,11 +4,11 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-After a change of `scrape_interval`, a healthy pair's windows have points of both halves. It takes plain use.
+For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. A rate whose range has the change can still have an edge of each. So they can until the second scrape after a zero at a counter's start time.
 
 ## How it showed
 
@@ -26,18 +26,30 @@ With made-up points (one run each, the tester's checker), any one short gap did 
 
 The limits of a pair name only halves with different intervals, and an uneven half just as the other returns.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `ref.spacing` in internal/shard/pair/window.go takes the shortest gap near a point for the interval. Beside one short gap, ordinary gaps are holes to `findHoles` and `standIn`, so no half is whole, and `join` alternates between them.
+`ref.spacing` took the shortest gap near a point for the interval. Beside one short gap, ordinary gaps were holes, so no half was whole, and `join` alternated between them.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a half that has missed no scrape is whole.
 
-`Pair.interval` takes the least gap too, and moves a rate's edges by it. Call a gap a hole only if it is long for the steps on both of its sides, or use the median, as `usualGap` does.
+## The fix
 
-## What has been tried
+`pair/rhythm.go` judges a gap by the half's *rhythm*: three like gaps in a row, on either side, and of those the slower. The gap after a counter's starting zero shows no interval. These are the steps, of 3,240 in 40 pairs, at which `count_over_time(x[2m])` was neither half's, in one run each:
 
-No fix has been tried yet.
+| History | Before | After |
+|---|---|---|
+| From 60 s to 15 s | 378 | 0 |
+| From 20 s to 5 s | 686 | 0 |
+| One half's scrapes move, or both | 153, 299 | 0 |
+| A zero at the start | 756 | 25, all in the first 30 s |
+| From 15 s to 60 s | 765 | 736, all in the first four minutes |
 
-## The test
+The median of the four gaps near a point fails for the first point after a change. Our first version also hid a point of a target that stamps its own, whose three gaps were alike by chance. So at an edge where both halves have the very same timestamp, the shortest gap still counts.
 
-`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` in `internal/query` shows it.
+## Two histories
+
+Both halves scrape each 15 s until 600 s. Then a has a point at 660 s, and b at 637 s. In one history the interval is now a minute, and a window must have one half's points. In the other both have missed scrapes, and it must have both points, or it hides a measurement. A step may not look ahead, so at 661 s they leave the same points. This does not cover the starting zero, which passes for a target's own stamps.
+
+## The tests
+
+`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown` is marked as expected to fail.

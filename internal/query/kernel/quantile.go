@@ -16,10 +16,12 @@ func (s *WindowEvaluator) quantile(row []float64) error {
 	if !(q >= 0 && q <= 1) {
 		return ErrNeedsEngine // for the engine's warning
 	}
+	// The two zeros compare equal, so only a fresh sort puts them in Prometheus's order.
+	sortsAfresh := slices.ContainsFunc(s.v, isNegativeZero)
 	sorted := s.sorted[:0]
 	held := bounds{}
 	for i, b := range s.bounds {
-		if changed := int(b.hi - held.hi + b.lo - held.lo); changed > int(b.hi-b.lo)/4 {
+		if changed := int(b.hi - held.hi + b.lo - held.lo); sortsAfresh || changed > int(b.hi-b.lo)/4 {
 			sorted = append(sorted[:0], s.v[b.lo:b.hi]...)
 			slices.Sort(sorted)
 			s.effort += len(sorted) * effortPerPoint
@@ -45,6 +47,8 @@ func (s *WindowEvaluator) quantile(row []float64) error {
 	}
 	return nil
 }
+
+func isNegativeZero(v float64) bool { return v == 0 && math.Signbit(v) }
 
 func interpolate(sorted []float64, q float64) float64 {
 	whole, part := math.Modf(q * float64(len(sorted)-1))

@@ -52,7 +52,7 @@ func (p *Pair) widen(interval int64) {
 		if opens && isAtEdge && w.precedes(earliest, from, interval) {
 			from = earliest
 		}
-		closes := (o.rank < last.rank && !latest.hasJustCome(interval)) || w.maxT-last.time() >= interval
+		closes := (o.rank < last.rank && !latest.hasJustCome(interval)) || w.maxT-last.time() >= last.slowerOf(interval)
 		if closes && w.precedes(until, latest, interval) && latest.time() > max(from.time(), first.time()) {
 			until = latest
 		}
@@ -143,7 +143,7 @@ func (p *Pair) wasRunning() bool {
 // hasJustCome reports whether the half has missed the scrape before this one, as far as any history could show that.
 func (r ref) hasJustCome(interval int64) bool {
 	before, ok := r.previous()
-	return interval < LongHistory && (!ok || r.time()-before.time() > interval*3/2)
+	return interval < LongHistory && (!ok || r.time()-before.time() > r.slowerOf(interval)*3/2)
 }
 
 // beginAt makes a point the first. It takes the place of the old one, unless the series turns there, since a short

@@ -89,7 +89,7 @@ func (p *Pair) allInWindow() Stretch {
 }
 
 // findHoles lists each half's holes, so that a window need look only at those and at its two edges. It judges each gap
-// by all the points around it. A window sees fewer, and so no shorter an interval. So it finds no hole that is not listed.
+// by the shortest around it. No window sees a shorter interval. So it finds no hole that is not listed.
 func (p *Pair) findHoles(ctx context.Context) error {
 	w := &p.windows
 	p.moveTo(-unknown, unknown)
@@ -102,7 +102,7 @@ func (p *Pair) findHoles(ctx context.Context) error {
 			}
 			isHole := slices.ContainsFunc(w.present, func(o *half) bool {
 				next, ok := o.after(times[at])
-				return ok && next.time() < times[at+1] && gap > min(ref{h, at}.spacing(), next.spacing())*3/2
+				return ok && next.time() < times[at+1] && gap > min(ref{h, at}.gapsNear().shortest, next.gapsNear().shortest)*3/2
 			})
 			if isHole {
 				h.holes = append(h.holes, at)

@@ -85,6 +85,8 @@ type half struct {
 	// The current window has the measured points from lo up to hi. Those from knownFrom on may show its interval.
 	lo, hi    int
 	knownFrom int64
+	// storedFrom is knownFrom for the times of stored, which depend on no other half.
+	storedFrom int64
 }
 
 // Reset starts on the series with some labels.

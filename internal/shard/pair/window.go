@@ -58,18 +58,6 @@ func (r ref) until(end int) Stretch { return Stretch{r.measured, r.at, end, r.ha
 // inWindow returns all the half's points in the window.
 func (h *half) inWindow() Stretch { return ref{h, h.lo}.until(h.hi) }
 
-// spacing is the shortest of the gaps near a point, two on either side, as far as the window may know of them.
-func (r ref) spacing() int64 {
-	times := r.measured.T
-	shortest := int64(unknown)
-	for i := max(r.at-1, 1); i < min(r.at+3, r.hi); i++ {
-		if times[i-1] >= r.knownFrom {
-			shortest = min(shortest, times[i]-times[i-1])
-		}
-	}
-	return shortest
-}
-
 // after returns the half's first point in the window that is later than t.
 func (h *half) after(t int64) (_ ref, ok bool) {
 	at := h.lo + countUntil(h.measured.T[h.lo:h.hi], t)
@@ -215,7 +203,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	}
 	knownFrom := p.knownFrom()
 	for i := range p.halves {
-		p.halves[i].knownFrom = knownFrom
+		p.halves[i].knownFrom, p.halves[i].storedFrom = knownFrom, min(knownFrom, w.minT-History)
 	}
 }
 
@@ -296,6 +284,9 @@ func (w *windows) fallsShort(own, other ref, edge int64) bool {
 		return false
 	}
 	interval := min(own.spacing(), other.spacing())
+	if other.hasNear(own, 1) { // The target may have stamped both, and then keeps no rhythm but by chance.
+		interval = min(own.gapsNear().shortest, other.gapsNear().shortest)
+	}
 	isOverdue := far >= interval && near < interval
 	// Halves that scrape at the same moments differ by an interval only to within their jitter.
 	mayBeJitter := far-near >= lessJitter(interval) && !other.hasNear(own, interval/2) && !other.scrapesApart(own, interval)
