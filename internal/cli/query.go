@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -87,10 +88,11 @@ func (c *invocation) query(path string) error {
 	if err := c.show(whole, func(t table) { printErr = a.print(t) }); err != nil || printErr != nil {
 		return cmp.Or(err, printErr)
 	}
+	notes := append(a.Warnings, slices.DeleteFunc(a.Infos, func(info string) bool { return slices.Contains(a.Warnings, info) })...)
 	if !a.Tidemark.Complete {
-		return attention("%s", strings.Join(append(a.Warnings, a.Infos...), "; "))
+		return attention("%s", strings.Join(notes, "; "))
 	}
-	for _, note := range append(a.Warnings, a.Infos...) {
+	for _, note := range notes {
 		fmt.Fprintln(c.log, note)
 	}
 	return nil

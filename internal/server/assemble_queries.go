@@ -23,6 +23,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		AccountChildren: n.memory.AccountChildren,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,
+		RunsV9:          n.runsV9,
 		Ago:             n.time.Ago,
 		Selected:        n.watchSelectors(),
 		Guard:           n.guard,

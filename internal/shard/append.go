@@ -139,7 +139,7 @@ func (a *appender) appendSome(t *tenant, next int) int {
 	}
 	if a.written > 0 {
 		t.newest = max(t.newest, a.maxT)
-		t.noteChange(a.clock.Load(), a.minT)
+		t.noteChange(a.clock.Load(), a.minT, a.period.number)
 		t.written += a.written - 1 // Each series counts as a change.
 		a.head.count(t.number, a.points, a.head.PointBytes()-bytesBefore)
 	}

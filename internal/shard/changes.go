@@ -3,6 +3,8 @@ package shard
 import (
 	"math"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // Nearly all points are written within seconds of their timestamps, so the older part of an answer can be kept and used
@@ -23,9 +25,42 @@ func (c *lateChanges) note(now, minT int64) {
 	}
 }
 
-func (t *tenant) noteChange(now, minT int64) {
+func (t *tenant) noteChange(now, minT int64, period uint64) {
 	t.late.note(now, minT)
+	if minT < now-leastLateness<<(len(t.late)-1) {
+		t.backfilledIn = period
+	}
 	t.written = max(t.written+1, uint64(now)<<16)
+}
+
+// A merge that began before a retention was raised drops points that readers have seen since, and no replica but the one
+// that merged knows by which retention. So whatever may have dropped a tenant's expired points counts as a change of them all.
+
+// noteExpiry is for a shard that has just replaced the blocks of a list. It needs the lock.
+func (sh *Shard) noteExpiry(before *block.List) {
+	sh.noteExpiryOfBackfills(before.Sealed)
+	gained := map[uint32]int64{}
+	for sign, list := range map[int64]*block.List{-1: before, 1: sh.served.List} {
+		for _, b := range list.Blocks {
+			for _, share := range b.Tenants {
+				gained[share.Tenant] += sign * int64(share.Points)
+			}
+		}
+	}
+	for _, t := range sh.tenantsByNumber {
+		if gained[t.number] < 0 {
+			t.expiredAt = sh.clock.Load()
+		}
+	}
+}
+
+// noteExpiryOfBackfills is for a shard that may have rewritten the periods after one. It needs the lock.
+func (sh *Shard) noteExpiryOfBackfills(sealed uint64) {
+	for _, t := range sh.tenantsByNumber {
+		if t.backfilledIn > sealed {
+			t.expiredAt = sh.clock.Load()
+		}
+	}
 }
 
 // Written returns a number that rises whenever a tenant's points change. It goes by the partition's clock, so replicas
@@ -65,7 +100,7 @@ func (c Changes) Union(other Changes) Changes {
 	return Changes{From: min(c.From, other.From), Until: min(c.Until, other.Until)}
 }
 
-// ChangesSince reports on a tenant's writes and deletions. Points that expire are no change.
+// ChangesSince reports on a tenant's writes and deletions. Points that expire are a change only once they are dropped.
 func (sh *Shard) ChangesSince(tenant string, since int64) Changes {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -75,6 +110,9 @@ func (sh *Shard) ChangesSince(tenant string, since int64) Changes {
 	}
 	var late lateChanges
 	if t := sh.tenants[tenant]; t != nil {
+		if since <= t.expiredAt {
+			return changes
+		}
 		late = t.late
 	}
 	changes.From = late.oldestSince(since)

@@ -156,6 +156,7 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	sh.adopting = &history{}
 	sh.mu.Lock()
 	sh.served = next
+	sh.noteExpiry(served.List)
 	sh.mu.Unlock()
 	served.release()
 	// The shard's snapshot may have come from a node with another bucket, so even a block that was served before is looked for.

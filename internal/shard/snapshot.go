@@ -338,6 +338,7 @@ func (c *snapshot) install() {
 			sh.tenantsByNumber[i].sealedMaxT = t.sealedMaxT
 		}
 		sh.setFiles(&next)
+		sh.noteExpiryOfBackfills(sh.served.Sealed)
 		sh.deleted.Store(new(slices.Clone(sh.tombstones().after(c.served.Purged))))
 		sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
 		held = sh.captured == c.served

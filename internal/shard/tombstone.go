@@ -218,7 +218,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 	if t == nil || len(d.Selectors) == 0 {
 		return
 	}
-	t.noteChange(sh.clock.Load(), d.MinT)
+	t.noteChange(sh.clock.Load(), d.MinT, t.backfilledIn) // A deletion is no backfill.
 	stone.tenant = t.number
 	stone.period = sh.period.number
 	if d.MaxT >= t.newest {

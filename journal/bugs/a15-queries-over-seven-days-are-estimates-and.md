@@ -4,11 +4,11 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-Queries over seven days or more are estimates by default, and yet `"complete": true`; only `infos` says so. Listings may name series with no point in the range.
+Listings may name series with no point in the range, and queries over seven days or more are estimates by default. An estimate has a warning, and `resolution=raw` gives the exact answer.
 
 ## How it showed
 
@@ -16,10 +16,12 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: give a warning, or estimate only what would be refused.
 
-## What has been tried
+## What has been done
 
-Nothing yet. It needs a fix, or two histories that leave the same evidence.
+An estimate now has its entry in `warnings` too, which is what programs read. It stays in `infos` for those that follow the manual of 0.3.0. `TestAnEstimateThatMissesAnOutageDoesNotPassForExact` shows that.
+
+That makes no answer exact. [Exact answers by default](q18-long-dashboards-were-refused.md) were tried, and refused dashboards of a month. An exact listing must read a point of each series that it names, which has not been tried.
 
 ## The test
 
-`TestAnEstimateThatMissesAnOutageDoesNotPassForExact` in `test/cluster` shows it. It has the estimate, and not the listings.
+`TestAListingNamesNoSeriesWithoutAPointInItsRange` is marked as expected to fail.

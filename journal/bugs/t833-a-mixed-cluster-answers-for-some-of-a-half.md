@@ -2,28 +2,24 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-While releases are mixed, a matcher on the replica label selects only some of its series. It takes a rolling upgrade. No test shows it yet.
-
 ## How it showed
 
 An outside test of the fixes to queries and names found it. Shown: 2 of 2 runs on real processes at 5522b6f9; the control passed 1 of 1.
 
 With one of three nodes upgraded, that node lists only some of the series of `up{__replica__="a"}`, and selects some for `up{__replica__=""}`, unmarked. In the control all three are upgraded.
 
-## The cause, as the tester gave it
+## The cause
 
-Each node gives the matcher its own release’s meaning for the partitions that it reads.
+Each node gave the matcher its own release's meaning for the partitions that it read. A node of 0.3.0 applies it to halves only if it requires the label, and never in a listing.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+The broken rule: a selector means one thing everywhere, or the answer says so.
 
-Mark such an answer if an old node took part, or say so in the changelog.
+## The fix
 
-## What has been tried
+`query/v9_replica_label.go` has such a read try the upgraded replicas first. If a partition has none, the answer is marked incomplete, with the cause. A rule's read is not marked, since the rule would stand still until the upgrade is over. It then sees those partitions as 0.3.0 did. Refusing the old nodes for good would have cost each such panel ten seconds.
 
-No fix has been tried yet.
+It costs such reads one more round while releases are mixed.
+
+## The test
+
+`TestAMatcherOnTheReplicaLabelAvoidsNodesOfVersion9OrSaysSo`.

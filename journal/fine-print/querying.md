@@ -84,7 +84,7 @@ older step, the whole range is computed again. So the answer is always the same 
 
 - A tenant that keeps writing late points, up to two hours late, still reuses the steps before those. During a backfill of anything older it reuses none.
 - An answer is kept if its step is 15 minutes at most, it has no estimates, and it took 50,000 points or more, and four for each of its values. It stays for 15 minutes, within a 64th of `--memory`, of which a tenant may hold no more than it leaves free.
-- A change of the tenant's settings starts its panels afresh. Points that expire just after `retention_days` was raised, in a merge that began before, can still show until they leave the range.
+- A change of the tenant's settings starts its panels afresh. So does the dropping of its expired points.
 - Each node has its own cache. Behind a load balancer a panel is fast once every node has seen it.
 - The limits on series and points count only what was read.
 - The header `Cache-Control: no-store` has everything computed. `stats=all` gives `samples.reusedSteps`.

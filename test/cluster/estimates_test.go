@@ -8,16 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A target was down from ten past the hour until a quarter to, four days ago. Programs read the warnings and "complete", and no infos.
 func TestAnEstimateThatMissesAnOutageDoesNotPassForExact(t *testing.T) {
 	t.Parallel()
-	// Raw points are read until the period has been sealed.
-	if knownbug.OpenByChance(t, "A15", "the outage is missed in a complete answer without a warning") {
-		return
-	}
 	n, first := start(t, 1).Nodes[0], time.Now().Add(-96*time.Hour).Truncate(24*time.Hour)
 	var up []prompb.Sample
 	for at := time.Duration(0); at < 12*time.Hour; at += 15 * time.Second {
@@ -29,6 +24,7 @@ func TestAnEstimateThatMissesAnOutageDoesNotPassForExact(t *testing.T) {
 	}
 	storeSamples(t, n.URL, "up", up)
 	m := team{t, n.URL, "default"}
+	// Raw points are read until the period has been sealed.
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, m.instant("min_over_time(up[8d:1h])"), `"resolution":"1h"`)
 	})

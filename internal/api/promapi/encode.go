@@ -57,6 +57,7 @@ func write(out *stream, r *response) {
 		e.raw("}")
 		if c.Estimated {
 			r.infos = append([]string{estimated}, r.infos...)
+			r.warnings = append(r.warnings, estimated) // Most programs read no infos.
 		}
 		if c.DisputedLabel != "" {
 			r.infos = append([]string{disputed(c.DisputedLabel)}, r.infos...)

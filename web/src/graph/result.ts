@@ -121,4 +121,4 @@ export async function askInParts(query: string, grid: Grid, most: number, signal
 
 /** An answer's warnings and notes, except those that the pages show in a way of their own. */
 export const remarksOf = ({ warnings = [], infos = [] }: Answer<unknown>) =>
-  [...warnings, ...infos].filter((w) => !/^(incomplete:|results truncated)/.test(w));
+  [...new Set([...warnings, ...infos])].filter((w) => !/^(incomplete:|results truncated)/.test(w));
