@@ -92,7 +92,7 @@ We expected fewer false pages, and got more. What is no longer stretched is show
 
 These are the author's doubts. They come from reasoning, unless a run is named.
 
-- `stamps.go`, `isNew` and `counters.go` are heuristics. A server with over 2% of jitter on most scrapes, whose partner has just returned, can be read as stamped for one interval. With skewed clocks that is a false reset. `up` gets no interval from its history.
+- `stamps.go`, `isNew` and `counters.go` are heuristics. A server with over 2% of jitter on most scrapes, whose partner has just returned, can be read as stamped for one interval. With skewed clocks that was a false reset, until [A12](bugs/a12-uneven-or-late-halves-of-a-pair.md). `up` gets no interval from its history.
 - In a hold, two series of one scrape may have arrived up to different points, and so use different halves. That is not tested.
 - The oracle of answers has no jitter, `up`, stale markers or offsets. It runs on one node, and without the ruler. The test of sealed history compares kernels with kernels.
 - `tidemark-lab verify --pairs --varied` found a real bug with seed 301, and is not in CI.

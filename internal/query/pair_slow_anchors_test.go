@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -35,9 +34,6 @@ func TestAnAnchoredRangeTakesNoHalfThatLacksAnAnchor(t *testing.T) {
 
 // The preferred half's last scrape is at 600. One burst follows before the other's next, and an equal one after it.
 func TestNeitherOfTwoEqualBurstsFallsBetweenAnchoredRanges(t *testing.T) {
-	if knownbug.Open(t, "T832", "a burst is lost") {
-		return
-	}
 	p := newPairedNode(t)
 	for half, times := range map[string][]float64{p.preferred: scrapeTimes(15, 0, 601), p.other: scrapeTimes(15, 7, 1200)} {
 		s := model.Series{Labels: model.FromStrings("__name__", "x", model.HalfLabel, half)}
@@ -48,4 +44,23 @@ func TestNeitherOfTwoEqualBurstsFallsBetweenAnchoredRanges(t *testing.T) {
 		p.Write("t", s)
 	}
 	require.Empty(t, p.graph("increase(x[1m] anchored) + increase(x[1m] anchored offset 1m) < 2", 660, 690, 1), "a burst is lost")
+}
+
+// The preferred half is away from 600 s to 900 s. Three bursts come as it goes or returns.
+func TestAdjoiningAnchoredRangesCountEachBurstOnce(t *testing.T) {
+	p := newPairedNode(t)
+	for _, first := range slices.Concat(scrapeTimes(3, 520, 640), scrapeTimes(3, 820, 980)) {
+		for _, offset := range []float64{2, 7, 13} {
+			bursts := func(at float64) float64 {
+				count, _ := slices.BinarySearch([]float64{first, first + 25, first + 100}, at)
+				return float64(count)
+			}
+			p.send("x", fmt.Sprint(first, offset), p.preferred, bursts, append(scrapeTimes(15, 0, 600), scrapeTimes(15, 900, 1400)...)...)
+			p.send("x", fmt.Sprint(first, offset), p.other, bursts, scrapeTimes(15, offset, 1400)...)
+		}
+	}
+	for offset := range 60 {
+		expr := fmt.Sprintf("sum_over_time(increase(x[1m] anchored offset %ds)[15m:1m]) != 3", offset+1)
+		require.Empty(t, p.graph(expr, 1320, 1320, 1), expr)
+	}
 }

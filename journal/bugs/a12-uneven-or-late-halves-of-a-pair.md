@@ -4,11 +4,11 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-A half whose scrapes are over 2% uneven, as the other returns, shows both halves, so a counter can seem to reset. With a late half, two series of one scrape come from different halves. No test shows it yet.
+While some of the preferred half's series are late, two series of one scrape come from different halves. And if a half's scrapes are over 2% uneven as the other returns, both halves' points can be counted for an interval.
 
 ## How it showed
 
@@ -16,6 +16,16 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: heuristics, with no proof offered and no test.
 
-## What has been tried
+## What has been fixed
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+The false reset showed at once, with scrapes up to 2 s late and clocks 5 s apart. Uneven gaps pass for a target's own timestamps, of which a window has all. But a target's own stamps never make a counter fall. So `isStampedWindow` now denies them if the halves have no time in common, and the counter falls only between halves. `TestAnUnevenHalfShowsNoResetAsTheOtherReturns` shows that. A graph of stamped points without a common time is now chosen step by step.
+
+## Two histories
+
+An uneven half has points until 900 s, and the other's first is at 904 s. In one history the target has stamped that, and it is a measurement which must count. In the other it is the same scrape again. Until the next points come, they are alike.
+
+That does not cover the late half. For it, a series would have to learn that another of its target is missing from the preferred half, though it is whole itself. That means reading each target's other series in every query, and has not been tried.
+
+## The test
+
+`TestTwoSeriesOfOneScrapeComeFromOneHalfThoughItIsLate` is marked as expected to fail.

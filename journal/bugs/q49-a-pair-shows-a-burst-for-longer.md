@@ -8,7 +8,18 @@ Harm: Wrong answers
 
 ## Known issue
 
-At a pair's takeover a burst shows longer, lower or not at all; a rate is off by the clocks' difference; a reset is missed; a slower half hides `up` of 0. No test shows it yet.
+At a pair's takeover a burst shows longer, lower or not at all; a rate is off by the clocks' difference; a reset is missed; a slower half hides `up` of 0.
+
+## Two histories
+
+| Part | One history | The other, with the same points |
+|---|---|---|
+| A burst shows longer or lower | A rule reads the counter alone | Its rate is recorded and summed. [The proof](#why-no-fix-is-possible-for-all-of-it) has the numbers |
+| A rate is off by the clocks' difference | The clocks agree, and the counter rose by 4 from a's last point to b's first, 4 s later | b's clock is 2 s ahead, and the counter rose twice as fast |
+| A reset is missed | The counter was reset between a's last scrape and b's first | Each half scrapes a counter of its own, and b's is the lower |
+| A slower half hides an `up` of 0 | The target has been down since the slow half's last scrape | Only the fast half cannot reach it |
+
+These do not cover a takeover by a half that has been running all along, where a rule could keep to the half that it began with. That would help only when the preferred half returns, since a dead half cannot be kept to. It needs a choice for each series in the rule's state, and a rule would then differ from its own graph. It has not been built. `TestAPairShowsABurstAtATakeoverNoLongerThanOneServer` is marked as expected to fail.
 
 ## As it was closed
 
@@ -61,10 +72,6 @@ The proof does not cover the rise between 300 and 304 s, which is shown for the 
 We then did so only for the preferred half's points, which are shown at once. That ended 42 of 1,187 false pages, and some classes of rule lost more pages, so we left it out.
 
 For a clock that is behind, we let no window go by a half whose last point the merge has left out. Of 6,000 bursts, those that were shown for longer than a window of 30 s went from 12 to 5, and for a minute from 7 to 1. But the count of pages had more false ones, 4,026 for 4,018 with clocks up to 7 s apart, and more lost ones, 1,768 for 1,760.
-
-## The tests
-
-`TestAPairShowsABurstNoLongerThanOneServerDoes` and `TestAPairShowsABurstNoLongerThanItsWindowThoughAClockIsBehind` in `internal/query` are marked as failing.
 
 ## How it was attacked
 

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-One dead or stuck half holds pages that the other half has all the points for. It takes an ordinary fault. No test shows it yet.
+One dead or stuck half holds pages that the other half has all the points for. Sums, absences and recorded series wait for it as for any sender. Give both halves one `X-Tidemark-Source`, and a dead one holds nothing.
 
 ## How it showed
 
@@ -37,4 +37,10 @@ A half with a backlog should do the same (not run). Let a trouble or a source ca
 
 ## What has been tried
 
-No fix has been tried yet.
+The manual now tells users to give a pair one source. No fix has been built.
+
+A source would have to be known as nothing but a half, whose every series a punctual partner also sends. The census of sources counts series by their last write, and knows nothing of partners, so that is a new entry in the log. It is not safe by itself either: a half that is cut off can hold a new target that the other cannot reach, as in [T621](t621-a-new-targets-up-does-not-wait.md). Its series would undo an absence. So the release must also know that the partner's `up` has no 0.
+
+## The test
+
+`TestADeadHalfWithItsOwnSourceHoldsNoAbsence` is marked as expected to fail. The stuck half has no test.

@@ -16,6 +16,24 @@ A series learns [which half speaks](../one-half-speaks-for-a-target.md) from the
 
 A change can take two intervals to settle, and over 135 s those do not fit into the history that a step reads. A target's own timestamps match no scrape of its `up`. Witnesses are sought by `job` and `instance`. And a series that is [owed at a takeover](t824-a-dead-half-hides-the-others-series.md) is shown late, while the one that replaces it is not.
 
+A [duration of a failed scrape](t622-a-failed-scrapes-report-beside-up-1.md) needs a witness too. It is shown if the node holds neither the target's `up` nor its counts of samples, and across a resharding.
+
+## Two histories
+
+These are for the series that begins as the preferred half fails, which 0.3.0 showed at once.
+
+Half a scrapes at 0 s, and b sees a new series at 5 s. In one history a has died, and the series must be shown from 5 s on, as b shows it. In the other a scrapes again at 15 s, and is the half whose values all the target's other series show. There the series must not be shown before 15 s. It would stand beside values from before it began, and last 10 s longer than on either server, so that a `for` which neither meets would page. Until 15 s both have the same points, and a rule may be evaluated at 10 s.
+
+We weighed three ways to give the lost time back, and built none.
+
+| Option | Why not |
+|---|---|
+| Show a series at once if it replaces no other | That is the false page of the second history, in a healthy pair |
+| End it an interval late too | It then stands beside whatever replaces it, and resolves late. And a step cannot see a beginning that is over five minutes back |
+| Take over when the speaker is due, and not at the other's next scrape | It saves half of the delay on average, and none of it in the worst case |
+
+The other cases have no such proof.
+
 ## What would fix it
 
 A node without witnesses could ask a peer for the target's `up`, or tell the coordinator to choose, as it does near a resharding. Both need a new message, and neither has been tried. Nor has a longer history for slow targets, or another way to match points with their scrapes.

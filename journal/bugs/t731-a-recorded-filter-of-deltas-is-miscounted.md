@@ -19,3 +19,10 @@ It is what is left of [T101](t101-recorded-deltas-were-sampled.md), and 0.3.0 ha
 | Take the mark off, as we first did | It renames running series, and breaks their joins with deltas. `increase` then takes them for a running total, which is no better. |
 | Filter the interval's sums | It changes what a threshold means, and so who is paged. |
 | Fail the rule | An alert on its bare name is right today, and would stop paging. |
+| Sum the deltas that pass the filter | A subquery cannot visit each stored point, so it needs a new operation on the nodes. And it meets the two histories below. |
+
+## Two histories
+
+A sender has a delta of 5 every 10 s, and `orders > 0` is recorded each minute. In one history an alert reads the recorded series by its bare name, with a threshold of 10. It is right today, and needs the stored value 5. In the other a panel takes its `increase`, which needs 30. The rule and its input are the same, and the reader may come only later.
+
+A linear rule has this choice too, and takes the count. A filter, a `max` or a ratio says that its author means single values. Storing both would need a new kind of point.

@@ -1,6 +1,9 @@
 package pair
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // With PromQL's modifier anchored, a function also takes the last point before its range, which is the range's anchor.
 // With smoothed it takes that and the first point from the range's end on. Neither extrapolates, so the edges that
@@ -59,35 +62,85 @@ func (h *half) lastBetween(minT, maxT int64) (_ ref, ok bool) {
 	return last, last.at >= 0 && last.time() >= minT
 }
 
-// coverSeams keeps a burst from falling between two anchored windows. One server's window begins at the point where the
-// window before it ended. But if the neighbouring window is a more preferred half's, the time between the two halves'
-// scrapes, the seam, is in neither. Always adding the seam would make a steady rate jump at each takeover. So it is added
-// only if it has a reset, or a larger step than any that the window shows.
+// coverSeams has two adjoining anchored windows count a burst once. One server's window begins at the point where the window
+// before it ended. But if the windows are of different halves, the time between those halves' scrapes, the seam, is in both or
+// in neither. So both take the point of the more preferred half, if that is running at their common edge. Always doing so would
+// make a steady rate jump at each takeover, so they do only if the seam has a burst.
 func (p *Pair) coverSeams(minT, maxT int64) {
 	w := &p.windows
 	for _, o := range w.present {
-		first, last := w.edges()
-		// A rule's earlier window may have been any half's, if this half was late for it.
-		opens := o != first.half && (o.rank < first.rank || first.wasLateFor(minT-1))
-		if anchor, ok := o.lastBetween(w.minT, minT-1); ok && opens && w.isBurst(anchor, first) {
-			w.beginAt(anchor)
+		if anchor, ok := o.lastBetween(w.minT, minT-1); ok {
+			w.coverFirstSeam(anchor, minT-1)
 		}
-		if latest, ok := o.lastBetween(minT, maxT); ok && o.rank < last.rank && w.isBurst(last, latest) {
-			w.endAt(latest)
+		if latest, ok := o.lastBetween(minT, maxT); ok {
+			w.coverLastSeam(latest, maxT)
 		}
 	}
 }
 
-// isBurst reports whether the step between two halves' points is a reset, or larger than any between the chosen points.
+// coverFirstSeam may begin the window at another half's last point until an edge.
+func (w *windows) coverFirstSeam(anchor ref, edge int64) {
+	own, count := 0, w.count()
+	for own+1 < count && w.point(own+1).time() <= edge {
+		own++
+	}
+	first := w.point(own)
+	if first.half == anchor.half {
+		return
+	}
+	endedThere := anchor.rank < first.rank && edge-anchor.time() < anchor.spacing()
+	// A rule's earlier window may have been any half's, if one was late for it.
+	widens := (endedThere || first.wasLateFor(edge)) && w.isBurst(anchor, first)
+	narrows := endedThere && !anchor.wasLateFor(edge) && own+1 < count && w.isPlainBurst(first, anchor)
+	if widens || narrows {
+		w.keep(own, count)
+		w.beginAt(anchor)
+	}
+}
+
+// coverLastSeam may end the window at another half's last point until an edge.
+func (w *windows) coverLastSeam(latest ref, edge int64) {
+	first, last := w.edges()
+	if latest.rank >= last.rank {
+		return
+	}
+	mayNarrow := edge-latest.time() < latest.spacing() && first.time() < latest.time()
+	if w.isBurst(last, latest) || (mayNarrow && w.isPlainBurst(latest, last)) {
+		w.endAt(latest)
+	}
+}
+
+// A burst is over so many times a usual step.
+const burstFactor = 2
+
+// isBurst reports whether the step between two halves' points is a reset or a burst, or larger than any between the chosen points.
 func (w *windows) isBurst(from, to ref) bool {
 	if from.time() >= to.time() || !w.isOneSeries(from, to) {
 		return false
 	}
-	largest, previous := 0.0, w.point(0)
+	usual, largest := w.stepSizes()
+	return w.isReset(from, to) || w.change(from, to) > min(burstFactor*usual, largest)
+}
+
+// isPlainBurst is the stricter isBurst for leaving a step out, which would make a rate dip if the step were ordinary.
+func (w *windows) isPlainBurst(from, to ref) bool {
+	if !w.isBurst(from, to) || w.isReset(from, to) {
+		return false
+	}
+	usual, _ := w.stepSizes()
+	return w.change(from, to) > burstFactor*usual
+}
+
+// stepSizes returns the lower quartile of the steps between the chosen points, which several bursts do not raise, and the largest.
+func (w *windows) stepSizes() (usual, largest float64) {
+	var steps []float64
+	previous := w.point(0)
 	for _, s := range w.chosen {
 		for at := s.Lo; at < s.Hi; at++ {
-			largest, previous = max(largest, w.change(previous, ref{s.half, at})), ref{s.half, at}
+			steps, previous = append(steps, w.change(previous, ref{s.half, at})), ref{s.half, at}
 		}
 	}
-	return w.isReset(from, to) || w.change(from, to) > largest
+	// The first is from a point to itself.
+	slices.Sort(steps)
+	return steps[(len(steps)+2)/4], steps[len(steps)-1]
 }

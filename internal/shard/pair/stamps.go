@@ -69,7 +69,27 @@ func (p *Pair) hasTargetsStamps(minT, maxT int64) bool {
 	return e.suggestsTarget() && (e.even+e.uneven > fewJudged || !p.hasOneInterval(minT, maxT))
 }
 
-// keepsTargetsStamps is true only if hasTargetsStamps holds for a span, and still does as that moves on by up to some
+// isStampedWindow is hasTargetsStamps for the current window and its history. While the halves have no time in common, a
+// busy server looks the same. A counter then tells them apart: it falls only by the servers' clocks, if it does so in no half.
+func (p *Pair) isStampedWindow(minT, maxT int64) bool {
+	w := &p.windows
+	if !p.hasTargetsStamps(minT, maxT) {
+		return false
+	}
+	hasReset := func(h *half) bool { return len(h.fallsIn(h.lo, h.hi)) > 0 }
+	if !w.function.ofCounter || p.evidenceBetween(minT, maxT).common > 0 || slices.ContainsFunc(w.present, hasReset) {
+		return true
+	}
+	all := p.allInWindow()
+	for i := all.Lo + 1; i < all.Hi; i++ {
+		if valueAt(all.Points, i) < valueAt(all.Points, i-1) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepsTargetsStamps is true only if isStampedWindow holds for a span, and still does as that moves on by up to some
 // time. It takes what speaks for the target from the part that all those spans share, and the rest from any of them.
 func (p *Pair) keepsTargetsStamps(minT, maxT, movedBy int64) bool {
 	if !p.isUneven() {
@@ -77,7 +97,7 @@ func (p *Pair) keepsTargetsStamps(minT, maxT, movedBy int64) bool {
 	}
 	least, most := p.evidenceBetween(minT+movedBy, maxT), p.evidenceBetween(minT, maxT+movedBy)
 	worst := evidence{turns: most.turns, common: least.common, even: most.even, uneven: least.uneven}
-	return worst.suggestsTarget() && least.even+least.uneven > fewJudged
+	return worst.suggestsTarget() && least.common > 0 && least.even+least.uneven > fewJudged
 }
 
 // hasOneInterval reports whether each half's gaps between two times are all multiples of the shortest of any half.

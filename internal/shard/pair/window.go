@@ -101,7 +101,7 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	w.function = f
 	w.function.ofCounter = f.ofCounter && p.report == NoReport
 	p.moveTo(minT, maxT)
-	if len(w.present) > 1 && (p.hasTargetsStamps(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
+	if len(w.present) > 1 && (p.isStampedWindow(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
 	}
