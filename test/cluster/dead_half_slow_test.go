@@ -3,10 +3,12 @@
 package cluster
 
 import (
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	promvalue "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
@@ -22,10 +24,14 @@ func TestADeadHalfWithItsOwnSourceHoldsNoAbsence(t *testing.T) {
 	team := startWatchedTeam(t, 1, "beat", func(url string, at time.Time) {
 		for _, half := range []string{"a", "b"} {
 			for _, metric := range []string{"load", "beat"} {
-				if (half != "a" || !halfIsDead.Load()) && (metric != "beat" || !beatIsGone.Load()) {
+				if half != "a" || !halfIsDead.Load() {
+					value := 1.0
+					if metric == "beat" && beatIsGone.Load() {
+						value = math.Float64frombits(promvalue.StaleNaN)
+					}
 					body := remoteWrite(prompb.TimeSeries{
 						Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "__replica__", Value: half}, {Name: "instance", Value: "i"}},
-						Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 1}},
+						Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: value}},
 					})
 					call("POST", url+"/api/v1/write", string(body), "Content-Encoding", "snappy", "X-Tidemark-Source", half)
 				}
