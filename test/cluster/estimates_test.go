@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
 )
 
 // A target was down from ten past the hour until a quarter to, four days ago. Programs read the warnings and "complete", and no infos.
