@@ -1,4 +1,4 @@
-# Opening version 10, and what is left of version 8
+# Opening version 10, and deleting the writers of version 8
 
 ## The problem
 
@@ -25,8 +25,16 @@ The fixture `0.3.0.zip` was recorded by the program of 1a1dfa2e. It adds what ca
 - **A first recording could not be read back,** because it kept a warning whose text has the present time in it.
 - **A recording that posted `rules/skip` ten times a second never got its next window** in one run of three. With one post it took 3 s. That was not traced, and is a lead.
 
-## What is left
+## The last writers
 
-No node reaches the ruler's policy `LeaveGaps` or the shard's `writesV8` any more, since `clusterVersion` is never below 9. They are still there, because the tests of their readers use them to make gaps and saved lists. Deleting them needs those tests to start from recorded state.
+The ruler's policy `LeaveGaps` and the shard's `writesV8` outlived the others, because the tests of their readers used them to make gaps and lists without a head.
 
-[The tests that went](changed-tests/the-writers-of-version-8.md) have their own page.
+| Way to keep those tests | What came of it |
+|---|---|
+| Record each test's state with the old writer | Not built. Some 90 tests go on from the middle of a simulated fault, and each would need its own recording of three logs, a catalog and the points |
+| Write gaps and lists by hand, in a few new tests | Not built. It would have given up the stories, which are what found the readers' bugs |
+| **Have the tests' world leave what version 8 left** | Chosen. The ruler's fake log adds the gap to a window's entry. The shard's stories begin a list without a head, and refuse the head |
+
+That removed 1,570 lines for 170 in tests. The stories still cover 90% of the statements in the ruler's `v8_*.go`, where they had 92%. The stand-ins are not the old program, so the fixtures of each release and `Promises/full-stop` remain the proof that real data opens.
+
+[The tests that went](changed-tests/the-writers-of-version-8.md) have their own page, and so do [the last ones](changed-tests/the-last-writers-of-version-8.md).

@@ -68,7 +68,6 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
 	var dispute error
-	var unconfirmed []rpc.NodeID
 	for id, err := range b.askWitnesses(asking, others) {
 		// Only an error's text comes from another node.
 		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
@@ -78,18 +77,10 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 		if _, objected := objectors.Load(id); objected && err != nil && dispute == nil {
 			dispute = fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
 		}
-		awaited := b.store.cfg.BucketChange.awaits(id)
-		if awaited && err == nil {
-			unconfirmed = append(unconfirmed, id)
-		}
-		if awaited && err != nil && dispute == nil {
-			dispute = fmt.Errorf("%w: it may still have this node's last --bucket, and must answer or be removed: %v", ErrDisputed, err)
-		}
 		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)
 		}
 	}
-	b.confirmChange(ctx, unconfirmed)
 	return inTime, cmp.Or(dispute, ctx.Err())
 }
 

@@ -58,8 +58,6 @@ type Config struct {
 
 	// The rest is optional.
 	Bucket bucket.Bucket
-	// BucketChange is nil unless the node has run with a bucket at another address.
-	BucketChange *BucketChange
 	// Cluster keeps this cluster's objects apart from those of others that share the bucket.
 	Cluster      uint64
 	Network      rpc.Caller

@@ -20,9 +20,6 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(), Names: g.Names(),
 		Members: members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
 	}
-	if s.cfg.writesV8() {
-		op.Paces = s.paces(state, op.Next)
-	}
 	if state != nil {
 		op.Expect, op.PagesEnd = state.Next, s.pagesEnd(op.At)
 		if finishing := s.rulesInForce(); finishing != s.work.group {

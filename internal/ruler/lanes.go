@@ -30,10 +30,6 @@ type stall struct {
 
 // policy returns what becomes of a lane's next window if a rule cannot finish it.
 func (s *step) policy(state *rulestate.Group) rules.Policy {
-	// A node may see lanes before it learns that the upgrade has been finalized.
-	if s.cfg.writesV8() && len(state.Members.Names) == 0 {
-		return rules.LeaveGaps
-	}
 	// Nobody could skip the windows of a group that the catalog has forgotten.
 	if s.tenant.Settings.SkipOwedWindows || len(s.listed) == 0 {
 		return rules.Skip

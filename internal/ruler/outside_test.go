@@ -161,6 +161,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	switch {
 	case o.Asker == "":
 		return nil, errors.New("the query does not say whose it is, so a node that it crashed could not blame its rule")
+	case w.leavesHole(r.Expr.String()):
+		return nil, errHole
 	case w.fails("bug-in-rule") && strings.Contains(r.Expr.String(), "costly"):
 		panic("a bug")
 	case w.fails("bug-in-engine") && strings.Contains(r.Expr.String(), "costly"):

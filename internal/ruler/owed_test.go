@@ -221,8 +221,8 @@ func TestFinalizingAnUpgradeInAGapPagesNobody(t *testing.T) {
 			w.load(`{name: late, interval: 10s, rules: [
 				{alert: Late, expr: up offset 3m unless each offset 3m, for: 20s}]}`, 1)
 			pages := w.runTo(200)
-			require.Len(t, w.nodes[0].replicas[0].state.Lanes(1), 1, "a node of the last release cannot decode a lane")
-			w.unfinalized.Store(false)
+			require.Len(t, w.nodes[0].replicas[0].state.Lanes(1), 1, "version 8 has no lanes")
+			w.leavesGaps.Store(false)
 			pages += w.runTo(300)
 			require.Contains(t, w.status(), "waits for owed", trouble)
 			w.fail(trouble, false)
@@ -231,6 +231,16 @@ func TestFinalizingAnUpgradeInAGapPagesNobody(t *testing.T) {
 		})
 	}
 }
+
+const (
+	recorderOfY     = `{record: each, expr: 'load{host="y"} > 0'}`
+	recorderOfNone  = `{record: each, expr: load > 5}`
+	recorderOfOther = `{record: each, expr: other}`
+	// recorderOfBoth fails while host y has a load of 0.5.
+	recorderOfBoth = `{record: each, expr: 'other or load * on () group_left () (load == 0.5 or vector(1))'}`
+	missingY       = `{alert: False, expr: 'count(load{host="y"} > 0) unless count(each{host="y"})', for: 30s}`
+	busyAlert      = `{alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}`
+)
 
 // The histories below each lost a page, or sent a false one, while recorders left gaps.
 

@@ -82,8 +82,6 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-func (c *Config) writesV8() bool { return c.ClusterVersion != nil && c.ClusterVersion() < release.V9 }
-
 // Catalog is this node's copy of the catalog.
 type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)

@@ -434,9 +434,6 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 // Write implements rules.Store.
 func (s *step) Write(ctx context.Context, batch []model.Series, priority func(model.Labels) rules.Priority) ([]model.Labels, error) {
 	s.view = nil
-	if s.cfg.writesV8() {
-		return s.writeAsV8(ctx, batch, priority)
-	}
 	headrooms := rules.Headrooms(batch, priority, s.tenant.Settings.MaxSeries)
 	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, headrooms)
 	// Beside series that were left out, an error says only that it was memory which was short.

@@ -49,9 +49,6 @@ type groupEntry struct {
 	// recipes keeps the results of recipesThrough.
 	recipes sync.Map
 
-	redefinedKnown sync.Once
-	redefined      []rules.ShortOutput
-
 	recordersKnown sync.Once
 	recorders      []rules.Recorder
 

@@ -97,9 +97,6 @@ func (s *step) showGaps(state *rulestate.Group) {
 	gaps := append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...)
 	s.work.window.SetDependencyGaps(gaps)
 	s.work.window.SetGapNames(s.gapName)
-	if s.cfg.writesV8() {
-		s.work.window.SetSuccessors(s.successors())
-	}
 	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
 		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
 	}
@@ -115,22 +112,6 @@ func (b *tenantGroups) dependencyGaps(id uint64) (short []rules.ShortOutput) {
 		short = append(short, b.graph().ShortOutputs(f.ID, gaps)...)
 	}
 	return short
-}
-
-// knownRedefined has what rules.Group.Redefined says of each superseded revision.
-func (e *groupEntry) knownRedefined(p Processors) []rules.ShortOutput {
-	e.redefinedKnown.Do(func() {
-		if len(e.revisions) == 1 {
-			return
-		}
-		newest, _ := parse(p, e.source) // A revision that is not valid records nothing.
-		for _, source := range e.revisions[:len(e.revisions)-1] {
-			if old, _ := parse(p, source); old != nil && newest != nil {
-				e.redefined = append(e.redefined, old.Redefined(newest, source.EndedAt)...)
-			}
-		}
-	})
-	return e.redefined
 }
 
 // knownRecorders has those of every revision.
@@ -168,9 +149,6 @@ func (b *tenantGroups) circlesOf(id uint64, p Processors) *rules.Circles {
 
 func (s earlyStore) Gaps(ctx context.Context, r *rules.Rule) (gaps []rules.ShortOutput, _ error) {
 	graph := s.tenantGroups.graph()
-	if e := s.tenantGroups.entries[s.id]; e != nil {
-		gaps = slices.Clone(e.knownRedefined(s.cfg.Processors))
-	}
 	var sources []*catalog.RuleGroup
 	for _, f := range graph.Dependencies(s.id) {
 		if graph.Feeds(f.ID, r) {
@@ -186,7 +164,7 @@ func (s earlyStore) Gaps(ctx context.Context, r *rules.Rule) (gaps []rules.Short
 		if s.mayLackGaps(p) {
 			return nil, catalogBehind()
 		}
-		gaps = slices.Concat(gaps, graph.ShortOutputs(p.ID, p.Gaps), s.tenantGroups.entries[p.ID].knownRedefined(s.cfg.Processors))
+		gaps = append(gaps, graph.ShortOutputs(p.ID, p.Gaps)...)
 	}
 	return gaps, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 const (
@@ -100,6 +101,9 @@ func (w *world) copyOfCatalog() catalog.Snapshot {
 // reviveCatalog does what a recovery does, and lets the catalog finish revisions again.
 func (w *world) reviveCatalog(from catalog.Snapshot) {
 	from.Versions.Current, from.InitialCluster.Cluster.Partitions = w.clusterVersion(), partitions
+	if w.leavesGaps.Load() {
+		from.Versions.Current = release.V8
+	}
 	s := from.Restarted(1)
 	w.mu.Lock()
 	w.awaited = s.GapsAwaited

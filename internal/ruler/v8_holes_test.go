@@ -18,7 +18,7 @@ func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
 			w.load(`{name: reader, interval: 10s, rules: [{alert: Away, expr: 'absent_over_time(each[30s])'}]}`, 1)
 			w.runTo(60)
 			w.fail(trouble, true)
-			assert.Regexp(t, `^a: `+setAsideAlert+`.* fires .*\n$`, w.runTo(200), trouble)
+			assert.Empty(t, w.runTo(200), trouble)
 			assert.Contains(t, w.status(), "Away fails: the output of each has a gap", trouble)
 			w.fail(trouble, false)
 			assert.NotContains(t, w.runTo(790), "fires", trouble)
@@ -29,7 +29,7 @@ func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
 	}
 }
 
-// The readers' group waits for a block, so only its early passes come to the hole. The breach ends 10 s after the hole begins.
+// The readers' group waits for a sender, so only its early passes come to the hole. The breach ends 10 s after the hole begins.
 func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newV8World(t)
@@ -38,13 +38,13 @@ func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
 		w.loadRules(`{record: busy, expr: max by (host) (costly)}`)
 		w.load(`{name: reader, interval: 10s, rules: [`+weeklyAlert+`, {alert: Busy, expr: busy > 5, for: 1m}]}`, 1)
 		w.runTo(60)
-		w.fail("bucket", true)
+		w.fail("sender", true)
 		w.runTo(205)
 		w.fail("bug-in-rule", true)
 		w.runTo(300)
 		w.fail("bug-in-rule", false)
 		assert.NotContains(t, w.runTo(500), "Busy", "a false page")
-		w.fail("bucket", false)
+		w.fail("sender", false)
 		assert.NotContains(t, w.runTo(700), "Busy", "a false page")
 	})
 }
@@ -61,9 +61,9 @@ func TestAnEarlyPassDoesNotJudgeAHoleOfItsOwnGroupThroughAnOffset(t *testing.T) 
 		w.runTo(300)
 		w.fail("bug-in-rule", false)
 		w.runTo(310)
-		w.fail("bucket", true)
+		w.fail("sender", true)
 		assert.NotContains(t, w.runTo(550), "Busy", "a false page")
-		w.fail("bucket", false)
+		w.fail("sender", false)
 		assert.NotContains(t, w.runTo(700), "Busy", "a false page")
 		assert.Contains(t, w.runTo(900), `Busy{host="a"} fires`, "a real breach")
 	})

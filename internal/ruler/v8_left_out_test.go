@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
@@ -65,45 +63,6 @@ func TestASeriesThatNoRuleCanSelectSuspendsNothing(t *testing.T) {
 	})
 }
 
-// shortOfMemory is a node that takes no new series while the world's memory is out of order.
-type shortOfMemory struct{ *world }
-
-func (w shortOfMemory) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, refusal error) {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(s model.Series) bool {
-		if !w.fails("memory") || w.isRecorded(s.Labels.Prometheus()) {
-			return false
-		}
-		leftOut = append(leftOut, s.Labels)
-		if headroom(s.Labels) > 0 {
-			refusal = errors.New("no memory")
-		}
-		return true
-	})
-	if _, err := w.world.Write(ctx, t, batch, headroom); err != nil {
-		return nil, err
-	}
-	return leftOut, refusal
-}
-
-// Memory is short from 40 s to 200 s. Host x is high from 100 s, and the new host y from 100 s to 130 s.
-func TestWhileMemoryIsShortAlertsPageAndRecordedInputsAreWaitedFor(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newV8World(t)
-		synctest.Wait()
-		for _, n := range w.nodes {
-			n.scheduler.cfg.Writer = shortOfMemory{w}
-		}
-		w.send(`load{host="x"} 0-100=1 100-400=9` + "\n" + `heat{host="y"} 100-130=9`)
-		w.load(`{name: direct, interval: 10s, rules: [{alert: High, expr: load > 5}, {alert: Many, expr: 'count(ALERTS{alertname="High"}) > 9'}]}`, 0)
-		w.load(`{name: recorded, interval: 10s, rules: [{record: each, expr: heat}, {alert: Hot, expr: each > 5}]}`, 1)
-		w.runTo(40)
-		w.fail("memory", true)
-		assert.Contains(t, w.runTo(200), `High{host="x"} fires`)
-		w.fail("memory", false)
-		assert.Contains(t, w.runTo(300), `Hot{host="y"} fires`)
-	})
-}
-
 const (
 	eachRecorder = `{record: each, expr: 'max by (host) (load)'}`
 	highTotal    = `{alert: High, expr: sum(each) > 5}`
@@ -149,6 +108,7 @@ func pagesAroundLimit(t *testing.T, full bool, hosts int, rules string) (pages s
 	return pages
 }
 
+// The alerts begin after the first window of the gap, which is the world's work.
 func TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored(t *testing.T) {
 	rules := eachRecorder + `, {record: again, expr: 'min by (host) (load)', labels: {kind: least}}`
 	for i, expr := range []string{
@@ -156,7 +116,7 @@ func TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored(t *testing.T) {
 		`absent(each{host="y1"})`, `sum(each offset 0s) / count(again{kind="least"}) > 2`, `-min(each) > 5`, `count by (__name__) (each) > 4`,
 		`scalar(again{host="y0"}) * max(each) > 5`,
 	} {
-		rules += fmt.Sprintf(`, {alert: A%d, expr: '%s', for: 20s}`, i, expr)
+		rules += fmt.Sprintf(`, {alert: A%d, expr: '(%s) and on () load{host="x"} offset 80s', for: 20s}`, i, expr)
 	}
 	want := pagesAroundLimit(t, false, 3, rules)
 	assert.Equal(t, 9, strings.Count(want, "fires"), want)
@@ -328,56 +288,6 @@ func TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced(t *testin
 					assert.Contains(t, pages, "Busy", "a missed page")
 				}
 			})
-		})
-	}
-}
-
-// The only series of the recorder is left out, and another group records the metric too. The successor fails from 220 s to 400 s.
-func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t *testing.T) {
-	for _, full := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t)
-			w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-150=1 150-400=0.5 400-900=1` + "\n" + `other{host="z"} 0-900=1`)
-			w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'load{host="y"}'}]}`, 0)
-			w.load(`{name: other, interval: 20s, rules: [{record: each, expr: other}]}`, 0)
-			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(load{host="y"}) unless count(each{host="y"})', for: 1m}]}`, 1)
-			w.runTo(40)
-			w.fail("headroom", full)
-			pages := w.runTo(220)
-			w.load(`{name: new, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
-			w.delete("g")
-			pages += w.runTo(260)
-			w.fail("headroom", false)
-			if pages += w.runTo(500); full {
-				assert.Empty(t, pages, "a false page")
-			} else {
-				require.Empty(t, pages, "it pages with room")
-			}
-		})
-	}
-}
-
-// The only series of the recorder is left out, and ends at 200 s. The rule then moves, and works. The metric busy has a breach from 340 s to 380 s.
-func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T) {
-	const recorder = `{record: each, expr: load > 0}`
-	for _, full := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t)
-			w.send(`load{host="y"} 50-200=1 200-900=0` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
-			w.load(`{name: g, interval: 20s, rules: [`+recorder+`]}`, 0)
-			w.load(`{name: reader, interval: 20s, rules: [{alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}]}`, 1)
-			w.runTo(40)
-			w.fail("headroom", full)
-			w.runTo(220)
-			w.fail("headroom", false)
-			w.runTo(260)
-			w.load(`{name: new, interval: 20s, rules: [`+recorder+`]}`, 0)
-			w.delete("g")
-			if pages := w.runTo(800); full {
-				assert.Contains(t, pages, "Busy", "a missed page")
-			} else {
-				require.Contains(t, pages, "Busy", "it does not page with room")
-			}
 		})
 	}
 }

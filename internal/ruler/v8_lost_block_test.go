@@ -8,68 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
-func TestARecorderThatNoRuleReadsFailsForALostBlockButWaitsForTheBucket(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newV8World(t).withoutABlock("block", weeklyRecorder+", "+totalAlert)
-		assert.Contains(t, w.runTo(135), "Total{} fires")
-		assert.Contains(t, w.status(), "weekly fails: it needs a block that is lost")
-	})
-	bubble.Test(t, func(t *testing.T) {
-		w := newV8World(t).withoutABlock("bucket", weeklyRecorder)
-		w.runTo(200)
-		w.fail("bucket", false)
-		w.runTo(220)
-		assert.Regexp(t, ` 12\ds=`, w.points("weekly"))
-	})
-}
-
-// The threshold of Total is raised in the same edit, so only its old definition can page.
-func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroupAndLosesNoOtherPage(t *testing.T) {
-	const raised = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 50}`
-	const gone = `{alert: Gone, expr: absent(weekly)}`
-	for _, c := range []struct{ before, after string }{
-		{weeklyAlert, raised},
-		{weeklyAlert, raised + `, {alert: Weekly, expr: load > 2}`},
-		{weeklyRecorder + ", " + gone, raised + `, {record: weekly, expr: load}, ` + gone},
-		{weeklyRecorder + ", " + gone, raised},
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t).withoutABlock("block", c.before+", "+totalAlert)
-			w.runTo(500)
-			w.loadRules(c.after)
-			assert.Regexp(t, `^a: `+delayedAlert+`.* resolved\na: Total{} fires from 10\ds\na: Total{} resolved at 16\ds\n$`, w.runTo(700), c.after)
-			assert.Len(t, w.RuleRevisions(""), 1)
-		})
-	}
-}
-
-// A ratio of 0.5 becomes 50 percent, and the same edit gives its reader the threshold to match. Neither is ever breached.
-func TestAnOldThresholdDoesNotJudgeWhatANewExpressionRecords(t *testing.T) {
-	for _, sameGroup := range []bool{true, false} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t)
-			w.send(`load{host="a"} 0-300=0.5 300-1000=0.95`)
-			define := func(expr, threshold string) {
-				recorder, reader := `{record: busy, expr: '`+expr+`'}`, `{alert: Busy, expr: 'busy > `+threshold+`'}`
-				if sameGroup {
-					w.loadRules(recorder + ", " + reader)
-					return
-				}
-				w.load(`{name: reader, interval: 10s, rules: [`+reader+`]}`, 1)
-				w.loadRules(recorder)
-			}
-			define("max by (host) (load and count_over_time(load[1w]))", "0.9")
-			w.runTo(60)
-			w.fail("block", true)
-			w.runTo(200)
-			define("100 * max by (host) (load)", "90")
-			assert.Empty(t, w.runTo(290), "a false page")
-			assert.Regexp(t, ` 12\ds=50 `, w.points("busy"))
-			assert.Regexp(t, `^a: Busy{host="a"} fires from 3[01]\ds\n$`, w.runTo(350))
-		})
-	}
-}
-
 // The block is put back, as when the bucket's folder was only unmounted. The reader is made afterwards.
 func TestTheHoleThatALostBlockLeavesInARecordedSeriesPagesNobody(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

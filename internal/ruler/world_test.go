@@ -76,7 +76,9 @@ type world struct {
 	parses, outlooks atomic.Int64
 	// recovered has the time of each partition's latest recovery.
 	recovered [partitions]atomic.Int64
-	// unfinalized says that the cluster still writes version 8.
+	// leavesGaps has the world store what cluster version 8 did. See v8_world_test.go.
+	leavesGaps atomic.Bool
+	// unfinalized says that the cluster still writes version 9.
 	unfinalized atomic.Bool
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
@@ -130,16 +132,9 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	return w
 }
 
-// newV8World returns a world whose upgrade has yet to be finalized, so that its recorders leave gaps.
-func newV8World(t *testing.T) *world {
-	w := newWorld(t, "http://a")
-	w.unfinalized.Store(true)
-	return w
-}
-
 func (w *world) clusterVersion() release.Version {
 	if w.unfinalized.Load() {
-		return release.V8
+		return release.V9
 	}
 	return release.V10
 }
@@ -383,7 +378,6 @@ func (w *world) DroppedGaps(string) []catalog.DroppedGap {
 	return w.dropped
 }
 
-func (w *world) Tenant(string) (*tenant.Tenant, bool)  { return w.tenant, true }
 func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} }
 
 func (w *world) RuleGroups(string) []*catalog.RuleGroup {
@@ -439,6 +433,7 @@ func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
 		done(nil, errors.New("no majority"))
 		return
 	}
+	entry = r.withGaps(entry)
 	var result any
 	for _, n := range w.nodes {
 		if other := n.replicas[r.id]; other.deposed != 0 || ((w.failing["cut"] || w.failing["replay"]) && other.node == nodes-1) {

@@ -194,7 +194,7 @@ func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
 			if err != nil {
 				return err
 			}
-			w = block.NewWriter(out, b.retention, b.served.Serial, b.policy.IsClosed(window, b.now), !b.writesV8)
+			w = b.store.newBlock(out, b.retention, b.served.Serial, b.policy.IsClosed(window, b.now), true)
 			b.writers[window] = w
 		}
 		b.part.Reset()

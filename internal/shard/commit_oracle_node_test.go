@@ -74,7 +74,7 @@ func (n *sagaNode) step() {
 	}
 	switch k := n.rng.IntN(60); {
 	case k < 26:
-		_, err := n.shard.Compact(n.t.Context(), n.now.Load(), n.propose)
+		_, err := n.shard.compactAtVersion(n.t.Context(), n.now.Load(), n.propose)
 		n.note("fenced a lost majority", errors.Is(err, errFenced) && n.log != n.live)
 	case k < 29:
 		_ = n.shard.SaveHead(n.t.Context(), n.propose)

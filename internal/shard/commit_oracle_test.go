@@ -408,7 +408,7 @@ func (s *saga) giveUpDanglingBlocks() {
 	for _, n := range slices.Repeat(s.live.nodes, 3) {
 		n.catchUp()
 		for progress := true; progress; {
-			progress, _ = n.shard.Compact(s.t.Context(), s.now.Load(), n.propose)
+			progress, _ = n.shard.compactAtVersion(s.t.Context(), s.now.Load(), n.propose)
 		}
 		for _, m := range n.shard.served.Blocks {
 			for _, other := range s.live.nodes {
@@ -425,7 +425,7 @@ func (s *saga) giveUpDanglingBlocks() {
 // fetchFromCopiesIfAllAreStuck is the remedy for the rare end of bug D330, in which no replica finds any block.
 func (s *saga) fetchFromCopiesIfAllAreStuck() {
 	for _, n := range s.live.nodes {
-		if _, err := n.shard.Compact(s.t.Context(), s.now.Load(), n.propose); !errors.Is(err, errWrongBucket) {
+		if _, err := n.shard.compactAtVersion(s.t.Context(), s.now.Load(), n.propose); !errors.Is(err, errWrongBucket) {
 			return
 		}
 	}
@@ -459,7 +459,7 @@ func (s *saga) heal() {
 	leader := s.live.nodes[0]
 	for steps, progress := 0, true; progress; steps++ {
 		var err error
-		progress, err = leader.shard.Compact(s.t.Context(), s.now.Load(), leader.propose)
+		progress, err = leader.shard.compactAtVersion(s.t.Context(), s.now.Load(), leader.propose)
 		if errors.Is(err, errFenced) {
 			aside := path.Join(sagaFolder, s.read(blockstore.HeadName).Blocks.AsideName())
 			progress, err = true, s.objects.Rename(path.Join(sagaFolder, blockstore.HeadName), aside)

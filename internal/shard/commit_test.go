@@ -167,6 +167,7 @@ func TestTheFirstHeadTakesOverFromVersion8AndADiskFromBeforeLeavesItsBlocksAlone
 	isMilestone := func(name string) bool { return strings.HasSuffix(name, "reached") }
 	require.Equal(t, []string{sealed, blockstore.HeadName}, slices.DeleteFunc(r[0].objects(t), isMilestone))
 
+	finalize(old...)
 	old[0].DeleteTenant("a")
 	settleBlocks(t, old[0].Shard, start)
 	saveAndCollect(t, old[0])

@@ -78,6 +78,7 @@ func snapshotNow(t testing.TB, sh *Shard) (state []byte, names []string) {
 }
 
 func openShard(t testing.TB, s *Store, p model.Partition, dir vfs.FS, state []byte) *Shard {
+	standInForV8(s)
 	sh, err := s.Open(p, dir, state)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)
@@ -125,7 +126,7 @@ func compactNow(t testing.TB, sh *Shard, now int64) {
 func settleBlocks(t testing.TB, sh *Shard, now int64) {
 	for progress := true; progress; {
 		var err error
-		progress, err = sh.Compact(t.Context(), now, func(_ context.Context, list []byte) error {
+		progress, err = sh.compactAtVersion(t.Context(), now, func(_ context.Context, list []byte) error {
 			sh.Publish(decodeList(t, list))
 			return nil
 		})

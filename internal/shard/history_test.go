@@ -111,6 +111,7 @@ func (m *member) start() {
 		Retention: func(tenant string) time.Duration { return m.retention[tenant] },
 		Damaged:   func(_ model.Partition, err error) { m.t.Error(err) },
 	})
+	standInForV8(m.store)
 	m.shard, err = m.store.Open(0, m.dir(), m.snapshot.state)
 	require.NoError(m.t, err)
 	m.applied = m.snapshot.applied
@@ -164,7 +165,7 @@ func (m *member) compact(faults bool) (progress bool, err error) {
 	// A head turns a stale leader away before it has proposed anything.
 	isStale := m.shard.logged.Version < m.replicas[0].logged.Version
 	m.note("refused a stale leader", isStale && m.shard.HasHead() && m.shard.SealDue())
-	return m.shard.Compact(m.t.Context(), m.now, m.propose(faults))
+	return m.shard.compactAtVersion(m.t.Context(), m.now, m.propose(faults))
 }
 
 // propose returns the member's way to the log. With faults, a proposal may be lost, or committed without the member hearing of it.

@@ -86,7 +86,7 @@ func TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints(t *testing.T) {
 
 func TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted(t *testing.T) {
 	r, _ := missALostBlock(t)
-	_, err := r[1].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	_, err := r[1].compactAtVersion(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
 	require.Error(t, err)
 	_, err = lead(t, r...)
 	require.NoError(t, err)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -15,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
-	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -137,20 +135,5 @@ func TestASnapshotHasEachSeriesAsItWasAtTheCapture(t *testing.T) {
 			got = append(got, *rec)
 		}
 		require.True(t, slices.Equal(want, got), name)
-	}
-}
-
-func TestBlocksAreCompactOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	for version, want := range map[release.Version]byte{release.V8: 1, release.V9: 2} {
-		blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
-		sh := openShard(t, New(Config{Blocks: blocks, ClusterVersion: func() release.Version { return version }}), 0, dir, nil)
-		write(sh, "a", "up", 0, 10, start)
-		sh.Cut(1)
-		settleBlocks(t, sh, start)
-		snapshotNow(t, sh)
-		data, err := vfs.ReadFile(dir, sh.served.Blocks[0].Name)
-		require.NoError(t, err)
-		trailer := len(data) - 12
-		require.Equal(t, want, data[trailer-int(binary.LittleEndian.Uint32(data[trailer:]))], "the version in the footer")
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -20,10 +19,9 @@ type Proposer func(ctx context.Context, list []byte) error
 // A compaction is one attempt to publish the next version of the list.
 type compaction struct {
 	*Shard
-	ctx      context.Context
-	propose  Proposer
-	now      int64
-	writesV8 bool
+	ctx     context.Context
+	propose Proposer
+	now     int64
 
 	served     *history
 	base       *block.List // the logged list, which next is to follow
@@ -71,7 +69,7 @@ func (sh *Shard) compactOnce(ctx context.Context, now int64, propose Proposer) (
 	switch {
 	case sh.lifetime.Err() != nil:
 		return false, notOpen(sh.partition)
-	case !logged.HasHead() && (logged.InBucket || c.writesV8):
+	case !logged.HasHead() && logged.InBucket:
 		return c.compactV8(logged, err)
 	case logged.Version == c.served.Version:
 		progress, err = c.step()
@@ -93,11 +91,10 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 
 // prepareCompaction returns a compaction that drops no expired point if dropsNothing says so.
 func (sh *Shard) prepareCompaction(ctx context.Context, now int64, propose Proposer, dropsNothing func(*compaction) bool) (*compaction, *block.List) {
-	writesV8 := sh.store.cfg.ClusterVersion() < release.V9
 	sh.mu.RLock()
 	logged := sh.logged
 	c := &compaction{
-		Shard: sh, ctx: ctx, propose: propose, now: now, writesV8: writesV8,
+		Shard: sh, ctx: ctx, propose: propose, now: now,
 		base: logged, served: sh.served, closed: sh.period.number - 1,
 		tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
@@ -190,10 +187,6 @@ func (c *compaction) step() (bool, error) {
 // moveToBucket is for a cluster that has been given a bucket. Every period that has ended must be sealed and purged in
 // the list, so that no replica is ahead of it, and all will be able to adopt the next.
 func (c *compaction) moveToBucket() (err error) {
-	if c.writesV8 {
-		c.next.InBucket = true
-		return c.publishV8(c.served)
-	}
 	if err := c.store.cfg.Blocks.CheckFit(c.ctx); err != nil {
 		return err
 	}
@@ -225,10 +218,7 @@ func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
 
 // seal builds the blocks of the oldest period that has none.
 func (c *compaction) seal() error {
-	switch isFirst := c.next.Version == 1 && c.next.InBucket; {
-	case isFirst && c.writesV8:
-		return c.sealFirstV8()
-	case isFirst:
+	if c.next.Version == 1 && c.next.InBucket {
 		return c.checkHead()
 	}
 	return c.sealBehind(c.newEarlierBlocks())

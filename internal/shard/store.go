@@ -120,6 +120,8 @@ type Store struct {
 	keeper  *index.Keeper
 	finders sync.Pool
 	readers sync.Pool
+	// newBlock is block.NewWriter, unless a test wants blocks as older releases left them.
+	newBlock func(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled, compact bool) *block.Writer
 
 	mu      sync.RWMutex
 	shards  []*Shard // by partition
@@ -164,7 +166,7 @@ func New(cfg Config) *Store {
 	if cfg.BlockDuration == 0 {
 		cfg.BlockDuration = block.DefaultDuration
 	}
-	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
+	s := &Store{cfg: cfg, newBlock: block.NewWriter, indexes: map[string]*index.Index{}}
 	s.keeper = index.NewKeeper(cmp.Or(cfg.KeptBytes, 4<<20), cfg.Clock.Mono)
 	s.finders.New = func() any { return new(finder) }
 	s.readers.New = func() any { return new(reader) }

@@ -76,7 +76,7 @@ func TestSealingAndCollectingGoOnThoughTheListingLacksAMergedBlock(t *testing.T)
 	sealPeriod(t, 2, r...)
 	inputs := []string{r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name}
 	lagging.freeze(t)
-	_, err := r[0].Compact(t.Context(), start+100*24*hour, publishTo(t, r))
+	_, err := r[0].compactAtVersion(t.Context(), start+100*24*hour, publishTo(t, r))
 	require.NoError(t, err)
 	require.Len(t, r[0].served.Blocks, 1)
 

@@ -111,7 +111,7 @@ func TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes(t *
 	}
 
 	forbidden.name = merged
-	_, _ = second.Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+	_, _ = second.compactAtVersion(t.Context(), start, func(ctx context.Context, list []byte) error {
 		deleteReplaced()
 		return publishTo(t, r)(ctx, list)
 	})

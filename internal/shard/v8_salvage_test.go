@@ -122,7 +122,7 @@ func TestAnswersStayIncompleteIfTheMergedBlockIsLostToo(t *testing.T) {
 		require.NoError(t, s.blocks.DeleteObject(t.Context(), m.Name))
 	}
 	// It fails in the end, as it cannot fetch the recent blocks that it must keep.
-	_, _ = s.Compact(t.Context(), start+30, func(_ context.Context, list []byte) error {
+	_, _ = s.compactAtVersion(t.Context(), start+30, func(_ context.Context, list []byte) error {
 		s.Publish(decodeList(t, list))
 		return nil
 	})
@@ -136,7 +136,7 @@ func TestAStaleLeaderUploadsNoCopyOfAMergedBlock(t *testing.T) {
 	s := missAMerge(t)
 	before, err := s.blocks.Objects(t.Context())
 	require.NoError(t, err)
-	_, err = s.Compact(t.Context(), start+30, func(context.Context, []byte) error { return errors.New("not the leader") })
+	_, err = s.compactAtVersion(t.Context(), start+30, func(context.Context, []byte) error { return errors.New("not the leader") })
 	require.ErrorContains(t, err, "not the leader")
 	after, err := s.blocks.Objects(t.Context())
 	require.NoError(t, err)

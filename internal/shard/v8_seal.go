@@ -14,8 +14,8 @@ import (
 )
 
 // Until a partition has a head, its log alone commits each list, and the leader saves that in the bucket afterwards.
-// The files named v8_*.go tell from those objects whether the log has gone back. They serve a cluster whose upgrade
-// from version 8 is not finalized, and each of its partitions until that has begun its first line.
+// The files named v8_*.go tell from those objects whether the log has gone back. They serve each partition of a
+// cluster from version 8, until that has begun its first line.
 
 var errOvertaken = fmt.Errorf("%w: it has objects of a later list", errBucketUnusable)
 
@@ -84,7 +84,7 @@ func (c *compaction) stepV8() (bool, error) {
 		return published, salvageErr
 	}
 	// No replica must be ahead of the first head, since that never goes back to its list.
-	if c.writesV8 || c.next.Sealed < c.closed || len(c.tombstones) > 0 || c.awaitsSalvage() {
+	if c.next.Sealed < c.closed || len(c.tombstones) > 0 || c.awaitsSalvage() {
 		return false, nil
 	}
 	err := c.checkBucketV8()
@@ -201,18 +201,6 @@ func (c *compaction) publishV8(built *history) error {
 		}
 	}
 	return c.proposeAndAdopt(c.proposeNext)
-}
-
-func (c *compaction) sealFirstV8() error {
-	// The log accepts the list's ID first. What is uploaded under an ID that it never accepts would never be deleted.
-	if err := c.publish(nil); err != nil {
-		return err
-	}
-	var logged *block.List
-	if c, logged = c.newCompaction(c.ctx, c.now, c.propose); logged.Version != c.served.Version || c.next.Sealed == c.closed {
-		return nil // Another leader has come first.
-	}
-	return c.seal()
 }
 
 // rescueV8 is for a leader that can neither adopt the logged list nor go back to its own, of which a block has since been replaced.

@@ -236,7 +236,7 @@ func abandonAnUpload(t *testing.T, milestones bool, store bucket.Bucket) {
 	sealPeriod(t, 1, r...)
 	require.NoError(t, r[0].SaveList(t.Context(), nil))
 	endPeriod(2, start+2, r...)
-	_, err := r[0].Compact(t.Context(), start, func(context.Context, []byte) error { return context.DeadlineExceeded })
+	_, err := r[0].compactAtVersion(t.Context(), start, func(context.Context, []byte) error { return context.DeadlineExceeded })
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	leader := r[1]

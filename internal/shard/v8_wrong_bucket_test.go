@@ -33,25 +33,15 @@ type bucketUser struct {
 }
 
 // replicasOn returns a replica for each bucket, whose node has written its claim there.
-func replicasOn(t *testing.T, buckets ...bucket.Bucket) []bucketUser {
-	return replicasAfterAChange(t, 0, buckets...)
-}
-
-// replicasAfterAChange is replicasOn where the first few nodes last ran with another --bucket.
-func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (all []bucketUser) {
+func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
 	var ids []rpc.NodeID
 	for i, network := range rpctest.New(t, len(buckets)) {
 		ids = append(ids, network.Self())
 		disk := vfstest.NewMemory()
 		require.NoError(t, disk.MkdirAll("replica"))
-		var change *blockstore.BucketChange
-		if i < changed {
-			change = blockstore.NewBucketChange(nil, func([]rpc.NodeID) {})
-		}
 		filter := &milestoneFilter{Bucket: buckets[i]}
 		blocks, err := blockstore.New(blockstore.Config{
 			FS: vfs.Sub(disk, "cache"), Bucket: filter, Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
-			BucketChange: change,
 		})
 		require.NoError(t, err)
 		t.Cleanup(blocks.Close)
@@ -68,7 +58,7 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 
 // lead has the first of some replicas take one step, and all of them apply the list that it proposes.
 func lead(t *testing.T, replicas ...bucketUser) (progress bool, _ error) {
-	return replicas[0].Compact(t.Context(), start, publishTo(t, replicas))
+	return replicas[0].compactAtVersion(t.Context(), start, publishTo(t, replicas))
 }
 
 func publishTo(t *testing.T, replicas []bucketUser) Proposer {
@@ -192,7 +182,7 @@ func TestGarbageIsSparedIfALeaderHasGoneBackToAListThatNamesIt(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, r[1].Adopt(t.Context()))
-	_, err := r[0].Compact(t.Context(), start+100*24*hour, publishTo(t, r))
+	_, err := r[0].compactAtVersion(t.Context(), start+100*24*hour, publishTo(t, r))
 	require.NoError(t, err)
 	garbage, err := r[0].Garbage(t.Context())
 	require.NoError(t, err)
@@ -283,33 +273,6 @@ func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t 
 	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
 }
 
-func TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint(t *testing.T) {
-	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasAfterAChange(t, 2, copied, copied, its)
-	its.Set(buckettest.Fault{Down: true})
-	sealADayAgo(t, r)
-	its.Set(buckettest.Fault{})
-	refillLast(t, r)
-}
-
-// The cluster has moved to another bucket on purpose. The last replica is away for that, and again later.
-func TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered(t *testing.T) {
-	shared := emptyBucket()
-	its := &buckettest.Faulty{Bucket: shared}
-	r := replicasAfterAChange(t, 3, shared, shared, its)
-	its.Set(buckettest.Fault{Down: true})
-	sealADayAgo(t, r)
-	require.ErrorIs(t, r[0].Adopt(t.Context()), blockstore.ErrDisputed)
-	its.Set(buckettest.Fault{})
-	require.NoError(t, r[0].Adopt(t.Context()))
-	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
-
-	its.Set(buckettest.Fault{Down: true})
-	require.NoError(t, r[0].served.blocks[0].bytes.Download(t.Context()))
-	require.NoError(t, r[0].blocks.DropUndisputed(t.Context(), []*blockstore.Block{r[0].served.blocks[0].bytes}))
-	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
-}
-
 // It may as well be the one replica that has the wrong bucket.
 func TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards(t *testing.T) {
 	shared, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
@@ -338,7 +301,7 @@ func TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards(t 
 func TestNothingIsUploadedUnderAnIDThatTheLogHasNotAccepted(t *testing.T) {
 	r := replicasOn(t, emptyBucket())
 	endPeriod(1, start, r...)
-	_, err := r[0].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	_, err := r[0].compactAtVersion(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
 	require.Error(t, err)
 	settleBlocks(t, r[0].Shard, start)
 	objects, err := r[0].blocks.Objects(t.Context())
@@ -351,7 +314,7 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared, shared)
 	step := func(leader int) {
-		_, err := r[leader].Compact(t.Context(), start, publishTo(t, r))
+		_, err := r[leader].compactAtVersion(t.Context(), start, publishTo(t, r))
 		require.NoError(t, err)
 	}
 	for period, at := range []int64{longAgo, longAgo + 1, longAgo + 30*24*hour} {
@@ -372,7 +335,7 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 	}
 	step(2)
 	// The log does not accept its first attempt.
-	_, err := r[1].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+	_, err := r[1].compactAtVersion(t.Context(), start, func(ctx context.Context, list []byte) error {
 		if decodeList(t, list).Version > r[1].logged.Version {
 			return errors.New("not the leader")
 		}
@@ -438,7 +401,7 @@ func TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock(t *testing.T) 
 	r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
 	state, _ := snapshotNow(t, r[0].Shard)
 	var lists [][]byte
-	_, err := r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+	_, err := r[0].compactAtVersion(t.Context(), start, func(ctx context.Context, list []byte) error {
 		lists = append(lists, list)
 		return publishTo(t, r)(ctx, list)
 	})

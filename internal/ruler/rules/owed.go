@@ -36,15 +36,13 @@ const (
 	Owe Policy = iota
 	// Skip gives the window up.
 	Skip
-	// LeaveGaps is that of cluster version 8. See v8_window.go.
-	LeaveGaps
 )
 
 // owes reports whether an error leaves a window owed. An alerting rule that is set aside or over a limit only fails: its alerts and its
 // ALERTS stay as they were, so it leaves no hole. But it waits for a replica that may yet answer.
 func (p Policy) owes(err error, recording bool) bool {
 	if errors.Is(err, ErrUnreadable) {
-		return p != LeaveGaps
+		return true
 	}
 	return p == Owe && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll) || (recording && (errors.Is(err, ErrSetAside) || isOverLimit(err))))
 }
@@ -59,9 +57,6 @@ func (p Policy) giveUp(err error) error {
 
 // judge turns a rule's error into its own fault, if nobody is to wait for it.
 func (w *Window) judge(r *Rule, err error) error {
-	if w.policy == LeaveGaps {
-		return w.leaveGap(r, err)
-	}
 	if _, replaced := w.succession.Replaced[r.Key]; replaced && !r.Recording && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll)) {
 		return fault{err} // Whoever has taken the alert out or changed it no longer wants its pages.
 	}

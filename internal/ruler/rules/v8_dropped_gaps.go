@@ -54,7 +54,6 @@ func (g *Graph) prolonged(o ShortOutput, s selector, window int64) (_ ShortOutpu
 
 // prolongLeftGaps extends the gaps of rules that have left their groups to the times at which a rule still sees their last points.
 // A successor takes over their series, but it may fail or begin later, and has no gap of its own to say so. So the points are asked.
-// The series that were left out have none, and for those the successors are asked.
 func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) error {
 	for i := range w.dependencyGaps {
 		for _, s := range r.reads {
@@ -67,13 +66,7 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 			if err != nil && !isFault(err) {
 				return err
 			}
-			lasts := seen || err != nil
-			if !lasts {
-				if lasts, err = w.awaitsSuccessor(ctx, store, w.dependencyGaps[i], s, o.gap.End()); err != nil {
-					return err
-				}
-			}
-			if lasts {
+			if seen || err != nil {
 				w.dependencyGaps[i] = o
 			}
 		}
@@ -82,7 +75,7 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 }
 
 // seesLastPoints reports whether a prolonged gap's last points are still the newest at its end. If all series were left out
-// there are none. Without Successors it then lasts until a successor has some, since nothing else tells that it works.
+// there are none. It then lasts until a successor has some, since nothing else tells that it works.
 func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput, s selector) (bool, error) {
 	// The To of a dropped gap includes the windows in which its rule failed, so its last points may be as early as its cause.
 	name, from, to := o.name, max(o.gap.From, o.gap.Cause), o.gap.To
@@ -98,7 +91,7 @@ func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput,
 	metric := fmt.Sprintf("{__name__=%q}", name)
 	text := fmt.Sprintf("count(timestamp(%s) >= %.3f <= %.3f)", metric, float64(from)/1000, float64(to)/1000)
 	succeeded := slices.ContainsFunc(w.out.graph.records[name], func(id uint64) bool { return id != o.rule.Group })
-	if succeeded && w.successors == nil && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
+	if succeeded && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
 		text += " or absent(" + metric + ")"
 	}
 	expr, err := query.Prepare(text)
@@ -136,14 +129,4 @@ func (g *Graph) Reads(id uint64, o ShortOutput) bool {
 // HasRecorder reports whether the group has a recording rule with a key.
 func (f Flow) HasRecorder(key rulestate.RuleKey) bool {
 	return slices.Contains(f.keys[:len(f.records)], key)
-}
-
-// RecordersOf returns the keys of the group's rules that record a metric.
-func (f Flow) RecordersOf(metric string) (keys []rulestate.RuleKey) {
-	for i, name := range f.records {
-		if name == metric {
-			keys = append(keys, f.keys[i])
-		}
-	}
-	return keys
 }

@@ -85,18 +85,6 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 	return short
 }
 
-// Redefined returns a gap for each recording rule of a superseded revision to which the newest gives another expression.
-// If a block is lost, its remaining windows are recorded by that, and their points are written before their gap is noted.
-func (g *Group) Redefined(newest *Group, endedAt int64) (short []ShortOutput) {
-	replaced := g.replacedIn(newest)
-	for _, r := range g.Rules {
-		if r.Recording && replaced[r.Key] != nil {
-			short = append(short, ShortOutput{name: r.Name, recording: true, interval: g.Interval, gap: rulestate.Gap{To: endedAt, Cause: endedAt}})
-		}
-	}
-	return short
-}
-
 // Feeds reports whether a rule may read what a group records.
 func (g *Graph) Feeds(id uint64, r *Rule) bool {
 	return slices.ContainsFunc(g.flows[id].records, func(name string) bool {
@@ -257,7 +245,7 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 	return suspended, faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", name, outcome)
 }
 
-// keepGaps adds to the changes the gaps that this window has extended, each of whose rules has an error, or has given a Result.
+// keepGaps adds to the changes the gaps that this window has extended, each of whose rules has an error.
 func (w *Window) keepGaps() {
 	if len(w.gaps) == 0 {
 		return
@@ -265,10 +253,7 @@ func (w *Window) keepGaps() {
 	changeOf := w.indexChanges()
 	for _, r := range w.group.Rules {
 		gap, ok := w.gaps[r]
-		if !ok {
-			continue
-		}
-		if gap = w.withResult(r, gap); gap.End() != w.state.Next && gap.Result != w.state.Next {
+		if !ok || gap.End() != w.state.Next {
 			continue
 		}
 		if i, changed := changeOf[r.Key]; changed {

@@ -15,7 +15,7 @@ import (
 func windowWithHoles(t *testing.T, holes ...time.Duration) *Window {
 	g, err := Parse([]byte(`{name: g, interval: 1m, rules: [{record: holed, expr: costly}, {alert: Gone, expr: 'absent_over_time(holed[1m] offset 27h)'}]}`))
 	require.NoError(t, err)
-	w := NewWindow(g, &rulestate.Group{ID: 1}, NewGraph(map[uint64]Flow{1: g.Flow()}), External{}, LeaveGaps)
+	w := NewWindow(g, &rulestate.Group{ID: 1}, NewGraph(map[uint64]Flow{1: g.Flow()}), External{}, Owe)
 	for _, hole := range holes {
 		w.state.Next = hole.Milliseconds()
 		w.noteGap(g.Rules[0], w.state.Next-1)

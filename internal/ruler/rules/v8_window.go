@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -12,9 +11,9 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 )
 
-// Cluster version 8 has no lanes, so a window commits without the output of a rule that would owe it, and notes a gap.
-// Only the policy LeaveGaps begins one. Gaps are still read at version 9, or finalizing an upgrade would page for the
-// holes from before it. This file has all that a Window calls of that.
+// Cluster version 8 has no lanes, so its windows committed without the output of a rule that would owe it, and noted a gap.
+// Those gaps are still read, and passed on to the rules that see them, or an upgrade would page for the holes from before
+// it. This file has all that a Window calls of that.
 
 // A gapState is what a Window knows of gaps.
 type gapState struct {
@@ -23,9 +22,6 @@ type gapState struct {
 	dependencyGaps []ShortOutput
 	gapName        func(metric string) string
 	circles        *Circles
-	successors     *Successors
-	recordings     map[uint64]Recordings
-	debts          map[debt]bool
 	// recorded has the recording rules that have had a result in this window.
 	recorded map[*Rule]bool
 }
@@ -33,7 +29,6 @@ type gapState struct {
 func newGapState(g *Group, state *rulestate.Group) gapState {
 	s := gapState{
 		gaps: map[*Rule]rulestate.Gap{}, recorded: map[*Rule]bool{},
-		recordings: map[uint64]Recordings{}, debts: map[debt]bool{},
 	}
 	gaps := state.Gaps()
 	for _, r := range g.Rules {
@@ -97,66 +92,22 @@ func (w *Window) breachesBesideGaps(
 	return w.breachesIn(ctx, store, r, vector)
 }
 
-// leaveGap is judge under the policy LeaveGaps.
-func (w *Window) leaveGap(r *Rule, err error) error {
-	if errors.Is(err, ErrLost) {
-		return w.lostError(r)
+func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector promql.Vector) (map[string]rulestate.Alert, error) {
+	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+		return nil, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
 	}
-	if errors.Is(err, ErrSetAside) && r.Recording {
-		// Its input is there, so its readers must neither take the hole for an absence nor go on by its last points.
-		w.noteGap(r, w.state.Next-1)
-	}
-	return err
+	return r.breaches(ctx, vector, &expander{store: store, external: w.external, at: w.state.Next})
 }
 
-// noteLeftOutGaps gives a gap to each rule of which series were left out that a rule may read.
-func (w *Window) noteLeftOutGaps() {
-	for r := range w.out.missed {
-		w.noteGap(r, w.state.Next)
-	}
-}
-
-// noteResult notes whether a rule has failed in this window. It returns the rule's Results if they have changed.
-func (w *Window) noteResult(r *Rule, before rulestate.Rule, failed bool) (changed rulestate.Results) {
+// noteResult notes whether a rule has failed in this window.
+func (w *Window) noteResult(r *Rule, failed bool) {
 	if !r.Recording {
-		return changed
+		return
 	}
 	w.recorded[r] = !failed && !w.expiry.covers(r, w.state.Next)
 	if failed {
 		w.noteFailure(r)
 	}
-	keepsResults := w.successors != nil || before.Results.From != 0
-	if results := before.Results.With(w.state.Last, w.state.Next, failed); keepsResults && results != before.Results {
-		changed = results
-	}
-	return changed
-}
-
-// queryAroundLoss queries a rule by itself. A recording rule that needs a lost block goes by its new expression if it has one, since a
-// hole in what it records could page. An alert does not, because its new threshold must not judge the past.
-// Nor may the old thresholds of the rule's readers judge the new values, so those are held for just these windows.
-func (w *Window) queryAroundLoss(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
-	vector, err := instant(ctx, store, r.Expr, w.state.Next)
-	if expr := w.succession.Replaced[r.Key]; errors.Is(err, ErrLost) && r.Recording && expr != nil {
-		if vector, err = instant(ctx, store, expr, w.state.Next); err == nil {
-			w.noteGap(r, w.state.Next-longestHold.Milliseconds())
-		}
-	}
-	return vector, err
-}
-
-// lostError returns the fault of a rule that needs a lost block, or ErrLost if the window must wait for that.
-func (w *Window) lostError(r *Rule) error {
-	expr, replaced := w.succession.Replaced[r.Key]
-	switch {
-	case !r.Recording && replaced:
-	case r.Recording && !w.out.graph.isRead(r), replaced && expr == nil:
-		// Its readers, even those yet to be made, must neither take the hole for an absence nor go on by its last points.
-		w.noteGap(r, w.state.Next-1)
-	default:
-		return ErrLost
-	}
-	return fault{ErrLost}
 }
 
 // checkGaps fails if the rule can see a gap from one of its windows up to the last. It must follow the query, since a recorder

@@ -214,11 +214,8 @@ func (w *Window) flush(ctx context.Context, store Store) error {
 	if err := w.out.flush(ctx, store); err != nil || len(w.out.leftOut) == 0 {
 		return err
 	}
-	switch w.policy {
-	case Owe:
+	if w.policy == Owe {
 		w.oweLeftOut()
-	case LeaveGaps:
-		w.noteLeftOutGaps()
 	}
 	return nil
 }
@@ -256,8 +253,8 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		change = r.fail(before, err, skipped, &out)
 	}
 	w.out.merge(r, out)
-	change.Results = w.noteResult(r, before, err != nil)
-	if size(change) > 0 || change.Error != before.Error || change.Results.From != 0 {
+	w.noteResult(r, err != nil)
+	if size(change) > 0 || change.Error != before.Error {
 		w.keep(change)
 	}
 	return nil
@@ -401,9 +398,6 @@ func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector
 	}
 	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
 		return vector, nil
-	}
-	if w.policy == LeaveGaps {
-		return w.queryAroundLoss(ctx, store, r)
 	}
 	return instant(ctx, store, r.Expr, w.state.Next)
 }

@@ -53,7 +53,7 @@ func DownsampledKey(raw chunkfile.Key) chunkfile.Key {
 }
 
 // NewWriter begins a block for the tenants of one retention. Series with serial numbers above sealedSerial count as new.
-// A compact block stores a target's times and labels once, and needs cluster version 9.
+// A compact block stores a target's times and labels once.
 func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled, compact bool) *Writer {
 	t := table.NewWriter(out, chunkfile.Format())
 	if compact {
