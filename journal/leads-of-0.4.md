@@ -17,7 +17,6 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Writes | A quoted number or a null tag from Datadog gets 400, and the valid series beside it are not stored | Once |
 | Writes | An Influx string that is not UTF-8 has its whole line refused | Once |
 | Backups | A standby of 1a1dfa2e, restored into by the new command, takes an earlier restore's rules for later edits | Once |
-| The UI | A sign-in that expires discards an unsaved rule without asking | Once |
 
 ## Not tried
 

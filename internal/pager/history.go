@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/partition/history"
@@ -41,14 +43,18 @@ func (s *Service) noteSilences(c *pagerstate.Change) {
 	operators := map[[2]bool]string{{false, false}: "=", {true, false}: "!=", {false, true}: "=~", {true, true}: "!~"}
 	for _, silence := range c.Silences {
 		var matchers []string
+		var named []model.Labels // A search for another alert passes the silence over.
 		for _, m := range silence.Matchers {
 			matchers = append(matchers, fmt.Sprintf("%s%s%.100q", m.Name, operators[[2]bool{m.Negated, m.Regex}], m.Value))
+			if string(m.Name) == labels.AlertName && !m.Negated && !m.Regex {
+				named = append(named, model.FromStrings(labels.AlertName, string(m.Value)))
+			}
 		}
 		span := fmt.Sprintf("lasts from %s until %s", date(silence.StartsAt), date(silence.EndsAt))
 		if silence.EndsAt <= silence.UpdatedAt {
 			span = "was expired"
 		}
 		s.cfg.History.Note(c.Tenant, history.Silence, fmt.Sprintf("silence %s %s: {%s}, made by %q: %s",
-			silence.Id, span, strings.Join(matchers, ", "), silence.CreatedBy, silence.Comment))
+			silence.Id, span, strings.Join(matchers, ", "), silence.CreatedBy, silence.Comment), named...)
 	}
 }

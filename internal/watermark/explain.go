@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -64,7 +65,10 @@ func (c Cause) Remedy() string {
 		if c.Refusal == HoldUncompared {
 			return "Bring the bucket back, or give up the lost block. Only the named sender's series wait."
 		}
-		return "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes."
+		if strings.HasPrefix(c.Refusal, "max_") {
+			return "Raise the limit that refuses the named sender, or mend or stop that sender."
+		}
+		return "Wait for the named sender to retry. If it keeps failing, mend the nodes that are down, slow or overloaded, or that sender."
 	case ReasonInFlight, ReasonBacklog:
 		if c.Sender == "" {
 			return "Check the nodes' disks and processors, and add nodes if they are short. Give gateways and the load balancer more connections."
@@ -73,7 +77,7 @@ func (c Cause) Remedy() string {
 	case ReasonIntakeLost, ReasonRollCall:
 		return "Bring the node back, or point its senders at another. Removing the node starts a last ten minutes." + release
 	case ReasonLoadBalancer:
-		return "Bring the load balancer back, restore the senders' way to it, or correct --external-url." + release
+		return "Check that every node behind the load balancer answers, then the load balancer, the way to it and --external-url." + release
 	case ReasonSourceSilent:
 		return "Bring the source's senders back, or restore their way to Tidemark. If they are gone, release the source."
 	case ReasonTokenExpired:
@@ -85,7 +89,7 @@ func (c Cause) Remedy() string {
 	case ReasonPartition:
 		return "Bring back the nodes that hold the partition. A release does not help."
 	}
-	return "Check the named node's clock, load and network, or start a node that takes writes."
+	return "Check that node's clock, load and network, or start a node that takes writes. An administrator finds it on the Cluster page."
 }
 
 // RefusedBy returns, by tenant, the latest refusal of new series by a limit whose retry is still awaited.

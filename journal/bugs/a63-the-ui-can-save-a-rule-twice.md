@@ -2,18 +2,22 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-The UI saves a rule twice if its answer was lost and its group changed. The import of dashboards may drop fields unlisted. No test shows it yet.
-
 ## How it showed
 
 A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
 
 The reviewer's opinion: Fixable.
 
-## What has been tried
+## The cause
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+A second try looked for the first only in the group that it was about to save into.
+
+## The fix
+
+It also looks where the earlier tries went. If the rule is there, the editor says so and saves nothing. Deleting that copy was weighed, but an equal rule may have been there before.
+
+The reviewer also thought that an import may drop fields without listing them, and named none. That stays a lead.
+
+## The test
+
+`TestARuleWhoseAnswerWasLostIsNotSavedIntoASecondGroup`.

@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-In the UI, a table becomes another panel on a dashboard. No test shows it yet.
-
 ## How it showed
 
 An outside test of the UI in Chromium found it.
@@ -16,6 +10,14 @@ An outside test of the UI in Chromium found it.
 - Expected: The same three rows
 - Got: Ten, since the panel is not instant. A heatmap's title likewise opens a line graph
 
-## What has been tried
+## The cause
 
-No fix has been tried yet.
+Explore's table is an instant query. The panel that was made from it asked for the whole range, in which every host had been among the top three. The link back to Explore named no view.
+
+## The fix
+
+*A query keeps its meaning between Explore and a dashboard.* `newPanel` and `viewOf` translate both ways.
+
+## The test
+
+`TestAQueryLooksTheSameInExploreAndOnADashboard`.

@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-In the UI, a variable without a name repeats a row. No test shows it yet.
-
 ## How it showed
 
 An outside test of the UI in Chromium found it.
@@ -16,6 +10,14 @@ An outside test of the UI in Chromium found it.
 - Expected: A refusal
 - Got: A row that does not repeat appears 50 times (`repeated` in variables.ts)
 
-## What has been tried
+## The cause
 
-No fix has been tried yet.
+A row that does not repeat has the empty name for its variable, and that found the variable without a name.
+
+## The fix
+
+The empty name repeats nothing, also in a dashboard that is stored already. A save refuses a variable without a name.
+
+## The test
+
+`TestAVariableIsReadAsItWasTyped`.

@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-In the UI, `label_values` with a space is taken as a list. No test shows it yet.
-
 ## How it showed
 
 An outside test of the UI in Chromium found it.
@@ -16,6 +10,14 @@ An outside test of the UI in Chromium found it.
 - Expected: The hosts
 - Got: It is taken as a list, and the panels say "No data"
 
-## What has been tried
+## The cause
 
-No fix has been tried yet.
+The form and the reader each had a pattern for a query, and neither took a space before the bracket, which PromQL does.
+
+## The fix
+
+Both use one pattern. Taking any word before a bracket for a function would have turned the list `eu (west), us` into a query, so a space is allowed only after the names of the four functions.
+
+## The test
+
+`TestAVariableIsReadAsItWasTyped`.

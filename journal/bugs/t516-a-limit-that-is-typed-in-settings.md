@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-In the UI, a limit that is typed in Settings is lost. No test shows it yet.
-
 ## How it showed
 
 An outside test of the UI in Chromium found it.
@@ -16,6 +10,14 @@ An outside test of the UI in Chromium found it.
 - Expected: It is saved, or a question
 - Got: It is lost. "10,000", as Usage prints it, is refused. An administrator who raises a ceiling is told that only an administrator may
 
-## What has been tried
+## The cause
 
-No fix has been tried yet.
+The fields were no form, so Enter did nothing, and the page had no guard against leaving. It acts for the team, whoever has opened it.
+
+## The fix
+
+Enter saves, leaving asks, and a number may have commas. Only changed settings are sent. An administrator whose value is above the ceiling gets a button that raises it. Raising it unasked was weighed, but a slip of one digit would then pass.
+
+## The test
+
+`TestSettingsSaveWhatWasTyped` and `TestATeamsTokenIsToldWhatItMayNotDoAndKeepsItsDraft`.

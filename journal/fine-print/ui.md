@@ -41,6 +41,6 @@ This takes Tidemark's own JSON. [The demo's dashboard](../../lab/demo/dashboard.
 
 ## Alerts
 
-It judges the data as it is now, at the group's interval, but at no more than 10,800 times. It does not apply the rule's own labels, or the group's `query_offset`.
+It judges the data as it is now, at the group's interval, but at no more than 172,800 times. It does not apply the rule's own labels, or the group's `query_offset`.
 Saving changes only that rule, and keeps the comments in its group. If YAML aliases would carry the change to other rules, the rules that have aliases are written out in full, without their inner comments.
 A change goes to the tenant that was shown when you asked for it, even if you pick another meanwhile.

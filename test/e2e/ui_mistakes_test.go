@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -94,4 +95,17 @@ func TestAMistakeInADashboardsJSONKeepsTheDraft(t *testing.T) {
 	b.sees("h1", "mended")
 	b.click(".done")
 	await(t, "the dialog to close", func() bool { return len(b.texts("dialog")) == 0 })
+}
+
+func TestARuleWhoseAnswerWasLostIsNotSavedIntoASecondGroup(t *testing.T) {
+	t.Parallel()
+	b := browseOneNode(t)
+	b.open("/rule", "query", "up == 0")
+	b.sees("main", "would not have fired")
+	b.retype("[name=Name]", "Down"+kb.Tab)
+	b.saveAndLoseTheAnswer()
+	b.retype("[name=Group]", "other"+kb.Tab)
+	b.click(".save")
+	b.sees(".notice.bad", "An earlier try has saved this rule in main / alerts")
+	require.Equal(t, 1, strings.Count(callAs(t, "default", "GET", b.node+"/prometheus/config/v1/rules", ""), "Down"))
 }

@@ -248,6 +248,7 @@ func TestADashboardNamesItsMistakesAndShowsTheRest(t *testing.T) {
 	callAs(t, "default", "PUT", path, `{"title": "Theirs"}`)
 	rename("other")
 	b.sees(".notice.bad", "Someone else has changed")
+	eval[any](b, `window.confirm = () => true, 0`)
 	b.click(".discard")
 	b.sees("h1", "Theirs")
 }

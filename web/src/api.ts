@@ -111,6 +111,15 @@ export async function request(path: string, init: RequestInit = {}, tenant = ten
   throw new Failure(response.status, message ?? `${response.status} ${response.statusText}`);
 }
 
+/** The headers with which a change gets 412 unless the version of an ETag is stored, or nothing if that is empty. */
+export const condition = (etag: string): HeadersInit => (etag ? { "If-Match": etag } : { "If-None-Match": "*" });
+
+/** The condition that nothing has changed since a read, which is undefined if it found nothing. */
+export function unchangedSince(read?: Response): HeadersInit {
+  const etag = read ? read.headers.get("ETag") : "";
+  return etag === null ? {} : condition(etag);
+}
+
 /** For a call's catch: what does not exist is undefined, and any other failure stays one. */
 export function unlessMissing(failure: Failure): undefined {
   if (failure.status !== 404) throw failure;

@@ -75,7 +75,15 @@ export const zone = () =>
 /** Local time, like "2027-01-01 14:30:05". */
 export const moment = (t: number) => new Date(t * 1000).toLocaleString("sv");
 
-/** The same, without the date if it is today's. */
+/** The time that a person typed, in the browser's zone unless it names one, or NaN. A date alone is the end of its day. */
+export function typedMoment(typed: string) {
+  const [, day, hour = "24", rest = ":00"] =
+    typed.match(/^(\d{4}-\d\d-\d\d)(?:[ T](\d\d?)(:\d\d(?::[\d.]+)?(?:Z|[+-]\d\d:\d\d)?))?$/) ?? [];
+  // Date takes the 30th of February for a day in March.
+  return new Date(day).toJSON()?.startsWith(day) ? Date.parse(`${day}T${hour.padStart(2, "0")}${rest}`) / 1000 : NaN;
+}
+
+/** A moment, without the date if it is today's. */
 export const clock = (t: number) => moment(t).replace(moment(Date.now() / 1000).slice(0, 11), "");
 
 export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);

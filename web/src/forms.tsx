@@ -7,10 +7,13 @@ import { duration, sentence } from "./format";
 import { Notice, type Titled } from "./parts";
 import "./forms.css";
 
-/** Says why a change failed, if it did. */
+/** Says why a change failed, if it did. Only a refusal proves that it was not made. */
 export const Refused = ({ failure }: { failure?: Failure }) =>
   failure && (
-    <Notice tone="bad" title="Not done">
+    <Notice
+      tone="bad"
+      title={failure.status === 0 || failure.status >= 500 ? "It may or may not have been done" : "Not done"}
+    >
       {sentence(failure.message)}
     </Notice>
   );

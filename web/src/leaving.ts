@@ -21,3 +21,6 @@ export function useLeavingGuard(changed: boolean) {
   }, [changed]);
   return () => (left.current = true);
 }
+
+/** Whether some guard has changes to lose. */
+export const hasUnsavedChanges = () => !dispatchEvent(new Event("beforeunload", { cancelable: true }));

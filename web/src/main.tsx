@@ -21,6 +21,7 @@ import { Explore } from "./explore/explore";
 import { fromPrometheus } from "./explore/prometheus";
 import { sentence, zone } from "./format";
 import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
+import { hasUnsavedChanges } from "./leaving";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
 import { Cluster } from "./pages/cluster";
@@ -89,7 +90,10 @@ function Frame() {
         {token.get() && <button onClick={() => token.set("")}>Sign out</button>}
         <ThemeSwitch />
       </header>
-      <main class="stack">{denial ? <SignIn denial={denial} /> : <Page watermark={watermark} tenant={tenant} />}</main>
+      <main class="stack">
+        {denial && <SignIn denial={denial} />}
+        {(!denial || hasUnsavedChanges()) && <Page watermark={watermark} tenant={tenant} />}
+      </main>
     </>
   );
 }

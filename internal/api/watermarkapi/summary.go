@@ -26,7 +26,7 @@ func summarize(c heartbeat.Cause) string {
 	case watermark.ReasonNoIntake:
 		return "no node is taking writes"
 	case watermark.ReasonLoadBalancer:
-		return "the load balancer was down"
+		return "requests have failed at the load balancer, or at a node behind it"
 	case watermark.ReasonSourceSilent:
 		return "a source has been silent"
 	case watermark.ReasonSourceBack:

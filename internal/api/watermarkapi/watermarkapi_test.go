@@ -106,7 +106,7 @@ func TestWatermarkAndRelease(t *testing.T) {
 	f := &fake{unsynced: []*tenant.Tenant{named("acme")}}
 	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "over_series_limit": "retry", "rejected_metrics": [], "held_by": [
 		{"reason": "refused", "partition": 3, "since": 1798761615.5,
-		"advice": "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes.",
+		"advice": "Raise the limit that refuses the named sender, or mend or stop that sender.",
 		"sender": "10.0.0.7", "holds_at": 1798761600.25,
 		"summary": "an agent is over your limit max_series", "detail": "a node refused it"}
 	]}`, f.call("GET", "/api/v1/watermark", "acme").Body.String())

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { page } from "../address";
 import { now } from "../api";
-import { clock, count, duration, plural, seconds, span } from "../format";
+import { clock, count, duration, plural, seconds, span, typedMoment } from "../format";
 import { DurationInput, Input } from "../forms";
 import { askInParts, gridOf, maxSteps, remarksOf, type Result, type Series } from "../graph/result";
 import { useLive } from "../live";
@@ -84,7 +84,7 @@ async function backtest(expr: string, timing: Timing, period: Period, signal: Ab
 export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
   const [length, setLength] = useState("1d");
   const [end, setEnd] = useState("");
-  const period = { length: seconds(duration(length) ?? ""), end: end ? Date.parse(end.replace(" ", "T")) / 1000 : 0 };
+  const period = { length: seconds(duration(length) ?? ""), end: end ? typedMoment(end) : 0 };
   return (
     <>
       <div class="row">

@@ -1,7 +1,7 @@
 // Reads and changes one rule in a group's YAML, and leaves the rest of the file as it was, comments included.
 
 import { YAMLSeq, isMap, isNode, parseDocument, visit, type Document, type YAMLMap } from "yaml";
-import { Failure, request, unlessMissing, type Labels } from "../api";
+import { Failure, request, unchangedSince, unlessMissing, type Labels } from "../api";
 
 export interface Rule {
   alert?: string;
@@ -23,6 +23,8 @@ export interface Edit {
   rule?: Rule;
   /** What earlier tries sent in place of old. One whose answer was lost may have been saved. saveRule adds to it. */
   sent: (Rule | undefined)[];
+  /** Where they sent it. */
+  places: Place[];
 }
 
 /** A browser reads the names . and .. as steps in a path, however they are escaped, and would ask for another group. */
@@ -40,15 +42,15 @@ const parse = (text: string): Document => parseDocument(text, { schema: "failsaf
 
 async function fetchGroup(place: Place, tenant?: string) {
   const response = await request(path(place), {}, tenant).catch(unlessMissing);
-  return response && parse(await response.text());
+  return { group: parse((await response?.text()) ?? ""), headers: unchangedSince(response) };
 }
 
-const rulesOf = (group?: Document): Rule[] => group?.toJS().rules ?? [];
+const rulesOf = (group: Document): Rule[] => group.toJS()?.rules ?? [];
 
 /** Gives the group's interval, and the rule at an index if there is one. */
 export async function loadRule(place: Place, index: number) {
-  const group = await fetchGroup(place);
-  return { interval: (group?.get("interval") as string) ?? "", rule: rulesOf(group).find((_, i) => i === index) };
+  const { group } = await fetchGroup(place);
+  return { interval: (group.get("interval") as string) ?? "", rule: rulesOf(group).find((_, i) => i === index) };
 }
 
 const changedMeanwhile = () =>
@@ -58,8 +60,24 @@ const changedMeanwhile = () =>
  * Replaces a rule, adds one if there is no old one, or removes it if there is no new one. The group is fetched
  * afresh, so that others' changes to its other rules are kept. An interval is given only to a new group.
  */
-export async function saveRule(tenant: string, place: Place, { old, rule, sent }: Edit, interval: string) {
-  const group = (await fetchGroup(place, tenant)) ?? parse("");
+export async function saveRule(tenant: string, place: Place, edit: Edit, interval: string): Promise<unknown> {
+  for (const earlier of edit.places.filter((earlier) => !same(earlier, place))) {
+    const { group } = await fetchGroup(earlier, tenant);
+    if (rulesOf(group).some((r) => edit.sent.some((own) => same(r, own))))
+      throw new Failure(
+        409,
+        `an earlier try has saved this rule in ${earlier.namespace} / ${earlier.group}; save it there, or delete it there first`,
+      );
+  }
+  return tryToSave(tenant, place, edit, interval).catch((failure: Failure) => {
+    if (failure.status !== 412) throw failure;
+    edit.sent.pop(); // Another change came between the read and the write, so this one was not made.
+    return saveRule(tenant, place, edit, interval);
+  });
+}
+
+async function tryToSave(tenant: string, place: Place, { old, rule, sent, places }: Edit, interval: string) {
+  const { group, headers } = await fetchGroup(place, tenant);
   if (!group.has("name")) {
     group.set("name", place.group);
     group.set("interval", interval);
@@ -71,8 +89,9 @@ export async function saveRule(tenant: string, place: Place, { old, rule, sent }
   if (found === undefined && !rule) return;
   const index = found ?? before.length;
   sent.push(rule);
+  places.push(place);
   const wanted = { ...group.toJS(), rules: rule ? before.toSpliced(index, 1, rule) : before.toSpliced(index, 1) };
-  if (wanted.rules.length === 0) return request(path(place), { method: "DELETE" }, tenant);
+  if (wanted.rules.length === 0) return request(path(place), { method: "DELETE", headers }, tenant);
 
   // Through an alias, an edit may reach other rules or miss its own. The rules that have any are then written out.
   const body = edited(group.clone(), index, rule, wanted) ?? edited(writtenOut(group), index, rule, wanted);
@@ -81,7 +100,7 @@ export async function saveRule(tenant: string, place: Place, { old, rule, sent }
       422,
       "the group's YAML shares parts of this rule, so it cannot be changed alone here; edit the group's file",
     );
-  return request(root(place), { method: "POST", body }, tenant);
+  return request(root(place), { method: "POST", body, headers }, tenant);
 }
 
 /** Compares two values whatever the order of their keys. */

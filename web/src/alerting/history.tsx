@@ -1,10 +1,10 @@
-import { go, here, param } from "../address";
+import { Link, go, here, param } from "../address";
 import { call, now, type Answer, type Labels } from "../api";
 import { clock, count, sentence } from "../format";
 import { Input } from "../forms";
 import { TimeControls } from "../graph/time";
-import { useLive } from "../live";
-import { Await, Empty, Incomplete, Panel, SeriesName, Status, type Tone } from "../parts";
+import { useGet, useLive } from "../live";
+import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
 import { Tabs } from "./tabs";
 
 interface AlertEvent {
@@ -47,6 +47,9 @@ export function History() {
         {(answer) => (
           <>
             <Incomplete answer={answer} />
+            {alertname && !answer.data.events.some((e) => e.type !== "silence" && e.alerts) && (
+              <Unknown name={alertname} />
+            )}
             <Events events={answer.data.events} />
           </>
         )}
@@ -54,6 +57,23 @@ export function History() {
     </>
   );
 }
+
+/** Says so if no rule has the name, since a mistyped one would look as if it had never fired. */
+function Unknown({ name }: { name: string }) {
+  const { value } = useGet<Answer<{ groups: { rules: { name: string }[] }[] }>>("/api/v1/rules?type=alert", 0);
+  const names = value?.data.groups.flatMap((g) => g.rules.map((r) => r.name));
+  if (!names || names.includes(name)) return null;
+  const meant = names.find((n) => n.toLowerCase().includes(name.toLowerCase()));
+  return (
+    <Notice tone="warn" title={`No rule is named ${name}.`}>
+      {meant && <Link to={here({ alertname: meant })}>Show {meant}</Link>}
+    </Notice>
+  );
+}
+
+/** The node gives times in UTC. What follows a quote or a brace may be a user's text, which stays as it is. */
+const inLocalTime = (detail: string) =>
+  detail.replace(/^[^"{]*/, (own) => own.replace(/\d{4}-\d\d-\d\dT[\d:]+Z/g, (t) => clock(Date.parse(t) / 1000)));
 
 function Events({ events }: { events: AlertEvent[] }) {
   if (events.length === 0) return <Empty title="No events in this range" />;
@@ -81,7 +101,7 @@ function Events({ events }: { events: AlertEvent[] }) {
                     ))}
                     {others > 0 && <span class="muted">and {count(others)} more</span>}
                   </td>
-                  <td>{sentence(detail)}</td>
+                  <td>{sentence(inLocalTime(detail))}</td>
                 </tr>
               );
             })}

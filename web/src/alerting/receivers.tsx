@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { call, request, unlessMissing } from "../api";
+import { Failure, call, request, unchangedSince, unlessMissing } from "../api";
 import { clock, sentence } from "../format";
 import { useLeavingGuard } from "../leaving";
 import { useAction, useLive } from "../live";
@@ -24,12 +24,15 @@ const example = `alertmanager_config: |
         - url: https://example.com/hook
 `;
 
-/** It is undefined if the tenant has none. */
-const fetchConfig = async (tenant?: string) => (await request(path, {}, tenant).catch(unlessMissing))?.text();
+/** Its text is undefined if the tenant has none. */
+export async function fetchConfig(tenant?: string) {
+  const response = await request(path, {}, tenant).catch(unlessMissing);
+  return { text: await response?.text(), headers: unchangedSince(response) };
+}
 
 export function Receivers() {
   const [changes, setChanges] = useState(0);
-  const config = useLive(`${changes}`, 0, async () => ({ text: await fetchConfig() }));
+  const config = useLive(`${changes}`, 0, () => fetchConfig());
   const health = useLive(`${changes}`, 10, (signal) => call<Receiver[]>("/alertmanager/api/v2/receivers", signal));
   return (
     <>
@@ -85,12 +88,11 @@ function Form({ saved, done }: { saved?: string; done: () => void }) {
   useLeavingGuard(text !== (saved ?? example) && !busy);
   const change = (init: RequestInit) =>
     run(async (tenant) => {
-      if (
-        (await fetchConfig(tenant)) !== saved &&
-        !confirm("Someone else has changed this since you opened it. Replace theirs?")
-      )
-        return;
-      await request(path, init, tenant);
+      const { text: present, headers } = await fetchConfig(tenant);
+      if (present !== saved && !confirm("Someone else has changed this since you opened it. Replace theirs?")) return;
+      await request(path, { ...init, headers }, tenant).catch((failure: Failure) => {
+        throw failure.status === 412 ? new Failure(412, "someone else has just changed this") : failure;
+      });
       done();
     });
   return (

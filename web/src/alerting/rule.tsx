@@ -53,7 +53,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   useLeavingGuard((rule !== initial || pairs !== initialPairs) && !busy);
   const durations = { For: rule.for, "Keep firing for": rule.keep_firing_for, "The new group runs every": interval };
   const [unclearField] = Object.entries(durations).find(([, text = ""]) => duration(text) === undefined) ?? [];
-  const sent = useRef<Edit["sent"]>([]);
+  const tries = useRef<Edit>({ sent: [], places: [] });
   const edited = (): Rule => {
     if (unclearField) throw new Failure(400, `“${unclearField}” needs a duration like 30s, 5m or 2h`);
     return {
@@ -66,7 +66,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
     run(
       async (tenant) => {
         const rule = wanted();
-        await (await groups()).saveRule(tenant, place, { old, rule, sent: sent.current }, interval);
+        await (await groups()).saveRule(tenant, place, { ...tries.current, old, rule }, interval);
         return rule;
       },
       (saved) => {

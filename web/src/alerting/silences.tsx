@@ -6,6 +6,7 @@ import { useAction, useLive } from "../live";
 import { DurationInput, Input, Refused } from "../forms";
 import { Await, Empty, Notice, Panel, SeriesName, Status } from "../parts";
 import { parseMatchers, printMatcher, type Matcher } from "./matchers";
+import { fetchConfig } from "./receivers";
 import { Tabs } from "./tabs";
 
 const api = "/alertmanager/api/v2";
@@ -111,6 +112,8 @@ function Form({ done }: { done: () => void }) {
   const [comment, setComment] = useState("");
   const { run, busy, failure } = useAction();
   const matchers = parseMatchers(text);
+  const config = useLive("config", 0, () => fetchConfig());
+  const hasNoReceivers = failure?.status === 412 || (config.value && config.value.text === undefined);
   const ends = useRef<number[]>([]);
   const create = () =>
     run(
@@ -152,12 +155,10 @@ function Form({ done }: { done: () => void }) {
         <Input wide label="Reason" value={comment} set={setComment} />
         <Input label="Your name" value={createdBy} set={setCreatedBy} />
       </div>
-      {matchers ? (
-        <Affected matchers={matchers} />
-      ) : (
-        text && <p class="bad toned">Write matchers like name="value", with commas between.</p>
-      )}
-      {failure?.status === 412 ? (
+      {matchers
+        ? !hasNoReceivers && <Affected matchers={matchers} />
+        : text && <p class="bad toned">Write matchers like name="value", with commas between.</p>}
+      {hasNoReceivers ? (
         <Notice tone="bad" title="This tenant has no receivers">
           Make the silence in the Alertmanager that gets your alerts. If you{" "}
           <Link to={page("/receivers")}>set up receivers</Link> instead, the cluster's Alertmanager gets no more of this

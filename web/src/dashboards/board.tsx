@@ -1,4 +1,4 @@
-import { useRef, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { Link, go, here, numberParam, page, params } from "../address";
 import { Failure, unlessMissing } from "../api";
 import { seconds, sentence } from "../format";
@@ -26,6 +26,11 @@ interface Props {
 export function Board({ loaded, begun, lateness }: Props) {
   const [saved, setSaved] = useState(loaded);
   const [draft, setDraft] = useState(begun);
+  const { value: again } = useLive(`${saved.stale}`, saved.stale ? 3 : 0, async (signal) =>
+    saved.stale ? load(saved.id, signal) : undefined,
+  );
+  // A draft keeps the version that it began from, so that saving it cannot replace an edit that it has not seen.
+  useEffect(() => void (again && !again.stale && setSaved(draft ? { ...saved, stale: false } : again)), [again]);
   const dashboard = draft ?? saved.dashboard;
   const { variables = [], rows = [] } = dashboard;
   const range = numberParam("range") || dashboard.range || 3600;
@@ -71,6 +76,7 @@ export function Board({ loaded, begun, lateness }: Props) {
             {rows.map((row, i) => (
               <RowOf
                 key={`${i} ${row.collapsed}`}
+                index={i}
                 {...{ row, scope, view }}
                 edit={setRows && editorOf(rows, i, setRows)}
               />
@@ -113,6 +119,8 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const store = (version: Versioned) =>
     run(
       async (tenant) => {
+        if (draft.variables?.some((v) => !v.name))
+          throw new Failure(400, "a variable has no name; give it one in Settings");
         const name = sharedName(draft.variables);
         if (name) throw new Failure(400, `two variables are named ${name}; rename one in Settings`);
         return save(tenant, version);
@@ -165,7 +173,10 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
       <button class="settings-button" onClick={() => setSettingsOpen(true)}>
         Settings
       </button>
-      <button class="discard" onClick={discard}>
+      <button
+        class="discard"
+        onClick={() => (draft === saved.dashboard || confirm("Discard your changes?")) && discard()}
+      >
         Discard
       </button>
       <button class="primary save" disabled={busy} onClick={() => store(edited)}>

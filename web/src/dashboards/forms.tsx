@@ -8,7 +8,7 @@ import { Notice, type Tone } from "../parts";
 import { isOverTime, type View } from "./data";
 import { checkShape, columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
 import { Tile } from "./tile";
-import { sharedName, type Resolved } from "./variables";
+import { isQuery, sharedName, type Resolved } from "./variables";
 
 const numberOf = (text: string) => (text === "" || isNaN(+text) ? undefined : +text);
 const within = (text: string, most: number) => Math.min(most, Math.max(1, Math.round(+text) || 1));
@@ -220,7 +220,7 @@ function VariableFields({
 }) {
   const setOptions = (text: string) =>
     set(
-      /^\w+\(/.test(text)
+      isQuery(text)
         ? { query: text, options: undefined }
         : { query: undefined, options: text ? text.split(/\s*,\s*/) : undefined },
     );
@@ -228,7 +228,7 @@ function VariableFields({
     <>
       <Input
         label="Name"
-        mistake={shared ? "used twice" : ""}
+        mistake={!variable.name ? "needed" : shared ? "used twice" : ""}
         value={variable.name}
         set={(name) => set({ name: name.replace(/\W/g, "") })}
       />

@@ -90,10 +90,16 @@ export const newPanel = (expr = "", view = ""): Panel => ({
   title: "New panel",
   width: columns / 2,
   height: 8,
-  queries: [{ expr }],
+  queries: [{ expr, instant: view === "table" || undefined }],
   stacked: view === "stacked" || undefined,
   legend: [],
 });
+
+/** The view in Explore that shows a query as its panel does. */
+export function viewOf({ type, stacked }: Panel, { instant }: Query) {
+  if (type === "timeseries") return stacked ? "stacked" : "";
+  return type === "heatmap" ? type : instant ? "table" : "";
+}
 
 /** Throws if a dashboard or a panel has a shape that its editor could not show. */
 export function checkShape(part: unknown, name = "the JSON") {

@@ -48,21 +48,25 @@ const Omitted = ({ omitted }: { omitted: number }) =>
 
 interface RowProps {
   row: Row;
+  index: number;
   scope: Resolved[];
   view: View;
   edit?: ItemEditor<Row>;
 }
 
-export function RowOf({ row, scope, view, edit }: RowProps) {
+export function RowOf({ row, index, scope, view, edit }: RowProps) {
   const { scopes, omitted } = repeated(scope, row.repeat);
-  if (edit) return <EditedRow {...{ row, view, edit }} scope={scopes[0]} />;
+  if (edit) return <EditedRow {...{ row, index, view, edit }} scope={scopes[0]} />;
   return (
     <>
-      {scopes.map((scope) => (
+      {scopes.map((scope, i) => (
         <Section title={inText(row.title ?? "", scope)} collapsed={row.collapsed}>
-          {row.panels?.map((panel) => {
+          {row.panels?.map((panel, j) => {
             const { scopes, omitted } = repeated(scope, panel.repeat);
-            return [...scopes.map((scope) => <Tile {...{ panel, scope, view }} />), <Omitted omitted={omitted} />];
+            return [
+              ...scopes.map((scope, k) => <Tile {...{ panel, scope, view }} place={`-${index}.${i}.${j}.${k}`} />),
+              <Omitted omitted={omitted} />,
+            ];
           })}
         </Section>
       ))}
@@ -86,7 +90,7 @@ function Section({ title, collapsed, children }: { title: string; collapsed?: bo
 }
 
 /** While a dashboard is edited, what is repeated appears once. */
-function EditedRow({ row, scope, view, edit }: Required<RowProps>) {
+function EditedRow({ row, index, scope, view, edit }: Required<RowProps>) {
   const [opened, setOpened] = useState(-1);
   const { panels = [] } = row;
   const setPanels = (panels: Panel[]) => edit.set({ ...row, panels });
@@ -116,7 +120,7 @@ function EditedRow({ row, scope, view, edit }: Required<RowProps>) {
       </div>
       <div class="tiles">
         {panels.map((panel, i) => (
-          <Tile {...{ panel, view }} scope={once(panel)}>
+          <Tile {...{ panel, view }} scope={once(panel)} place={`-${index}.0.${i}.0`}>
             <div class="tools">
               <button class="quiet-button open" onClick={() => setOpened(i)}>
                 Edit

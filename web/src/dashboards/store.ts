@@ -1,5 +1,5 @@
 import { useRef } from "preact/hooks";
-import { Failure, request, unlessMissing } from "../api";
+import { Failure, condition, request, unlessMissing } from "../api";
 import type { Dashboard } from "./model";
 
 /** A dashboard, and the version that it was loaded from. That is empty for one that has never been saved. */
@@ -12,8 +12,6 @@ export interface Versioned {
 }
 
 const path = (id: string) => `/api/v1/dashboards/${encodeURIComponent(id)}`;
-
-const condition = (etag: string): HeadersInit => (etag ? { "If-Match": etag } : { "If-None-Match": "*" });
 
 const isStale = (response: Response) => response.headers.has("X-Tidemark-Stale");
 

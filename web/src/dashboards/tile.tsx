@@ -8,7 +8,7 @@ import { useLive } from "../live";
 import { Status } from "../parts";
 import { dataOf, fetchResults, maxSeries, type Data, type View } from "./data";
 import { Bars, Gauges, Numbers, Table } from "./figures";
-import { columns, type Panel } from "./model";
+import { columns, viewOf, type Panel } from "./model";
 import { inText, valuesOf, type Resolved } from "./variables";
 
 /** Resolves once an element is on the screen, or nearly. */
@@ -29,12 +29,14 @@ interface Props {
   panel: Panel;
   scope: Resolved[];
   view: View;
+  /** Tells it from other panels of its title in the address. */
+  place?: string;
   /** The buttons for editing it. */
   children?: ComponentChildren;
 }
 
 /** One panel. It runs its queries only while it is on the screen. */
-export function Tile({ panel, scope, view, children }: Props) {
+export function Tile({ panel, scope, view, place = "", children }: Props) {
   const element = useRef<HTMLElement>(null);
   const { queries = [], type, interval } = panel;
   const values = scope.map((r) => r.mistake ?? valuesOf(r));
@@ -49,6 +51,7 @@ export function Tile({ panel, scope, view, children }: Props) {
   const { value: results, failure } = live;
   const data = useMemo(() => (results?.length ? dataOf(panel, results, scope) : undefined), [results, panel]);
   const title = inText(panel.title ?? "", scope);
+  const views = queries.filter((q) => q.expr).map((q) => viewOf(panel, q));
   const width = Math.min(columns, panel.width);
   return (
     <section
@@ -58,7 +61,14 @@ export function Tile({ panel, scope, view, children }: Props) {
     >
       <div class="title" title={[title, panel.description].filter(Boolean).join("\n\n")}>
         {results?.length && !children ? (
-          <Link to={page("/", { query: results.map((r) => r.query), range: view.range, end: view.end || "" })}>
+          <Link
+            to={page("/", {
+              query: results.map((r) => r.query),
+              view: views.some(Boolean) ? views : "",
+              range: view.range,
+              end: view.end || "",
+            })}
+          >
             {title}
           </Link>
         ) : (
@@ -68,7 +78,7 @@ export function Tile({ panel, scope, view, children }: Props) {
       {children}
       <div class={failure && data ? "body stale" : "body"}>
         {data ? (
-          <Figure title={title} panel={panel} data={data} />
+          <Figure id={title + place} panel={panel} data={data} />
         ) : failure ? (
           <p class="message bad toned">{sentence(failure.message)}</p>
         ) : (
@@ -149,12 +159,14 @@ function Mark({ data, behind, lateness }: { data: Data; behind: number; lateness
   );
 }
 
-function Figure({ title, panel, data }: { title: string; panel: Panel; data: Data }) {
+function Figure({ id, panel, data }: { id: string; panel: Panel; data: Data }) {
   // The JSON may have been written by hand, and one bad panel should not take the others with it.
   const [error] = useErrorBoundary();
   if (error) return <p class="message bad toned">This panel's JSON has a mistake: {error.message}</p>;
   if (data.lines.length === 0) return <p class="message muted">{["No data", ...data.hints.slice(0, 1)].join(". ")}</p>;
   const { unit, min, max, shares, axisLabel, legend } = panel;
+  if (min !== undefined && max !== undefined && min >= max)
+    return <p class="message bad toned">This panel's minimum must be below its maximum.</p>;
   switch (panel.type) {
     case "heatmap":
       return <Heatmap series={data.series} grid={data.grid} watermark={data.watermark} unit={unit} />;
@@ -169,7 +181,7 @@ function Figure({ title, panel, data }: { title: string; panel: Panel; data: Dat
     default:
       return (
         <Graph
-          id={title}
+          id={id}
           lines={data.lines}
           grid={data.grid}
           trust={data}

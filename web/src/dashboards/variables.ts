@@ -105,8 +105,13 @@ const printed = ({ __name__ = "", ...labels }: Labels) =>
     .map(([name, value]) => `${name}="${value}"`)
     .join(", ")}}`;
 
+const listing = /^(label_values|label_names|metrics|query_result)\s*\((.*)\)$/s;
+
+/** Whether typed options are a query. A list may have brackets too, as in "eu (west), us". */
+export const isQuery = (text: string) => listing.test(text) || /^\w+(\(|\{|\s+(by|without)\s*\()/.test(text);
+
 async function fetchOptions(query: string, grid: Grid, signal: AbortSignal): Promise<[Answer<unknown>, string[]]> {
-  const [, kind, args = ""] = query.trim().match(/^(label_values|label_names|metrics|query_result)\((.*)\)$/s) ?? [];
+  const [, kind, args = ""] = query.trim().match(listing) ?? [];
   const list = async (path: string, match?: string): Promise<[Answer<unknown>, string[]]> => {
     const form = {
       start: grid.start,
@@ -166,7 +171,7 @@ export const maxRepeats = 50;
 
 /** A scope for each value of a variable, in which it has only that value. Without the variable there is one. */
 export function repeated(scope: Resolved[], name = "") {
-  const resolved = named(scope, name);
+  const resolved = name ? named(scope, name) : undefined;
   const values = resolved ? valuesOf(resolved) : [];
   const scopes = values
     .slice(0, maxRepeats)

@@ -1,3 +1,4 @@
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { Link, go, here } from "../address";
 import { now } from "../api";
 import { moment, span } from "../format";
@@ -24,15 +25,7 @@ export function TimeControls({ range, end, instant }: { range: number; end: numb
         <Link to={until((end || now()) - range / 2)} title="Earlier">
           ‹
         </Link>
-        {end > 0 && (
-          <input
-            type="datetime-local"
-            step="1"
-            aria-label="End"
-            value={moment(end).replace(" ", "T")}
-            onChange={(e) => go(until(Date.parse(e.currentTarget.value) / 1000), "replaceState")}
-          />
-        )}
+        {end > 0 && <End end={end} set={(t) => go(until(t), "replaceState")} />}
         {end > 0 && (
           <Link to={until(end + range / 2)} title="Later">
             ›
@@ -43,5 +36,31 @@ export function TimeControls({ range, end, instant }: { range: number; end: numb
         </Link>
       </div>
     </>
+  );
+}
+
+/** A time that is typed is handed over once the user leaves it or presses Enter. One from the calendar is at once. */
+function End({ end, set }: { end: number; set: (end: number) => void }) {
+  const input = useRef<HTMLInputElement>(null);
+  const typing = useRef(false);
+  const show = () => void (input.current!.value = moment(end).replace(" ", "T"));
+  useLayoutEffect(show, [end]);
+  const take = () => {
+    typing.current = false;
+    const typed = Date.parse(input.current!.value) / 1000;
+    if (typed > 0) set(typed);
+    else show();
+  };
+  return (
+    <input
+      ref={input}
+      type="datetime-local"
+      step="1"
+      max="9999-12-31T23:59:59"
+      aria-label="End"
+      onKeyDown={(e) => (e.key === "Enter" ? take() : (typing.current = true))}
+      onBlur={() => typing.current && take()}
+      onChange={() => typing.current || take()}
+    />
   );
 }

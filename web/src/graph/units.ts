@@ -20,7 +20,10 @@ const plain =
 const scaled =
   (units: [size: number, suffix: string][], factor = 1): Format =>
   (v, decimals) => {
-    const [size, suffix] = units.findLast(([size]) => Math.abs(v * factor || 1) >= size) ?? units[0];
+    const unitOf = (v: number) => units.findLast(([size]) => Math.abs(v || 1) >= size) ?? units[0];
+    const [reached] = unitOf(v * factor);
+    // Rounding may take it up to the next unit.
+    const [size, suffix] = unitOf(+digits((v * factor) / reached, decimals) * reached || v * factor);
     return digits((v * factor) / size, decimals) + suffix;
   };
 

@@ -1,5 +1,5 @@
 import { Link, here, numberParam, page } from "../address";
-import { request, type Watermark } from "../api";
+import { request, type Cause, type Watermark } from "../api";
 import { count, plural, sentence, span } from "../format";
 import { useAction, useGet } from "../live";
 import { Await, Panel } from "../parts";
@@ -32,15 +32,15 @@ export function HeldTenants() {
               <Link to={page("/alerts", { tenant: id })}>{id}</Link>
               <span class="warn toned">{watermark ? `${span(live.at - watermark)} behind` : "unknown"}</span>
               <span>
-                {cause && (
-                  <>
-                    <Link to={here({ partition: cause.partition })} title={`See partition ${cause.partition}`}>
-                      <code>{cause.reason}</code>
-                    </Link>{" "}
-                    {sentence(cause.detail)}.
-                  </>
+                {cause && <Reason cause={cause} />}
+                {others.length > 0 && (
+                  <details>
+                    <summary class="muted">And {plural(others.length, "more cause")}</summary>
+                    {others.map((cause) => (
+                      <Reason cause={cause} />
+                    ))}
+                  </details>
                 )}
-                {others.length > 0 && <span class="muted"> And {plural(others.length, "more cause")}.</span>}
               </span>
               {cause?.reason !== "partition_unavailable" && <Release id={id} />}
             </div>
@@ -50,6 +50,15 @@ export function HeldTenants() {
     </Await>
   );
 }
+
+const Reason = ({ cause: { partition, summary, detail } }: { cause: Cause }) => (
+  <p>
+    <Link to={here({ partition })} title={`See partition ${partition}`}>
+      {sentence(summary)}.
+    </Link>{" "}
+    {sentence(detail)}.
+  </p>
+);
 
 /** The button that ends a tenant's waits. Its error goes with the tenant's row. */
 function Release({ id }: { id: string }) {

@@ -1,10 +1,11 @@
 // A team's own settings and tokens.
 
-import { useState } from "preact/hooks";
-import { call, request } from "../api";
-import { clock } from "../format";
-import { Check, Input, Refused } from "../forms";
-import { useAction, useLive } from "../live";
+import { useRef, useState } from "preact/hooks";
+import { Failure, call, request } from "../api";
+import { clock, duration } from "../format";
+import { Check, DurationInput, Input, Refused } from "../forms";
+import { useLeavingGuard } from "../leaving";
+import { useAction, useGet, useLive } from "../live";
 import { Await, Notice, Panel } from "../parts";
 import { TenantTabs } from "./tabs";
 
@@ -30,6 +31,8 @@ const textOf = (value: unknown) => (typeof value === "string" ? value : JSON.str
 /** Text that is not JSON goes to the server as it is, which then says what the setting takes. */
 function valueOf(text: string, present: unknown) {
   if (typeof present === "string") return text;
+  // Usage prints numbers like this.
+  if (/^\d{1,3}(,\d{3})+$/.test(text)) return +text.replaceAll(",", "");
   try {
     return JSON.parse(text || "null");
   } catch {
@@ -42,17 +45,33 @@ function Settings() {
     "/api/v1/settings",
   );
   const [typed, setTyped] = useState<Record<string, string>>({});
-  const save = () =>
+  const edited = (texts: Record<string, unknown>) =>
+    Object.entries(texts)
+      .map(([name, text]) => [name, `${text}`.trim()])
+      .filter(([name, text]) => text !== textOf(live.value?.[name]));
+  useLeavingGuard(edited(typed).length > 0 && !busy);
+  const form = useRef<HTMLFormElement>(null);
+  /** An administrator first raises the ceiling of the setting that a refusal names. */
+  const save = (refusal = "") => {
+    const changes = edited(Object.fromEntries(new FormData(form.current!))).map(([name, text]): [string, unknown] => [
+      name,
+      valueOf(text, live.value![name]),
+    ]);
+    if (changes.length === 0) return;
     run(async (tenant) => {
-      const changes = Object.entries(typed).map(([name, text]) => [name, valueOf(text, live.value![name])]);
-      await request("/api/v1/settings", { method: "PUT", body: JSON.stringify(Object.fromEntries(changes)) }, tenant);
+      const put = (path: string, pairs: typeof changes) =>
+        request(path, { method: "PUT", body: JSON.stringify(Object.fromEntries(pairs)) }, tenant);
+      const raised = changes.filter(([name]) => refusal.split(" ").includes(name));
+      if (raised.length > 0) await put(`/admin/tenants/${encodeURIComponent(tenant || "default")}`, raised);
+      await put("/api/v1/settings", changes);
       setTyped({});
     });
+  };
   return (
     <Panel title="Settings" note="Lists are JSON. A limit may be lowered, and emptying it undoes that.">
       <Await live={live}>
         {(settings) => (
-          <div class="own">
+          <form class="managed" ref={form} onSubmit={(e) => (e.preventDefault(), save())}>
             <div class="fields">
               {settings.changeable.map((name) => (
                 <Input
@@ -63,17 +82,34 @@ function Settings() {
                 />
               ))}
             </div>
-            <Refused failure={failure} />
+            {failure?.message.includes("only an administrator may raise") ? (
+              <AboveCeiling failure={failure} raise={() => save(failure.message)} />
+            ) : (
+              <Refused failure={failure} />
+            )}
             <div class="row">
-              <button class="primary save" disabled={busy} onClick={save}>
+              <button class="primary save" disabled={busy}>
                 Save
               </button>
-              {Object.keys(typed).length > 0 && <span class="muted">Not saved yet</span>}
+              {edited(typed).length > 0 && <span class="muted">Not saved yet</span>}
             </div>
-          </div>
+          </form>
         )}
       </Await>
     </Panel>
+  );
+}
+
+/** The page acts for the team, whoever has opened it. An administrator is offered more. */
+function AboveCeiling({ failure, raise }: { failure: Failure; raise: () => void }) {
+  const { value: isAdministrator } = useGet("/admin/held?limit=1", 0);
+  if (!isAdministrator) return <Refused failure={failure} />;
+  return (
+    <Notice tone="bad" title="Not saved: that is more than this team may give itself.">
+      <button type="button" class="raise" onClick={raise}>
+        Raise it as an administrator
+      </button>
+    </Notice>
   );
 }
 
@@ -90,26 +126,30 @@ const allScopes = ["read", "write", "rules", "dashboards", "delete", "manage"];
 function Tokens() {
   const { live, run, busy, failure } = useEdited<Token[]>("/api/v1/tokens");
   const [grant, setGrant] = useState({ name: "", scopes: ["read"], expires_in: "", selector: "" });
-  const [secret, setSecret] = useState("");
+  const [made, setMade] = useState<{ id: string; token: string }>();
   const edit = (change: Partial<typeof grant>) => setGrant((old) => ({ ...old, ...change }));
   const create = () =>
     run(async (tenant) => {
+      if (duration(grant.expires_in) === undefined) throw new Failure(400, "“Expires in” needs a duration like 90d");
       const body = JSON.stringify({ ...grant, expires_in: grant.expires_in || undefined });
-      setSecret((await (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json()).token);
+      setMade(await (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json());
     });
   const revoke = ({ id, name }: Token) =>
     confirm(`Revoke ${name || id}? Whatever uses it will be turned away.`) &&
-    run((tenant) => request(`/api/v1/tokens/${id}`, { method: "DELETE" }, tenant));
+    run(async (tenant) => {
+      await request(`/api/v1/tokens/${id}`, { method: "DELETE" }, tenant);
+      if (id === made?.id) setMade(undefined);
+    });
   return (
     <Panel title="Tokens">
-      {secret && (
+      {made && (
         <Notice tone="good" title="The new token is shown only this once:">
-          <code class="secret">{secret}</code>
+          <code class="secret">{made.token}</code>
         </Notice>
       )}
       <Await live={live}>
         {(tokens) => (
-          <div class="own">
+          <div class="managed">
             <table class="tokens">
               <tbody>
                 {tokens.map((t) => (
@@ -131,9 +171,9 @@ function Tokens() {
             </table>
             <div class="fields">
               <Input label="Name" value={grant.name} set={(name) => edit({ name })} />
-              <Input
+              <DurationInput
                 label="Expires in"
-                placeholder="never, or like 90d"
+                placeholder="never; or type 90d"
                 value={grant.expires_in}
                 set={(expires_in) => edit({ expires_in })}
               />
