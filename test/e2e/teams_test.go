@@ -59,6 +59,8 @@ func TestATeamContainsARealPrometheussBurstFromItsOwnPages(t *testing.T) {
 	}
 	save("max_series", "301", `"max_series":300,`)
 	b.sees(".notice.bad", "at most 300")
+	eval[any](b, "window.confirm = () => true, 0")
+	b.click(".brand")
 	b.open("/manage", "tenant", "default")
 	save("max_series_per_metric", "100", `"max_series_per_metric":100,`)
 	b.open("/manage", "tenant", "default")
