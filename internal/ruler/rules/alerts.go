@@ -178,3 +178,9 @@ func stateSeries(a rulestate.Alert) model.Labels {
 func forStateSeries(a rulestate.Alert) model.Labels {
 	return model.FromPrometheus(labels.NewBuilder(a.Labels.Prometheus()).Set(prommodel.MetricNameLabel, forStateMetric).Labels())
 }
+
+// IsAlertSeries reports whether a series is one of ALERTS or ALERTS_FOR_STATE.
+func IsAlertSeries(ls model.Labels) bool {
+	name := string(ls.Get(prommodel.MetricNameLabel))
+	return name == alertsMetric || name == forStateMetric
+}
