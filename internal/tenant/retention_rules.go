@@ -86,3 +86,36 @@ func (all RetentionRules) CheckWithout(replicaLabel string) error {
 	}
 	return nil
 }
+
+// A FormerRule is a retention rule that has been removed or lengthened. What it has deleted stays deleted.
+type FormerRule struct {
+	// Match is empty for any series.
+	Match string `json:"match,omitempty"`
+	// DeletedBefore is the time before which it may have deleted points.
+	DeletedBefore int64 `json:"deleted_before"`
+}
+
+// mostFormerRules is how many a tenant keeps. Beyond that the oldest become one, for any series.
+const mostFormerRules = 16
+
+// FormerRules are in the order in which they ended.
+type FormerRules []FormerRule
+
+// After returns the former rules once a change at some time has replaced one list of rules by another.
+func (all FormerRules) After(at int64, before, after RetentionRules) FormerRules {
+	all = slices.Clone(all)
+	for _, rule := range before {
+		if slices.ContainsFunc(after, func(r RetentionRule) bool { return r.Match == rule.Match && r.Hours <= rule.Hours }) {
+			continue
+		}
+		former := FormerRule{rule.Match, at - rule.Retention().Milliseconds()}
+		if i := slices.IndexFunc(all, func(f FormerRule) bool { return f.Match == rule.Match }); i >= 0 {
+			former.DeletedBefore = max(former.DeletedBefore, all[i].DeletedBefore)
+			all = slices.Delete(all, i, i+1)
+		}
+		if all = append(all, former); len(all) > mostFormerRules {
+			all = slices.Replace(all, 0, 2, FormerRule{DeletedBefore: max(all[0].DeletedBefore, all[1].DeletedBefore)})
+		}
+	}
+	return all
+}

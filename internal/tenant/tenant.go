@@ -38,7 +38,8 @@ type Tenant struct {
 	RaisedFromDays float64
 	Rejections     Rejections
 	// Renamings are its latest, which need not be under way any more.
-	Renamings []Renaming
+	Renamings   []Renaming
+	FormerRules FormerRules
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	promvalue "github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
@@ -22,25 +22,28 @@ func TestADeadHalfWithItsOwnSourceHoldsNoAbsence(t *testing.T) {
 	}
 	var halfIsDead, beatIsGone atomic.Bool
 	team := startWatchedTeam(t, 1, "beat", func(url string, at time.Time) {
+		values := map[string]float64{"load": 1, "beat": 1}
+		if beatIsGone.Load() {
+			values["beat"] = math.Float64frombits(value.StaleNaN)
+		}
 		for _, half := range []string{"a", "b"} {
-			for _, metric := range []string{"load", "beat"} {
-				if half != "a" || !halfIsDead.Load() {
-					value := 1.0
-					if metric == "beat" && beatIsGone.Load() {
-						value = math.Float64frombits(promvalue.StaleNaN)
-					}
-					body := remoteWrite(prompb.TimeSeries{
-						Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "__replica__", Value: half}, {Name: "instance", Value: "i"}},
-						Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: value}},
+			var scraped []prompb.TimeSeries
+			for metric, v := range values {
+				for _, instance := range []string{"i", "j", "k"} {
+					scraped = append(scraped, prompb.TimeSeries{
+						Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "__replica__", Value: half}, {Name: "instance", Value: instance}},
+						Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: v}},
 					})
-					call("POST", url+"/api/v1/write", string(body), "Content-Encoding", "snappy", "X-Tidemark-Source", half)
 				}
+			}
+			if half == "b" || !halfIsDead.Load() {
+				call("POST", url+"/api/v1/write", string(remoteWrite(scraped...)), "Content-Encoding", "snappy", "X-Tidemark-Source", half)
 			}
 		}
 	})
 	time.Sleep(20 * time.Second) // A source is missed only once it has written for so long.
 	halfIsDead.Store(true)
-	time.Sleep(5 * time.Second)
+	time.Sleep(15 * time.Second)
 	beatIsGone.Store(true)
 	time.Sleep(35 * time.Second)
 	team.mu.Lock()

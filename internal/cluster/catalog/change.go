@@ -178,7 +178,7 @@ type Configure struct {
 	Restored bool `json:"restored,omitempty"`
 	// ByTenant says that the team itself asks for the change. See tenant.OwnChanges.
 	ByTenant bool `json:"by_tenant,omitempty"`
-	// At is when the change was asked for. Without it no tenant.Renaming begins, as before cluster version 10.
+	// At is when the change was asked for. Without it no tenant.Renaming or FormerRule is noted, as before cluster version 10.
 	At int64 `json:"at,omitempty"`
 }
 
@@ -334,6 +334,7 @@ func (s *state) configure(c Configure) error {
 		s.topologyVersion = s.Version
 	}
 	defer s.noteRenaming(s.tenants[c.Tenant], c)
+	defer s.noteFormerRules(s.tenants[c.Tenant], c)
 	return s.setTenant(c.Tenant, record)
 }
 

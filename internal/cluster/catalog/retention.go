@@ -164,3 +164,14 @@ func (s *state) noteRaises(before map[string]float64) {
 		}
 	}
 }
+
+// noteFormerRules records the retention rules that a change has removed or lengthened, so that answers go on warning of them.
+func (s *state) noteFormerRules(before *tenant.Tenant, c Configure) {
+	if before == nil || c.At == 0 || len(before.Settings.RetentionRules) == 0 {
+		return
+	}
+	t, record := *s.tenants[before.ID], s.Tenants[before.ID]
+	record.FormerRules = record.FormerRules.After(c.At, before.Settings.RetentionRules, t.Settings.RetentionRules)
+	t.FormerRules = record.FormerRules
+	s.Tenants[t.ID], s.tenants[t.ID] = record, &t
+}

@@ -50,6 +50,9 @@ func (p *Pager) jsonBytes() int {
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	bytes += rejectionBytes(s.Tenants[id].Rejections)
+	for _, former := range s.Tenants[id].FormerRules {
+		bytes += len(former.Match)
+	}
 	for name, value := range s.Tenants[id].Overrides {
 		bytes += len(name) + len(value)
 	}

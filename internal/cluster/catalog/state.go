@@ -78,6 +78,8 @@ type TenantRecord struct {
 	TokensMade int `json:"tokens_made,omitempty"`
 	KeptNames
 	Renamings []tenant.Renaming `json:"renamings,omitempty"`
+	// FormerRules are kept from cluster version 10 on.
+	FormerRules tenant.FormerRules `json:"former_rules,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -268,6 +270,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
+		FormerRules: r.FormerRules,
 	}
 	return nil
 }

@@ -46,6 +46,7 @@ func (s *state) configureTemplate(c Configure) error {
 		if t.Revision != old.Revision {
 			s.tenants[id] = new(t)
 			s.noteRenaming(old, c)
+			s.noteFormerRules(old, c)
 		}
 	}
 	return nil

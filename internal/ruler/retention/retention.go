@@ -204,15 +204,19 @@ func NewWarner(c clock.Clock) *Warner {
 // Warning returns the one for a read of some series from minT on, if it needs one. A read without a start wants what there is.
 // The matchers need not be compiled.
 func (w *Warner) Warning(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string {
-	var compiled []*labels.Matcher
+	var rules tenant.FormerRules
 	for _, rule := range t.Settings.RetentionRules {
-		oldest := w.clock.Now().Add(-rule.Retention())
+		rules = append(rules, tenant.FormerRule{Match: rule.Match, DeletedBefore: w.clock.Now().Add(-rule.Retention()).UnixMilli()})
+	}
+	var compiled []*labels.Matcher
+	for _, rule := range append(rules, t.FormerRules...) {
+		oldest := time.UnixMilli(rule.DeletedBefore)
 		if minT == math.MinInt64 || minT >= oldest.UnixMilli() {
 			continue
 		}
 		selector, ok := w.selectors.Get(rule.Match)
 		if !ok {
-			selector, _ = rule.Selector() // It parsed when it was set. No selector overlaps with all.
+			selector, _ = tenant.RetentionRule{Match: rule.Match}.Selector() // It parsed when it was set. No selector overlaps with all.
 			w.selectors.Add(rule.Match, selector)
 		}
 		if compiled == nil {
