@@ -26,7 +26,7 @@ A series that stops or begins in an outage reports an *edge*. `watermark.JoinEdg
 
 The tester suggested counting every silence after a last point too. That would hold the page of each process that dies during the loss of one node, which is punctual today. So a stop without a successor still pages. That includes deltas that had counts in the outage, and none for a retry horizon after it: they leave the same points as a process that died.
 
-It costs this: when series really stop and begin during an outage, an alert that fires for the time in between is reported, and pages only if it outlasts its range.
+It costs this: when series really stop and begin during an outage, or deltas really are idle in it, an alert that fires for the time in between is reported, and pages only if it outlasts its range.
 
 ## The test
 

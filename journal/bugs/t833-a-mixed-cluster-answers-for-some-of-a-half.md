@@ -22,4 +22,4 @@ It costs such reads one more round while releases are mixed.
 
 ## The test
 
-`TestAMatcherOnTheReplicaLabelAvoidsNodesOfVersion9OrSaysSo`.
+`TestAMatcherOnTheReplicaLabelAvoidsNodesOfVersion9OrSaysSo`. The first case, with real nodes of both releases, now gives the right lists, in one run.
