@@ -57,10 +57,8 @@ func (here target) lineageOf(id string, backup Manifest) lineage {
 	}
 	l := lineage{isSame: here.InitialCluster.Cluster.ID == source && record.Generation == backup.Catalog.Tenants[id].Generation}
 	base, known := here.Baselines[id]
-	if !known && l.isSame {
-		// A catalog that was revived without the tenant has only the template's.
-		base, known = here.Baselines[tenant.Template]
-		base.Sums = nil
+	if l.isSame {
+		base, known = here.BaselineAt(id, backup.Catalog.Version)
 	}
 	switch taken := backup.Catalog.Version; {
 	case l.isSame && taken > here.Version: // The cluster has been started from old disks.

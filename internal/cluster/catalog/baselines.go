@@ -22,6 +22,36 @@ type Baseline struct {
 	// Since is this catalog's version when it went on from that.
 	Since uint64 `json:"since,omitempty"`
 	Sums  Sums   `json:"sums,omitempty"`
+	// Earlier are the baselines that later recoveries have replaced, the newest first. Each recovery leaps over versions
+	// that the catalog never had, so a backup's being older than the last one does not say that the catalog has seen it.
+	Earlier []Baseline `json:"earlier,omitempty"`
+}
+
+// mostEarlierBaselines is how many more recoveries may come between a recovery and its restore.
+const mostEarlierBaselines = 8
+
+// BaselineAt returns the baseline by which to judge a backup of a version of this very catalog.
+func (s Snapshot) BaselineAt(id string, version uint64) (_ Baseline, known bool) {
+	base, known := s.latestBaseline(id)
+	for _, earlier := range base.Earlier {
+		if version < earlier.Since {
+			base = earlier
+		}
+	}
+	return base, known
+}
+
+// latestBaseline gives a tenant that a revived catalog lacked the template's, without any item.
+func (s Snapshot) latestBaseline(id string) (_ Baseline, known bool) {
+	if base, known := s.Baselines[id]; known {
+		return base, true
+	}
+	base, known := s.Baselines[tenant.Template]
+	base.Sums, base.Earlier = nil, slices.Clone(base.Earlier)
+	for i := range base.Earlier {
+		base.Earlier[i].Sums = nil
+	}
+	return base, known
 }
 
 // Sums has a hash of each of a tenant's items.
@@ -73,7 +103,12 @@ func (s Snapshot) SumsOf(id string) Sums {
 func (s Snapshot) baselinesAtRestart(since uint64) map[string]Baseline {
 	baselines := map[string]Baseline{}
 	for _, id := range append(slices.Collect(maps.Keys(s.Tenants)), tenant.Template) {
-		baselines[id] = Baseline{Cluster: s.InitialCluster.Cluster.ID, Version: s.Version, Since: since, Sums: s.SumsOf(id)}
+		base := Baseline{Cluster: s.InitialCluster.Cluster.ID, Version: s.Version, Since: since, Sums: s.SumsOf(id)}
+		if last, known := s.latestBaseline(id); known {
+			base.Earlier = append([]Baseline{last}, last.Earlier[:min(len(last.Earlier), mostEarlierBaselines-1)]...)
+			base.Earlier[0].Earlier = nil
+		}
+		baselines[id] = base
 	}
 	return baselines
 }
@@ -91,7 +126,8 @@ func (s *state) setBaseline(c SetBaseline) error {
 	if s.Baselines == nil {
 		s.Baselines = map[string]Baseline{}
 	}
-	c.Baseline.Since = s.Version
+	replaced, _ := s.latestBaseline(c.Tenant)
+	c.Baseline.Since, c.Baseline.Earlier = s.Version, replaced.Earlier
 	s.Baselines[c.Tenant] = c.Baseline
 	return nil
 }
