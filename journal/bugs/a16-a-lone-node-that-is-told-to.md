@@ -1,14 +1,6 @@
-# A16: a lone node that is told to join another cluster serves its own data for a moment
+# A16: a lone node that was told to join another cluster served its own data for a moment
 
 Area: Queries, the UI and the commands
-
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-A lone node whose `--join` names another cluster serves its own data for a moment. No test shows it yet.
 
 ## How it showed
 
@@ -16,6 +8,14 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: check before serving.
 
-## What has been tried
+## The cause
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+*A node that needs no vote checks its seeds before it serves.* That check ran beside the serving of clients.
+
+## The fix
+
+A node that is its cluster's only member now makes it first. It has just waited for those seeds to answer, so that costs one more call.
+
+## The test
+
+`TestALoneNodeThatIsToldToJoinAnotherClusterServesNothing` in `test/cluster`, which got an answer without the fix.

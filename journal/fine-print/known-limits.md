@@ -29,7 +29,6 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 - An upgraded partition gets its head only once its deletions are purged. Until then a replaced block can stay in the bucket for good, and after a recovery or [a wrong `--bucket`](../bugs/d330-a-list-of-version-8-keeps-a-copys-block.md) its answers can be marked until you give up a block.
 - If a cluster is given another `--bucket` while a node is down, the others [keep their copies of blocks](../../docs/storage.md#the-bucket) on their disks until that node is back or removed.
 - What a cluster of version 1 has left in its bucket [does not say](../../docs/backup.md#from-a-clusters-bucket) which tenant of a name it belongs to.
-- A single node whose `--join` names another cluster serves its own data for a moment before it stops.
 - After going back to 0.2.0, a node's peers file is as old as the upgrade, so it guards less against an empty or old disk.
 - Each deletion rewrites the blocks of every day that it touches, so [deleting without pause](../deleting.md#deleting-without-pause) can keep one of a node's cores busy, and one more for every eight. On nodes of two cores, with such deletions and a power cut every minute, the largest tenant's queries [take up to 9 s](../checking-the-promises.md#c-passes-with-little-to-spare). On a crowded machine they have taken over the promised 10.
 
