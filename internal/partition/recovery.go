@@ -23,6 +23,7 @@ func NewLifeEntry(at int64, head *shard.SavedList, deletions [][]byte) ([]byte, 
 	e := &partitionpb.RecoveryEntry{At: at, Life: uint64(at), Deletions: deletions}
 	if head != nil {
 		e.Life, e.Head = max(e.Life, head.Life+1), head.State
+		e.FollowsEmptyList = head.FollowsEmptyList
 	}
 	return encodeEntry(kindRecovery, e)
 }
@@ -58,6 +59,7 @@ func (r *Replica) beginLife(e *partitionpb.RecoveryEntry) (err error) {
 		if *head, err = shard.DecodeSavedList(e.Head); err != nil {
 			return err
 		}
+		head.FollowsEmptyList = e.FollowsEmptyList
 	}
 	r.shard.Recover(e.Life, head, func() {
 		for _, deletion := range e.Deletions {

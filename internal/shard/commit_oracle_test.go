@@ -266,6 +266,9 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 		s.note("declined the head of a fork", true)
 		head = nil
 	}
+	if head != nil {
+		head.FollowsEmptyList = true
+	}
 	return append(entries, sagaEntry{func(sh *Shard) {
 		hasCut, isCovered := sh.standsTo(head)
 		s.note("took the head's list", hasCut && head.Blocks.Version > sh.logged.Version)

@@ -47,7 +47,10 @@ func (l *SavedList) IsOfAFork(commit uint64, terms []TermStart) bool {
 // standsTo reports whether the log has the cut up to which a head is sealed, or else whether it ends before that cut,
 // so that the head has all its points. It needs the lock.
 func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
-	if head == nil || (sh.serial > 0 && !head.Blocks.Follows(sh.logged)) {
+	if head == nil {
+		return false, false
+	}
+	if follows := head.Blocks.Follows(sh.logged) || (head.FollowsEmptyList && sh.logged.Version == 0); sh.serial > 0 && !follows {
 		return false, false
 	}
 	// A later life may have gone on from a replica that lacked some of this log's points and deletions.

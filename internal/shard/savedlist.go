@@ -81,6 +81,8 @@ type SavedList struct {
 	Clock int64
 	// RecoveredAt is the time of the partition's latest recovery, or 0 if the list records none.
 	RecoveredAt int64
+	// FollowsEmptyList is not saved. From cluster version 10 a recovery sets it, so that a log without a list takes this one.
+	FollowsEmptyList bool
 	// Generations has those that were recorded, by tenant.
 	Generations map[string]uint64
 	// Spans has the layouts that were recorded, of Tenants.

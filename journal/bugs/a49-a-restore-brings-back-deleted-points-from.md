@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A restore brings back deleted points from blocks that were set aside. A lost head and a late write make a healthy partition set blocks aside, and those are never deleted. No test shows it yet.
+A restore brings back deleted points from blocks that were set aside. A lost head and a late write make a healthy partition set blocks aside, and those are never deleted.
 
 ## How it showed
 
@@ -16,6 +16,6 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: apply the bucket's deletions in a restore.
 
-## What has been tried
+## The test
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside` in `test/cluster` shows it, with a reset as the reason for setting blocks aside. No fix has been tried.

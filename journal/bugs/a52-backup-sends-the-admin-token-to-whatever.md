@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-`backup` sends the admin token to whatever listens at a listed URL. Backups and the bucket hold pagers' secrets in the clear. No test shows it yet.
+`backup` sends the admin token to whatever listens at a listed URL. Backups and the bucket hold pagers' secrets in the clear.
 
 ## How it showed
 
@@ -16,6 +16,10 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: check the cluster first.
 
-## What has been tried
+## The test
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestTheTokenIsNotSentToAnotherProgramAtANodesAddress` in `internal/backup` shows the first half.
+
+## What was considered
+
+No fix was built. To pass over the nodes that are listed as down would fail backups during a move, when a slow node is listed so. A node could prove itself before it gets the token, but one of 1a1dfa2e cannot, so that needs a new endpoint and the cluster version.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A majority that is given a copy of the bucket seals only into the copy. No test shows it yet.
+A majority that is given a copy of the bucket seals only into the copy.
 
 ## As it was closed
 
@@ -87,3 +87,12 @@ What is left is a copy under the very same `--bucket`, as by a wrong mount or en
 `TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown` asserts that the other replica keeps its files, that its reads fail once it is refilled, and that the copy has the points.
 
 Second reading: agreed. The fifth reader's objections are met: a new address now needs the operator's word, and keeping copies while there is room still ends in this loss or in refused writes. The test asserts that a read fails and is not short. The limit also covers a copy at another address until the catalog has recorded the first, a few seconds after founding or finalizing. A minority with a copy at version 8 is no limit, but [D330](d330-a-list-of-version-8-keeps-a-copys-block.md).
+
+## Two histories
+
+1. One of three nodes is down. The other two restart and seal into their bucket. They must drop their own files, or the disks fill.
+2. The same, but while they were stopped a copy of the bucket was mounted at its address, and the operator will delete that. They must keep their files.
+
+The two read the same objects at the same address in both, and the third is silent in both.
+
+`TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy` is marked as expected to fail.

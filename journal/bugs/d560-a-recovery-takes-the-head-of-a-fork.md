@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-Recovery from a newer disk drops its unsealed points if the old disks held the same elections. No test shows it yet.
+Recovery from a newer disk drops its unsealed points if the old disks held the same elections.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ The oracle has lost its excuse, and also demands that no head of the disk's own 
 ## What is left
 
 Two runs from the same cold copies of all disks may hold the same elections at the same indexes. That is [a limit](../judging-the-storage-limits.md#what-is-settled). A head that d4e525f4 wrote has no terms, and is taken as before until its leader replaces it.
+
+## The marked test
+
+`TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms` in `internal/shard` shows what is left. A random number in each term would tell the two logs apart. That changes the replicated log, and has not been tried.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-`tidemark init`, as Argo CD or `helm rollback` can run it again, founds a second database on an empty member that has no `--join` or `--cluster-id`. No test shows it yet.
+`tidemark init`, as Argo CD or `helm rollback` can run it again, founds a second database on an empty member that has no `--join` or `--cluster-id`.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ K8 forbids following such a caller, but not asking the operator. `init` now wait
 ## The tests
 
 `TestInitFoundsNoSecondClusterWhileTheFirstRuns` has real processes, and calls `init` as soon as they start. Without the fix that succeeds. The oracle of `TestWipesAndRestartsNeverMakeASecondCluster` now demands a refusal whenever any member runs, and held in 200 histories. `TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes` asserts the limit that is left.
+
+## The marked test
+
+`TestInitFoundsNoSecondClusterWhileTheFirstIsDown` in `internal/cluster/bootstrap` shows what is left: empty nodes that nobody calls look just like new ones. With a bucket, `init` could look there, which has not been tried.

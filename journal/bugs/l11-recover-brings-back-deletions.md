@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A recovery brings back deleted points and exemplars, and revoked tokens, that no survivor or bucket knew of. No test shows it yet.
+A recovery brings back deleted points and exemplars, and revoked tokens, that no survivor or bucket knew of.
 
 ## As it was closed
 
@@ -66,3 +66,12 @@ The same holds for what only a record in the bucket knew, once a [copy at the sa
 The default is safe: nothing happens without `--accept-loss`, `recover` says to make such deletions again, and no answer is complete until the loss is accepted. `TestADeletionThatOnlyLostNodesKnewOfIsLostAndCanBeMadeAgain` asserts the last two, and that the deletion can be made again.
 
 Second reading: agreed. The two histories leave the same disks and the same bucket, so only refusing deletions while a node is down would help. The test keeps the story, and asserts the warning, the mark and the remedy. One case was no limit: a head knew of a later tenant, but the survivor that kept the catalog did not read it. It now does.
+
+## Two histories
+
+1. One node of three is down, and the other two are then lost. The recovery must keep its points and tokens.
+2. The same, but the two had deleted a series and revoked a token meanwhile. The recovery must drop those.
+
+The survivor's disk is the same in both, and there is no bucket. For tokens there is a safe side, to suspend them all until an operator has looked. But senders drop what gets 401, so that would lose points in the first history. They would have to get 503 instead, and each recovery would stop all writes until a further step. That was not built.
+
+`TestADeletionThatOnlyLostNodesKnewOfHolds` is marked as expected to fail.

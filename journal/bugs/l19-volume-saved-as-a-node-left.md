@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A volume that is rolled back with no progress file, as in every pod of the chart, loses acknowledged writes if the third node is down. Answers are "complete". No test shows it yet.
+A volume that is rolled back with no progress file, as in every pod of the chart, loses acknowledged writes if the third node is down. Answers are "complete".
 
 ## As it was closed
 
@@ -68,3 +68,12 @@ Ordinary use does not meet it: an operator must restore a node's volume, which t
 
 Second reading: agreed. The two histories leave the same bytes on every disk that can be reached, and the brief requires an answer in one of them, so no rule can refuse the other.
 The new test has the same history, and adds that the third node halts and keeps its entries. The chart's pods could be given a second volume for the progress file, which would narrow the limit but not end it.
+
+## Two histories
+
+1. Node 1 stops, and all nodes lose power a moment later. Nodes 1 and 2 return. They have all that was acknowledged, and must serve.
+2. Node 1 stops, and node 2's machine is saved at that same moment. Nodes 2 and 3 acknowledge more, and stop. Node 2's machine is put back, and nodes 1 and 2 return. They must not serve.
+
+Nodes 1 and 2 have the same bytes in both, and node 3 is silent in both.
+
+`TestAVolumeSavedAsANodeLeftDoesNotForkTheLog` is marked as expected to fail.

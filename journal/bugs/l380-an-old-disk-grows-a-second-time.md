@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again. No test shows it yet.
+A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again.
 
 ## How it showed
 
@@ -34,3 +34,12 @@ Comparing the log with the file's number would need the log to be open, and the 
 
 Without the file, the two nodes have the same disks and flags as at the first growth, which must succeed. That is [a limit](../../docs/guarantees.md#a-node-that-began-alone), and `TestAnOldDiskOnANewMachineGrowsASecondTime` asserts it.
 In one run we then started the third node. The first noticed at once that its disk was old, and for the next 80 s no node marked an answer complete. The catalog had no majority, since two of three disks were lost.
+
+## Two histories
+
+1. A single node is restarted with a `--join` that names a new, empty node. It must serve, and let that one join.
+2. The cluster has since grown, and all have stopped. The first node gets its disk of that time on a new machine, and the second an empty one. It must not serve.
+
+Both nodes have the same disks and flags in both, and no other answers. With a bucket the evidence differs, since that has the later catalog. So this proves nothing for a cluster with a bucket, where a check of it is left to build.
+
+`TestAnOldDiskOnANewMachineGivesNoShortAnswer` is marked as expected to fail.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-With `--replicas 1`, or if most disks are old, a rolled-back volume loses acknowledged writes, and answers are "complete". No test shows it yet.
+With `--replicas 1`, or if most disks are old, a rolled-back volume loses acknowledged writes, and answers are "complete".
 
 ## As it was closed
 
@@ -42,3 +42,12 @@ The only replica is the faulty one, so there is no majority that could be right.
 
 Second reading: agreed. The only mend is to wait for another node, which was built, and broke the promise that a partition with a live majority serves.
 The new test has the same history. It requires exactly the snapshot's points, and that the node stops when the others return.
+
+## Two histories
+
+1. All nodes stop, and one returns. It has its partitions' only replicas, with all that was acknowledged, and must serve them.
+2. Its machine is saved at that same moment. It acknowledges more, and all stop. The machine is put back, and it returns alone. It must not answer as complete.
+
+It has the same bytes in both, and every other node is silent in both.
+
+`TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer` is marked as expected to fail.

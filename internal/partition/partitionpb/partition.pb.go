@@ -324,9 +324,11 @@ type RecoveryEntry struct {
 	// The partition's head in the bucket, if the log is to go on from it.
 	Head []byte `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
 	// Whole log entries, for the deletions that the log has missed and that the head knows of.
-	Deletions     [][]byte `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deletions [][]byte `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// From cluster version 10, a log that has no list of blocks yet goes on from the head too.
+	FollowsEmptyList bool `protobuf:"varint,11,opt,name=follows_empty_list,json=followsEmptyList,proto3" json:"follows_empty_list,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoveryEntry) Reset() {
@@ -385,6 +387,13 @@ func (x *RecoveryEntry) GetDeletions() [][]byte {
 		return x.Deletions
 	}
 	return nil
+}
+
+func (x *RecoveryEntry) GetFollowsEmptyList() bool {
+	if x != nil {
+		return x.FollowsEmptyList
+	}
+	return false
 }
 
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
@@ -691,13 +700,14 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\x06R\breplaces\"e\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\"\x93\x01\n" +
 	"\rRecoveryEntry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04life\x18\b \x01(\x04R\x04life\x12\x12\n" +
 	"\x04head\x18\t \x01(\fR\x04head\x12\x1c\n" +
 	"\tdeletions\x18\n" +
-	" \x03(\fR\tdeletions\"R\n" +
+	" \x03(\fR\tdeletions\x12,\n" +
+	"\x12follows_empty_list\x18\v \x01(\bR\x10followsEmptyList\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +

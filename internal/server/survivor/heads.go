@@ -90,6 +90,7 @@ func (s *survivor) readUsableHead(ctx context.Context, in *blockstore.Partition,
 			return nil, err
 		}
 	}
+	head.FollowsEmptyList = !s.saved.Versions.Current.WritesV9()
 	return &head, nil
 }
 

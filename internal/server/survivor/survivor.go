@@ -187,7 +187,7 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 				"list them by running this without --accept-loss, and then add --repeat-deletions with all, none, or the ids of this cluster's own")
 		}
 		var heads map[multiraft.Group]*shard.SavedList
-		if !q.WithoutBucket && len(r.Kept[s.report.Node]) > 0 {
+		if !q.WithoutBucket && (len(r.Kept[s.report.Node]) > 0 || r.CatalogFrom == s.report.Node) {
 			if s.histories, err = multiraft.Histories(s.report.Node, s.logs); err != nil {
 				return err
 			}

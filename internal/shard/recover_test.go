@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+func TestALogWithoutABlockGoesOnFromTheHead(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasWithAHead(t, shared, shared)
+	for _, each := range r {
+		each.Append("a", Origin{At: start}, []model.Series{point("a", longAgo, 1, "__name__", "m")})
+	}
+	sealValue(t, r[:1], longAgo+1, 1)
+	head := r[1].head(t)
+	head.FollowsEmptyList = true
+	r[1].Recover(1, head, func() {})
+	require.Equal(t, 2, r[1].points(t))
+}
+
+func TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms(t *testing.T) {
+	if knownbug.Open(t, "D560", "the unsealed point") {
+		return
+	}
+	shared, terms := emptyBucket(), []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
+	r := replicasWithAHead(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	appendNamed(r[1].Shard, "red", longAgo, "only here")
+	sealValue(t, r[:1], longAgo+1, 1)
+	head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: terms})
+	require.NoError(t, err)
+	if head.IsOfAFork(15, terms) {
+		head = nil
+	}
+	r[1].Recover(1, head, func() {})
+	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1, "the unsealed point")
+}
+
+func TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
+	if knownbug.Open(t, "D27", "the read from the original") {
+		return
+	}
+	copied, original := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+	r := replicasWithAHead(t, copied, copied, original)
+	original.Set(buckettest.Fault{Down: true})
+	sealValue(t, r, longAgo, 1)
+	original.Set(buckettest.Fault{})
+	state, _ := snapshotNow(t, r[0].Shard)
+	_, err := query(t, r[2].reopen(r[0].disk.Crash(nil), state).store, everything("a"))
+	require.NoError(t, err, "the read from the original")
+}

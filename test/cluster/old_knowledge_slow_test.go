@@ -1,0 +1,127 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// These tests have a node go on from less than its cluster once knew.
+
+// requireWholeOrMarked asks for some time. The node may refuse, or mark its answers.
+func requireWholeOrMarked(t *testing.T, f *feed, n *localcluster.Node) {
+	for range 300 {
+		points, complete, _ := countOnce(n, f.tenant, "cpu.load[1h]")
+		require.False(t, complete && points < len(f.acked)*feedSeries, "a complete answer is short")
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "L60", "a complete answer is short") {
+		return
+	}
+	n := startOnlyReplica(t, true)
+	n.outdate(t, snapshotMachine)
+	n.cluster.Kill()
+	require.NoError(t, n.Start())
+	requireWholeOrMarked(t, n.feed, n.Node)
+}
+
+func TestAnOldDiskOnANewMachineGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "L380", "a complete answer is short") {
+		return
+	}
+	c := growFromOne(t)
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.others[0].Start())
+	require.NoError(t, c.first.Start())
+	requireWholeOrMarked(t, c.feed, c.first)
+}
+
+func TestADeletionThatOnlyLostNodesKnewOfHolds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L11", "the deleted points are back") {
+		return
+	}
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	lost[0].Kill() // So the write needs the node that will be behind.
+	(&feed{tenant: "a"}).write(t, behind.URL)
+	require.NoError(t, lost[0].Restart(patiently(t)))
+	behind.Stop()
+	team{t, lost[0].URL, "a"}.must("POST", deleteLoad, "")
+	c.Kill()
+	recoverWithout(t, lost, c.Nodes[:1])
+	require.Zero(t, countPoints(t, behind, "a", "cpu.load"), "the deleted points are back")
+}
+
+func resetPartition(t *testing.T, n *localcluster.Node, p int) {
+	n.Stop()
+	shell{node: n}.run(t, fmt.Sprintf("recover --accept-loss --reset %d --data %s", p, n.Data), 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+}
+
+func TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A49", "the deleted points are back") {
+		return
+	}
+	bucket := "file://" + t.TempDir()
+	n := clustertest.Start(t, sealingInto(bucket, 1)).Nodes[0]
+	sealMore(t, n, bucket, "a")
+	resetPartition(t, n, 0)
+	team{t, n.URL, "a"}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=m", "")
+	sealMore(t, n, bucket, "later")
+	shell{node: n}.run(t, "restore --from-bucket "+bucket, 0)
+	acceptLoss(t, []*localcluster.Node{n})
+	require.Zero(t, pointsIn(t, n, "a", "m[1h]"), "the deleted points are back")
+}
+
+func TestAResetBringsBackNoDeletedRecords(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T943", "the deleted records are back") {
+		return
+	}
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	m := team{t, n.URL, "a"}
+	m.recordOrders()
+	end := m.awaitWindow(time.Now().Add(3 * time.Second))
+	m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=orders:count&end="+end.String(), "")
+	resetPartition(t, n, 0)
+	m.awaitWindow(time.Now())
+	acceptLoss(t, []*localcluster.Node{n})
+	require.Zero(t, pointsIn(t, n, "a", "orders:count[1h] @ "+end.String()), "the deleted records are back")
+}
+
+func TestACatalogThatGoesOnFromAnIntakeTakesTheBucketsLayouts(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	args := func(i int) []string {
+		return append([]string{"--bucket", "file://" + root, "--block-duration", "2s"}, [][]string{nil, nil, nil, {"--roles", "intake"}}[i]...)
+	}
+	c := clustertest.Start(t, localcluster.Config{Nodes: 4, Partitions: 16, Args: args})
+	lost, left := c.Nodes[:2], c.Nodes[2:]
+	writeHosts(t, left[0], "old", "m", 100, time.Now())
+	left[0].Stop()
+	team{t, left[1].URL, "old"}.must("PUT", "/admin/tenants/old", `{"max_series": 1000}`) // The intake's catalog is the newer.
+	left[1].Stop()
+	team{t, lost[0].URL, "new"}.must("PUT", "/admin/tenants/new", `{"partitions": 13}`)
+	sealMore(t, lost[0], "file://"+root, "new")
+	c.Kill()
+	recoverWithout(t, lost, left)
+	require.Equal(t, 10, pointsIn(t, left[0], "new", "m[1h]"))
+}
