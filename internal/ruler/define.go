@@ -112,7 +112,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 	lateness := s.tenant.Settings.Lateness().Milliseconds()
 	latest += lateness
 	parsed := map[*catalog.RuleGroup]*rules.Group{}
-	ending := rules.Ending{Evaluated: state.Last, Written: last, At: end, Lateness: lateness}
+	ending := rules.Ending{Evaluated: state.Last, Written: last, At: end, Lateness: lateness, Graph: s.tenantGroups.graph(), Watermark: s.outlook.Tenant}
 	return rules.EndMoved(ctx, s, s.policy(state), gone, ending, func(metric string) (handovers []rules.Handover) {
 		if g != nil && len(g.RecordersOf(metric)) > 0 && s.source.Superseded() && s.source.EndedAt <= end {
 			return nil // This revision has no window in which to take over, so the next decides.

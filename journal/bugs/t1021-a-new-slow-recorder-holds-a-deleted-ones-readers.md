@@ -18,7 +18,7 @@ The new rule may be the old one with new labels, and may yet be edited. So `Hand
 
 ## What has been tried
 
-A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. The handover could wait in a lane of its own, as an owed one does, which would free all but the metric's readers.
+A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. The handover could wait in a lane of its own, as an owed one does, which should free all but the metric's readers. A first try of that did not pass the test, and why was not found out.
 
 ## The test
 

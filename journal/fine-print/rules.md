@@ -119,7 +119,7 @@ It sends one `TidemarkAlertsDelayed` to the cluster's `--alertmanager`, with the
 
 ## Owed windows
 
-Mend the cause, and the rule catches up. If it costs too much, is over a query limit or needs a lost block, you can also correct its expression. A minute later the new expression makes up the owed windows.
+Mend the cause, and the rule catches up. If it costs too much, is over a query limit, has too large a result or needs a lost block, you can also correct its expression. A minute later the new expression makes up the owed windows.
 For that the rule must keep its name and labels and read no other metrics than before, and no rule that depends on it may have been changed or deleted meanwhile.
 
 ## Rules that cost too much

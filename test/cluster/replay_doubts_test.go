@@ -75,3 +75,12 @@ func TestAReplayKeepsToTheWindowsOfItsGroupInAnotherNamespace(t *testing.T) {
 	require.GreaterOrEqual(t, instantValue(t, r.url, "count_over_time(phase[2h])"), 300.0)
 	require.Zero(t, instantValue(t, r.url, "changes(phase[2h])"))
 }
+
+func TestAReplayFillsInAllThatItsRangesRead(t *testing.T) {
+	t.Parallel()
+	r := startReplayer(t)
+	r.mustReplay(`{name: g, interval: 1m, rules: [{record: a, expr: http_total}, {record: b, expr: "sum_over_time(a[1h])"},
+		{record: c, expr: "b offset 30m"}]}`, "--record")
+	require.Equal(t, 60.0, instantValue(t, r.url, "min_over_time(b[4h])"))
+	require.Equal(t, 11*60.0, instantValue(t, r.url, "sum_over_time(c[4h])"))
+}

@@ -53,6 +53,7 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		}
 		return nil
 	}
+	starts := r.startsOf(ordered)
 	for i, rec := range ordered {
 		begin(i)
 		if err := writeMarkers(rec.mayRead); err != nil {
@@ -60,6 +61,7 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		}
 		total := receipts[rec.Rule.Name]
 		whole := r.recordedGrid(rec.Group)
+		whole.first = starts[i]
 		sound, cause := holes.after(rec, whole)
 		first, err := r.findMissing(ctx, rec, sound, func(values, ends []model.Series) error {
 			if err := checkOrder(ordered[:i+1], values); err != nil {
@@ -81,11 +83,31 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 			return nil, err
 		} else if last != 0 {
 			holes[rec.Rule] = hole{last, fmt.Errorf("they read %s, which is left out too", rec.Rule.Name)}
-			total.Unfilled = fmt.Errorf("its windows up to %s are not filled in: %w", date(last), cause)
+			if last >= r.From {
+				total.Unfilled = fmt.Errorf("its windows up to %s are not filled in: %w", date(last), cause)
+			}
 		}
 		receipts[rec.Rule.Name] = total
 	}
 	return receipts, writeMarkers(func(*rules.Rule) bool { return true })
+}
+
+// startsOf returns the first window to fill in of each rule. A rule begins early enough for the ranges and offsets of its
+// readers, which would otherwise record a part of a sum for good.
+func (r *Replay) startsOf(ordered []Member) []int64 {
+	starts := make([]int64, len(ordered))
+	for i, writer := range slices.Backward(ordered) {
+		from := r.From
+		for j := i + 1; j < len(ordered); j++ {
+			for _, read := range ordered[j].reads {
+				if writer.Rule.MayBeSeenBy(read) {
+					from = min(from, read.RangesFrom(starts[j])-writer.Group.Interval.Milliseconds()+1)
+				}
+			}
+		}
+		starts[i] = r.grid(writer.Group, from).first
+	}
+	return starts
 }
 
 // recordedGrid returns the windows that a replay may fill in.

@@ -19,8 +19,8 @@ import (
 // for its readers. All other rules are evaluated, in the same group too.
 //
 // Passing a rule over also blinds it to the series that are there. So a running recorder that is given a new input is
-// evaluated all the same, and so is a new rule whose every output depends on one series. Their readers still know
-// that a part of their output has not begun.
+// evaluated all the same, unless it would record a default in that input's place. So is a new rule whose every output
+// depends on one series. Their readers still know that a part of their output has not begun.
 //
 // Nobody waits for a group that is slower than the lookback, whose series are absent most of the time, or for one in
 // its own cycle, since one of them must begin.
@@ -140,7 +140,7 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 				lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
 			}
 		case len(in.running) > 0:
-		case p.changedAt <= r.changedAt+firstWindowKnows && !r.isRecorder:
+		case p.changedAt <= r.changedAt+firstWindowKnows && (!r.isRecorder || s.hasDefault):
 			// The reader may have been turned to a new input.
 			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
 		default:

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 // A recorder whose expression is too costly, or needs a lost block, may never finish its owed windows. Once its team
@@ -70,22 +72,30 @@ func (w *Window) SetCorrector(c Corrector) { w.corrector = c }
 // queryOrCorrect is query for a recorder. If the rule would owe the window, its correction is tried.
 func (w *Window) queryOrCorrect(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	owes := func(err error) bool { return w.policy.owes(err, true) && !errors.Is(err, ErrUnreadable) }
-	vector, err := w.query(ctx, store, r)
+	vector, err := w.queryRecorder(ctx, store, r)
 	correction := w.succession.Corrections[r.Key]
-	if !owes(err) || correction == nil || !w.corrector.Correctable(r) {
+	if correction == nil || !owes(r.checkSize(vector, err)) || !w.corrector.Correctable(r) {
 		return vector, err
 	}
 	corrected, failure := instant(ctx, store, correction, w.state.Next)
 	if failure != nil {
-		return nil, err
+		return vector, err
 	}
 	// The new expression may work only because a fault has passed.
 	if w.corrector.GiveLastTry(r) {
-		if vector, err := instant(ctx, store, r.Expr, w.state.Next); !owes(err) {
+		if vector, err := instant(ctx, store, r.Expr, w.state.Next); !owes(r.checkSize(vector, err)) {
 			return vector, err
 		}
 	}
 	return corrected, nil
+}
+
+// checkSize returns a query's error, or else that of a result which is too large to record.
+func (r *Rule) checkSize(vector promql.Vector, err error) error {
+	if _, failure := r.record(vector, rulestate.Rule{}, &output{}); err == nil && isOverLimit(failure) {
+		return failure
+	}
+	return err
 }
 
 // readsNoMoreThan reports whether each of a rule's selectors is for a metric that an older rule reads too.

@@ -26,6 +26,8 @@ type selector struct {
 	matchers []*labels.Matcher
 	// position is where it starts in the expression.
 	position int
+	// hasDefault is as the function of that name.
+	hasDefault bool
 	readTimes
 }
 

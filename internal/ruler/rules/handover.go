@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,7 +21,8 @@ import (
 // window, and none would have the old series counted beside the new for five minutes. But most other recorders of a metric
 // are only neighbours. So each series is judged by itself, and the first of these applies:
 //
-//   - A rule gives the very series. It goes on.
+//   - A rule gives the very series. It goes on, unless that rule has yet to begin, and lacks it in its first window. It then ends
+//     just before that.
 //   - A rule that has yet to begin gives series that nobody records now. It ends as the most alike of those rules begins.
 //   - A rule that has yet to begin could give it, but fails. It goes on, as the series of a failing rule do.
 //   - Such a rule could give it, but gives nothing, perhaps because its own input is new. It ends just before that begins.
@@ -40,6 +42,9 @@ type Ending struct {
 	At int64
 	// Lateness is the tenant's. Changes that are no further apart count as one.
 	Lateness int64
+	// Graph and Watermark are the tenant's.
+	Graph     *Graph
+	Watermark int64
 }
 
 // EndMoved ends the series of the rules that a group no longer has, for the metrics that have handovers. The group ends
@@ -83,6 +88,8 @@ type heir struct {
 	gives map[string]bool
 	novel map[labels.Label]bool
 	fails bool
+	// drops are those that it gives, but not in its own first window.
+	drops map[string]bool
 }
 
 func (e *estate) end(ctx context.Context, series []model.Labels) error {
@@ -110,10 +117,12 @@ func (e *estate) end(ctx context.Context, series []model.Labels) error {
 
 // endOf returns the time of a series' stale marker, if it gets one. The heirs are in the order in which they begin.
 func (e *estate) endOf(ls model.Labels, heirs []*heir) (at int64, ends bool) {
-	var replacedAt, mayGoOnAt int64
+	var droppedAt, replacedAt, mayGoOnAt int64
 	mostAlike, heirFails := 0, false
 	for _, h := range heirs {
 		switch alike := h.likeness(ls); {
+		case h.drops[string(ls)]:
+			droppedAt = max(droppedAt, h.first-1)
 		case h.gives[string(ls)]:
 			return 0, false
 		case h.first <= e.Written:
@@ -124,7 +133,7 @@ func (e *estate) endOf(ls model.Labels, heirs []*heir) (at int64, ends bool) {
 			mayGoOnAt, heirFails = cmp.Or(mayGoOnAt, h.first-1), heirFails || h.fails
 		}
 	}
-	return max(cmp.Or(replacedAt, mayGoOnAt, e.unclaimedAt()), e.Written+1), replacedAt != 0 || !heirFails
+	return max(cmp.Or(droppedAt, replacedAt, mayGoOnAt, e.unclaimedAt()), e.Written+1), replacedAt != 0 || !heirFails
 }
 
 // unclaimedAt is when a series ends that no rule is going to take over. A rule that has just begun may have replaced it
@@ -164,6 +173,9 @@ func (e *estate) heirsOf(ctx context.Context, series []model.Labels) (heirs []*h
 				continue
 			}
 			tried, err := e.try(ctx, r, h.At)
+			if err == nil {
+				err = e.findDrops(ctx, r, tried)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -201,6 +213,28 @@ func (e *estate) try(ctx context.Context, r *Rule, first int64) (*heir, error) {
 	}
 	e.heirs[r] = h
 	return h, nil
+}
+
+// findDrops evaluates an heir in its own first window, since it will mark only the series that it has recorded itself.
+// That needs complete input. Another rule may not have written that window yet.
+func (e *estate) findDrops(ctx context.Context, r *Rule, h *heir) error {
+	isComplete := !slices.ContainsFunc(r.reads, func(s selector) bool { return h.first+s.ahead.Milliseconds() >= e.Watermark })
+	if h.first <= e.Written || len(h.gives) == 0 || h.drops != nil || !isComplete || e.Graph.readsRules(r.reads) {
+		return nil
+	}
+	vector, err := instant(ctx, e.store, r.Expr, h.first)
+	if isFault(err) || Owe.owes(err, true) {
+		return nil // Its series go on, as those of a failing rule do.
+	} else if err != nil {
+		return err
+	}
+	if change, err := r.record(vector, rulestate.Rule{}, &output{at: h.first}); err == nil {
+		h.drops = maps.Clone(h.gives)
+		for _, ls := range change.Appeared {
+			delete(h.drops, string(ls))
+		}
+	}
+	return nil
 }
 
 // findStored sets stored, which stays empty if the metric has too many series for a query.

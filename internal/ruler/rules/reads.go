@@ -18,6 +18,8 @@ type Read struct {
 	Matchers []*labels.Matcher
 	// position is where its selector, or its call of info, starts in the expression.
 	position int
+	// hasDefault is as the function of that name.
+	hasDefault bool
 	readTimes
 }
 
@@ -33,11 +35,14 @@ type readTimes struct {
 }
 
 // From returns the earliest time that the windows from next on read.
-func (t readTimes) From(next int64) int64 {
+func (t readTimes) From(next int64) int64 { return t.RangesFrom(next) - lookback.Milliseconds() }
+
+// RangesFrom is From without the lookback.
+func (t readTimes) RangesFrom(next int64) int64 {
 	if t.fixed != 0 {
 		next = min(next, t.fixed)
 	}
-	return next - (t.reach + lookback).Milliseconds()
+	return next - t.reach.Milliseconds()
 }
 
 // Reads returns what the rule's expression reads. It parses the expression again, since a rule keeps only some matchers.
@@ -77,7 +82,7 @@ func readsOf(expr parser.Expr) (reads []Read) {
 	addInfo := func(call *parser.Call, times readTimes) {
 		if !seen[lookup{call, times}] {
 			seen[lookup{call, times}] = true
-			reads = append(reads, Read{infoMatchers(call), int(call.PosRange.Start), times})
+			reads = append(reads, Read{infoMatchers(call), int(call.PosRange.Start), false, times})
 		}
 	}
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
@@ -90,7 +95,7 @@ func readsOf(expr parser.Expr) (reads []Read) {
 			return nil
 		}
 		times := timesOf(v, path)
-		reads = append(reads, Read{v.LabelMatchers, int(v.PosRange.Start), times})
+		reads = append(reads, Read{v.LabelMatchers, int(v.PosRange.Start), hasDefault(v, path), times})
 		for _, outer := range path {
 			if call := asInfo(outer); call != nil {
 				addInfo(call, times)
@@ -157,7 +162,7 @@ func timesOf(v *parser.VectorSelector, path []parser.Node) readTimes {
 
 // selector keeps the matchers that tell which rules' output the read can see.
 func (r Read) selector() selector {
-	s := selector{position: r.position, readTimes: r.readTimes}
+	s := selector{position: r.position, hasDefault: r.hasDefault, readTimes: r.readTimes}
 	isName := func(m *labels.Matcher) bool {
 		return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != ""
 	}

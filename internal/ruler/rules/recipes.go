@@ -36,9 +36,10 @@ func (r *Rule) fixedLabels() (fixed fixedLabels) {
 // A lookup is a selector that names its metric.
 type lookup struct {
 	name string
-	// equal are its matchers of equality, and back is as in a selector.
-	equal []*labels.Matcher
-	back  time.Duration
+	// equal are its matchers of equality, and back and hasDefault are as in a selector.
+	equal      []*labels.Matcher
+	back       time.Duration
+	hasDefault bool
 }
 
 func (r *Rule) lookups() (all []lookup) {
@@ -46,7 +47,7 @@ func (r *Rule) lookups() (all []lookup) {
 		if s.name == "" {
 			continue
 		}
-		l := lookup{name: s.name, back: s.back}
+		l := lookup{name: s.name, back: s.back, hasDefault: s.hasDefault}
 		if i := slices.IndexFunc(r.analysis.influences, func(in influence) bool { return in.position == s.position }); i >= 0 {
 			l.equal = r.analysis.influences[i].equal
 		}

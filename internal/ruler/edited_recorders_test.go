@@ -1,0 +1,72 @@
+package ruler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+func TestAggregatingARecorderWhoseResultIsTooLargeMakesUpItsWindows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const group = `{name: g, interval: 10s, rules: [{record: total, expr: %s}, {alert: High, expr: sum(total) > 5}]}`
+		w := newWorld(t, "http://a")
+		for i := range 300 {
+			w.send(fmt.Sprintf(`errors{path="%d%s"} 40-52=1`, i, strings.Repeat("x", 30<<10)))
+		}
+		w.load(fmt.Sprintf(group, "errors"), 0)
+		require.Contains(t, w.runTo(100), "aggregate it")
+		w.load(fmt.Sprintf(group, "sum(errors)"), 0)
+		assert.Regexp(t, `High{} fires from 4\ds`, w.runTo(220))
+	})
+}
+
+func TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace(t *testing.T) {
+	for _, expr := range []string{"count(%s) or vector(0)", "0 * up unless %s", "%s or up * 0", "0 * absent(%s)"} {
+		bubble.Test(t, func(t *testing.T) {
+			const base = `{name: base, interval: 1m, rules: [{record: healthy, expr: up == 1}]}`
+			group := `{name: g, interval: 5s, rules: [{record: well, expr: "` + expr + `"}, {alert: Down, expr: well == 0}]}`
+			w := newWorld(t, "http://a")
+			w.send(`up{host="a"} 0-300=1 300-500=0`)
+			w.load(fmt.Sprintf(group, "up == 1"), 0)
+			w.runPastWindowOfNextGroup(base, 30)
+			w.load(base, 1)
+			w.load(fmt.Sprintf(group, "healthy"), 0)
+			assert.Empty(t, w.runTo(300), expr)
+			assert.Contains(t, w.runTo(400), "Down{", expr)
+		})
+	}
+}
+
+// renameBusyRecorder has a new host be busy in every second, so that no two windows have the same.
+func renameBusyRecorder(t *testing.T, recorders string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		for i := range 100 {
+			w.send(fmt.Sprintf(`load{host="%d"} %[1]d-%d=9`, i, i+1))
+		}
+		w.send(`load{host="always"} 0-300=9`)
+		w.load(`{name: old, interval: 10s, rules: [`+recorders+`]}`, 0)
+		w.load(`{name: reader, interval: 5s, rules: [{alert: Busy, expr: busy, for: 45s}]}`, 1)
+		w.runTo(52)
+		w.load(`{name: new, interval: 10s, rules: [`+recorders+`]}`, 1)
+		w.delete("old")
+		require.Regexp(t, `^a: Busy{host="always"} fires from \d+s\n$`, w.runTo(200), "an ended series has paged")
+	})
+}
+
+func TestASeriesThatEndsAsItsGroupIsRenamedIsMarkedStale(t *testing.T) {
+	renameBusyRecorder(t, `{record: busy, expr: load > 5}`)
+}
+
+func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T) {
+	if knownbug.Open(t, "T903", "an ended series has paged") {
+		return
+	}
+	renameBusyRecorder(t, `{record: each, expr: "load or 0 * max_over_time(load[5m])"}, {record: busy, expr: each > 5}`)
+}
