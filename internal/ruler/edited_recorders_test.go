@@ -70,3 +70,24 @@ func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T
 	}
 	renameBusyRecorder(t, `{record: each, expr: "load or 0 * max_over_time(load[5m])"}, {record: busy, expr: each > 5}`)
 }
+
+// deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s.
+func deleteBesideANewSlowRecorder(t *testing.T) *world {
+	w := newWorld(t, "http://a")
+	w.send(`load 0-40=0 40-900=1`)
+	w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
+	w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 0}, {alert: Gone, expr: absent(slo)}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
+	w.runTo(15)
+	w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
+	w.runTo(35)
+	w.delete("a")
+	return w
+}
+
+func TestASlowHandoverHoldsOnlyTheReadersOfItsMetric(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := deleteBesideANewSlowRecorder(t)
+		require.Equal(t, "a: Busy{} fires from 40s\n", w.runTo(90))
+		require.Regexp(t, `^a: Burn{slo="b"} fires from 16\ds\n$`, w.runTo(400))
+	})
+}

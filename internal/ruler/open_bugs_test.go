@@ -10,20 +10,14 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-func TestDeletingARecorderBesideANewSlowOneDelaysNoPage(t *testing.T) {
-	if knownbug.Open(t, "T1021", "the page is delayed") {
+func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
+	if knownbug.Open(t, "T1021", "the series lingers") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load 0-40=0 40-900=1`)
-		w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
-		w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 5}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
-		w.runTo(15)
-		w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
-		w.runTo(35)
-		w.delete("a")
-		require.Contains(t, w.runTo(90), "Busy{} fires", "the page is delayed")
+		w := deleteBesideANewSlowRecorder(t)
+		w.runTo(400)
+		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
 	})
 }
 

@@ -140,6 +140,7 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 	if s.work.succession.PinsEarlier {
 		next = max(next, s.work.group.Pinned)
 	}
+	unrecorded := rules.MetricsIn(state.Members, s.work.succession.Unrecorded)
 	switch {
 	case !s.source.Superseded() || state.Revision != s.source.Revision:
 		return 0, false
@@ -147,12 +148,19 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 		return immediately, true
 	case next < end:
 		return 0, false
-	case len(s.work.succession.Unrecorded) == 0:
+	case len(unrecorded) == 0:
 		return immediately, true
 	case s.owner.Rules().Ahead(s.lane) == nil && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return len(r.Outputs) > 0 }):
 		return end, true // It has no series to hand over.
 	}
-	return s.tenantGroups.graph().HandedOverBy(s.id, s.work.succession.Unrecorded, end, s.tenantGroups.changedAt), true
+	return s.tenantGroups.graph().HandedOverBy(s.id, unrecorded, end, s.tenantGroups.changedAt), true
+}
+
+// handoverIsFarOff reports whether a main lane waits only for a slow group's first window. All the groups that read it wait
+// as a whole, so it may be behind for no longer than between two usual windows.
+func (s *step) handoverIsFarOff(state *rulestate.Group) bool {
+	due, ok := s.givesWay(state)
+	return ok && state.IsMain() && due > s.source.EndedAt+rules.DefaultInterval.Milliseconds() && s.owner.Rules().Ahead(s.lane) == nil
 }
 
 func (s *step) mayGiveWay(state *rulestate.Group) bool {

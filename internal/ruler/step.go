@@ -161,6 +161,9 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		err = s.define(ctx, state)
 	case s.mayGiveWay(state):
 		return immediately, s.giveWay(ctx, state)
+	case s.handoverIsFarOff(state):
+		s.streak = streak{}
+		return immediately, s.commit(ctx, s.work.group.LeaveMetricsBehind(state, s.work.succession.Unrecorded))
 	case state.Revision == s.source.Revision && s.afterOldDate(state) != 0:
 		err = s.resume(ctx, state, s.afterOldDate(state))
 	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
@@ -229,6 +232,9 @@ func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
 
 // due is the time that the watermark must pass before the group's next window is evaluated, or its revision gives way.
 func (s *step) due(state *rulestate.Group) int64 {
+	if s.handoverIsFarOff(state) {
+		return immediately
+	}
 	if due, ok := s.givesWay(state); ok {
 		return due
 	}

@@ -6,7 +6,7 @@ Area: Rules and the pager
 
 ## Known issue
 
-If a recording rule is deleted while a new group that records the same metric has yet to begin, the groups that read that metric wait for up to five minutes, and the deleted series lasts as long.
+If a recording rule is deleted while a new group that records the same metric has yet to begin, the rules that read that metric wait for up to five minutes, and the deleted series lasts as long.
 
 ## How it showed
 
@@ -18,8 +18,8 @@ The new rule may be the old one with new labels, and may yet be edited. So `Hand
 
 ## What has been tried
 
-A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. The handover could wait in a lane of its own, as an owed one does, which should free all but the metric's readers. A first try of that did not pass the test, and why was not found out.
+A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. A handover that is over 30 s off now waits in a lane of its own, as an owed one does. That frees all but the metric's readers.
 
-## The test
+## The tests
 
-`TestDeletingARecorderBesideANewSlowOneDelaysNoPage` in `internal/ruler`.
+`TestASlowHandoverHoldsOnlyTheReadersOfItsMetric` in `internal/ruler`. `TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne` shows what is left.

@@ -102,6 +102,20 @@ type Lag struct {
 	Cause error
 }
 
+// MetricsIn returns those of some metrics that a lane with the given members records.
+func MetricsIn(m rulestate.Members, metrics []string) []string {
+	return slices.DeleteFunc(slices.Clone(metrics), func(metric string) bool { return !m.Has(laneName(metric, true)) })
+}
+
+// LeaveMetricsBehind returns the operation that moves a lane's recorders of some metrics to a new lane.
+func (g *Group) LeaveMetricsBehind(state *rulestate.Group, metrics []string) rulestate.Owe {
+	var o Outputs
+	for _, metric := range MetricsIn(state.Members, metrics) {
+		o.add(metric, true)
+	}
+	return g.leaveBehind(state, o, nil)
+}
+
 // leaveBehind returns the operation that moves the rules which write some outputs to a new lane. The retired rules of
 // those metrics go too, since a live one may take over their series. A rule without a text keeps its error.
 func (g *Group) leaveBehind(state *rulestate.Group, o Outputs, texts map[rulestate.RuleKey]string) rulestate.Owe {

@@ -186,5 +186,5 @@ func (h *OwedHandover) Unwrap() error { return h.cause }
 
 // LeaveBehind returns the operation that gives the handover a lane of its own.
 func (h *OwedHandover) LeaveBehind(g *Group, state *rulestate.Group) rulestate.Owe {
-	return g.leaveBehind(state, Outputs{records: metricNames{h.metric: {}}}, nil)
+	return g.LeaveMetricsBehind(state, []string{h.metric})
 }
