@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func fromOwnAddress(tenant int) string { return fmt.Sprint("sender", tenant, ":1") }
@@ -19,9 +17,8 @@ func TestOthersLagHoldsABystanderForAHorizonAtMost(t *testing.T) {
 	c.fallBehind(3)
 	c.pass(10 * minute)
 	require.GreaterOrEqual(t, c.held["6"].From, c.now-mostForBystander)
-	for _, tenant := range []string{"1", "7"} {
-		require.Less(t, c.held[tenant].From, c.now-c.age(0), "a laggard, or a tenant at a laggard's address")
-	}
+	require.GreaterOrEqual(t, c.held["7"].From, c.now-mostForBystander, "a tenant at a laggard's address")
+	require.Less(t, c.held["1"].From, c.now-c.age(0), "a laggard")
 }
 
 func TestAQueueThatASlowIntakeCausedHoldsBystandersInFull(t *testing.T) {
@@ -35,11 +32,20 @@ func TestAQueueThatASlowIntakeCausedHoldsBystandersInFull(t *testing.T) {
 }
 
 func TestOthersLagHoldsNobodyWithoutBoundBehindABalancer(t *testing.T) {
-	if knownbug.Open(t, "T862", "held without bound") {
-		return
-	}
 	c := newCrowd(8, throughBalancer)
 	c.fallBehind(3)
 	c.pass(10 * minute)
 	require.GreaterOrEqual(t, c.held["7"].From, c.now-mostForBystander, "held without bound")
+}
+
+func TestATenantIsInTheQueueIfATargetThatIsNotFollowedComesLate(t *testing.T) {
+	c := newCrowd(8, throughBalancer)
+	c.fallBehind(3)
+	c.pass(minute)
+	late := c.request(0)
+	late.terms.Tenant, late.firstTarget = "7", 1
+	c.queues.accept(late, c.now)
+	c.pass(9 * minute)
+	require.Less(t, c.held["7"].From, c.now-c.age(0))
+	require.GreaterOrEqual(t, c.held["6"].From, c.now-mostForBystander)
 }

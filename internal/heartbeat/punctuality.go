@@ -26,6 +26,9 @@ type writer struct {
 	partitions []model.Partition
 	heardAt    int64
 	targets    []followedTarget
+	// lateAt is when a request of any target, followed or not, last came over a lateness late. lateFrom stands for its address.
+	lateAt   int64
+	lateFrom uint32
 	// heldUntil is the end of its last hold for a queue.
 	heldUntil int64
 }
@@ -99,6 +102,9 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 		p.writers[f.terms.Tenant] = w
 	}
 	w.terms, w.partitions, w.heardAt = f.terms, f.partitions, f.began
+	if f.began-f.newest > f.terms.Lateness {
+		w.lateAt, w.lateFrom = f.began, uint32(hostKey(f.sender))
+	}
 	i := slices.IndexFunc(w.targets, func(t followedTarget) bool { return t.hash == f.firstTarget })
 	if i < 0 {
 		w.follow(f)

@@ -224,11 +224,12 @@ func (w *writer) usedSince(address uint32, since int64) bool {
 	return slices.ContainsFunc(w.targets, func(t followedTarget) bool { return t.address == address && t.heardAt > since })
 }
 
-// isBystander reports whether a tenant's targets were on time when last heard, and share no address with a laggard.
-func (qs *queues) isBystander(w *writer) bool {
-	return len(w.targets) > 0 && !slices.ContainsFunc(w.targets, func(t followedTarget) bool {
-		return t.isBehind(w.terms) || qs.lagging[t.address] != nil
-	})
+// isBystander reports whether none of a tenant's requests shows that it is in a queue. To share an address with those
+// that lag does not, since all do behind a load balancer.
+func (qs *queues) isBystander(w *writer, q *queue) bool {
+	cameLate := w.lateAt > q.since && qs.lagging[w.lateFrom] != nil
+	return len(w.targets) > 0 && !cameLate &&
+		!slices.ContainsFunc(w.targets, func(t followedTarget) bool { return t.isBehind(w.terms) })
 }
 
 // reach returns the time of the tenant's earliest point that may be waiting, and the reason to think so.
@@ -247,7 +248,7 @@ func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 			continue
 		}
 		length := q.length + min(q.length, horizon) // The queue may have grown since, and not all its lanes move alike.
-		if qs.isBystander(w) {
+		if qs.isBystander(w, q) {
 			length = min(length, q.caused+horizon)
 		}
 		lower(q.since, length, "the points of several tenants arrive later than they did")
