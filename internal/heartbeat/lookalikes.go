@@ -103,6 +103,16 @@ func (l *lookalikes) intersect(key uint64, names nameSet) nameSet {
 // mark remembers a key, and reports whether it was known.
 func (l *lookalikes) mark(key uint64) bool { return l[key%uint64(len(l))].Swap(key) == key }
 
+func (l *lookalikes) isMarked(key uint64) bool { return l[key%uint64(len(l))].Load() == key }
+
+// replace remembers a value for a key, and returns the one before, or zero.
+func (l *lookalikes) replace(key uint64, value uint32) uint32 {
+	if last := l[key%uint64(len(l))].Swap(key>>32<<32 | uint64(value)); last>>32 == key>>32 {
+		return uint32(last)
+	}
+	return 0
+}
+
 // swap remembers a value for a kind of request, and reports whether it is known to have had another.
 func (l *lookalikes) swap(kind uint64, value uint32) (changed bool) {
 	slot := kind>>32<<32 | uint64(value)

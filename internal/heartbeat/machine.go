@@ -147,13 +147,34 @@ func hasSeveralValues(batch []model.Series, label string) bool {
 	return false
 }
 
+// sampleOf returns the labels of a few series, from the first to the last.
+func sampleOf(batch []model.Series, room *[sampledSeries]model.Labels) []model.Labels {
+	sample := room[:min(len(batch), sampledSeries)]
+	for i := range sample {
+		sample[i] = batch[i*(len(batch)-1)/max(len(sample)-1, 1)].Labels
+	}
+	return sample
+}
+
+// comesFromElsewhere reports whether a source's last request had another target, and came from another address. Labels
+// cannot tell machines that share a name from one machine's exporters, but those would share an address too.
+func (l *lookalikes) comesFromElsewhere(batch []model.Series, target uint16, address string, seed uint64) bool {
+	if address == "" || len(batch) == 0 {
+		return false
+	}
+	if names := machineNamesOf(batch[0].Labels); names.hasHost() || names[byNode] != nil {
+		return false // Each of a machine's pods has an address of its own.
+	}
+	otherTarget := l.swap(xxh3.HashStringSeed("last target", seed), uint32(target))
+	return l.swap(xxh3.HashStringSeed("last address", seed), uint32(xxh3.HashString(address))) && otherTarget
+}
+
 // judgeSample is machineOf by a few of the series.
 func (l *lookalikes) judgeSample(batch []model.Series, id watermark.Identity, seed uint64) uint32 {
 	var room [sampledSeries]model.Labels
-	sample := room[:min(len(batch), sampledSeries)]
+	sample := sampleOf(batch, &room)
 	var all machineNames
 	for i := range sample {
-		sample[i] = batch[i*(len(batch)-1)/max(len(sample)-1, 1)].Labels
 		if names := machineNamesOf(sample[i]); !all.add(&names) {
 			return watermark.SeveralHosts
 		}

@@ -157,12 +157,13 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
 	identity, firstTarget := withTargets(f.identity, batch, hasher)
-	host, machine := firstHost(batch), identity.Host()
-	if !s.cfg.WritesV9() { // All intakes must give a machine the same number.
-		machine = s.lookalikes.machineOf(batch, identity, xxh3.HashStringSeed(f.source, xxh3.HashString(f.terms.Tenant)))
+	host, source, machine := firstHost(batch), f.source, identity.Host()
+	if !s.cfg.WritesV9() { // All intakes must give a site the same name, and a machine the same number.
+		source, machine = s.senderOf(f, batch, identity, firstTarget)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f.source = source
 	f.identity, f.firstTarget, f.host, f.machine = identity, firstTarget, host, machine
 	f.upload.Key = key
 	if f.upload.Length == 0 {

@@ -94,6 +94,7 @@ type Sender struct {
 	// hungUpAt is when HungUp was last called, in monotonic time.
 	hungUpAt   atomic.Int64
 	lookalikes lookalikes
+	sites      sites
 
 	mu                 sync.Mutex
 	time               steadyClock

@@ -9,6 +9,8 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -21,6 +23,8 @@ import (
 type Addressing struct {
 	// Name is its X-Tidemark-Source, and Host the address that its sender was given.
 	Name, Host string
+	// Client is the sender's IP address as a proxy has given it, and Peer the one that the connection came from.
+	Client, Peer string
 	// Proxied says that a proxy has added a header of its own.
 	Proxied bool
 	// GRPCPort is the port at which it came in, if it came by gRPC.
@@ -44,6 +48,31 @@ func (s *Sender) routeOf(a Addressing) route {
 		return route{source: cmp.Or(clip(a.Name), s.cfg.Name)}
 	}
 	return route{source: clip(cmp.Or(a.Name, host)), relayed: a.Proxied || isBalancer}
+}
+
+// addressOf returns the address that a request was sent from, or nothing if that is not known. The connection's may be a
+// load balancer's, unless the sender was given this very node. And every machine has the usual loopback address.
+func (s *Sender) addressOf(a Addressing) string {
+	address := a.Client
+	if a.Name = ""; !a.Proxied && s.routeOf(a).source == s.cfg.Name {
+		address = a.Peer
+	}
+	if address == "127.0.0.1" || address == "::1" {
+		return ""
+	}
+	return address
+}
+
+// senderOf returns the source and the machine of a request that has been read.
+func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
+	if source = f.source; f.entrance != "" {
+		source = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, batch, s.mono())
+	}
+	seed := xxh3.HashStringSeed(source, xxh3.HashString(f.terms.Tenant))
+	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
+		machine = watermark.SeveralHosts
+	}
+	return source, machine
 }
 
 func canonicalHost(host string) string {
@@ -72,16 +101,22 @@ func (r Request) From(a Addressing) {
 	if r.sender == nil {
 		return
 	}
-	route, channel := r.sender.routeOf(a), r.sender.channelOf(a)
+	route, channel, address := r.sender.routeOf(a), r.sender.channelOf(a), r.sender.addressOf(a)
+	var common string
+	if a.Name == "" {
+		common = route.source
+		route.source = r.sender.sites.at(entrance{r.active.terms.Tenant, common}, address, r.sender.mono())
+	}
 	r.sender.mu.Lock()
 	defer r.sender.mu.Unlock()
 	r.active.route, r.active.channel = route, channel
+	r.active.address, r.active.entrance = address, common
 	if route.relayed {
 		r.sender.probes.relayedAt = r.sender.mono()
 	}
 }
 
-// Source returns what the request's series are to remember of its source, or zero if it has none.
+// Source returns what the request's series are to remember of its source, or zero if it has none. Call it after Covers.
 func (r Request) Source() uint32 {
 	if r.sender == nil || r.active.source == "" {
 		return 0
@@ -92,10 +127,16 @@ func (r Request) Source() uint32 {
 // Expired reports that a write was turned away because its token has expired. Some senders keep such points, and try
 // again.
 func (s *Sender) Expired(t *tenant.Tenant, a Addressing, token string) {
-	source := watermark.Source{Terms: watermark.TermsOf(t), Name: s.routeOf(a).source, Token: clip(token)}
+	names := []string{s.routeOf(a).source}
+	if a.Name == "" {
+		names = s.sites.candidates(entrance{t.ID, names[0]}, s.addressOf(a), s.mono())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tracker.heard.add(source, t.Layout.Partitions(), watermark.Heard{At: s.now()})
+	for _, name := range names {
+		source := watermark.Source{Terms: watermark.TermsOf(t), Name: name, Token: clip(token)}
+		s.tracker.heard.add(source, t.Layout.Partitions(), watermark.Heard{At: s.now()})
+	}
 }
 
 // hear notes that a request is with the intake. s.mu must be held.

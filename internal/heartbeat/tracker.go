@@ -45,6 +45,8 @@ type activeRequest struct {
 	partitions []model.Partition // none while its tenant is looked up
 	sender     string
 	route
+	// address is its sender's, if that is known. entrance is its source unless it is a site's, or empty if it names one.
+	address, entrance string
 	// channel is as channelOf gives it.
 	channel watermark.Kind
 	began   int64

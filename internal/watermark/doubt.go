@@ -297,7 +297,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 		}
 		switch {
 		case !s.hasMoved(d.source, running):
-		case d.began == s.now:
+		case d.began == s.now, running == 0 && s.wasRegrouped(d):
 			t.dropDoubts(func(other *doubt) bool { return other == d })
 		default:
 			s.startTimer(t, d, d.began-recountEvery)

@@ -10,5 +10,6 @@ const (
 	versionRememberedLosses   = 8
 	versionUnbrokenRuns       = 8
 	versionSources            = 9
+	versionSites              = 10
 	versionCountedDeletions   = 10
 )

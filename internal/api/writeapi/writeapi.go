@@ -163,23 +163,33 @@ func mayDrop(r *http.Request) bool {
 // AddressingOf returns what a request's headers say of its source. A sender that lies can mislead only its own tenant.
 func AddressingOf(r *http.Request) heartbeat.Addressing {
 	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
+	client, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
 	return heartbeat.Addressing{
+		Client: ipOf(client), Peer: ipOf(r.RemoteAddr),
 		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
 		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "", GRPCPort: grpcPort(r),
 	}
+}
+
+// ipOf returns an address without its port, or nothing if it is no IP address.
+func ipOf(address string) string {
+	if address == "" {
+		return ""
+	}
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		address = host
+	}
+	if _, err := netip.ParseAddr(address); err != nil {
+		return ""
+	}
+	return address
 }
 
 // senderTag stands for the address that a load balancer gives. The connection's own address may be one
 // of several load balancers', and all the programs of one machine share the loopback address.
 func senderTag(r *http.Request) model.SenderTag {
 	first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
-	if first == "" {
-		return 0
-	}
-	if host, _, err := net.SplitHostPort(first); err == nil {
-		first = host
-	}
-	if ip, err := netip.ParseAddr(first); err != nil || ip.IsLoopback() {
+	if first = ipOf(first); first == "" || netip.MustParseAddr(first).IsLoopback() {
 		return 0
 	}
 	return model.TagAddress(first)

@@ -36,6 +36,8 @@ type agent struct {
 	movedToFirstZone bool
 	// source is its X-Tidemark-Source, if it has one of its own.
 	source string
+	// router is the address that it writes from, if it shares one.
+	router string
 	// breaker, unless nil, takes the place of each batch's own backoff.
 	breaker *breaker
 	// gateway, unless nil, is where each of its requests waits for a connection.

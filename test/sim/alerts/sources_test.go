@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +86,9 @@ func (a *agent) addressingOf(l *life) heartbeat.Addressing {
 	headers := heartbeat.Addressing{Host: balancerAddress, Proxied: a.w.forwardedFor}
 	if a.w.pinned || (a.direct && !a.steered) {
 		headers = heartbeat.Addressing{Host: strings.TrimPrefix(l.name, "http://")}
+	}
+	if headers.Proxied {
+		headers.Client = cmp.Or(a.router, a.host)
 	}
 	if a.channel != nil {
 		headers.GRPCPort = "4317"
