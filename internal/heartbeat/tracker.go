@@ -55,6 +55,8 @@ type activeRequest struct {
 
 	// upload identifies the request across its tries, as far as it has been read.
 	upload watermark.Upload
+	// firstPoint is as firstPointKey gives it.
+	firstPoint uint64
 	// identity is what it has shown of its sender.
 	identity watermark.Identity
 
@@ -175,6 +177,7 @@ type tracker struct {
 	heard        pendingReports
 	retries      retries
 	repeats      repeats
+	rejections   rejections
 	queues       queues
 	channels     channelNews
 }
