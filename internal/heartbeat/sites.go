@@ -76,20 +76,19 @@ func (s *sites) candidates(e entrance, address string, now int64) []string {
 // of returns the source of a request with these series. address is empty if the sender's is not known.
 func (s *sites) of(e entrance, address string, batch []model.Series, now int64) string {
 	var room [sampledSeries]model.Labels
-	sample, origin := sampleOf(batch, &room), address
+	sample, origin, isPlace := sampleOf(batch, &room), address, true
 	if len(sample) == 0 {
 		return s.at(e, address, now)
 	}
 	if origin == "" {
-		if origin = s.siteLabelsOf(e, sample); origin == "" {
+		if origin, isPlace = s.siteLabelsOf(e, sample); origin == "" {
 			return e.source
 		}
 	}
 	known, ok := s.hear(e, origin, now)
 	if !ok {
-		// Hosts that only share a label need share no link, so requests are compared only if they share an address.
 		key := e.hash(origin)
-		if !s.showsMachines(key, sample, batch, now) && (address == "" || !s.followsAnotherMachine(key, sample[0], now)) {
+		if !s.showsMachines(key, sample, batch, now) && !(isPlace && s.followsAnotherMachine(key, sample[0], now)) {
 			return e.source
 		}
 		known = site{name: clip(watermark.SiteName(e.source, origin)), heardAt: now, byLabels: address == ""}
@@ -145,35 +144,39 @@ func (s *sites) put(e entrance, origin string, found site) bool {
 	return true
 }
 
-// isSiteLabel reports whether scrapers and gateways commonly put a label on all that they send, to say where they are.
-func isSiteLabel(name []byte) bool {
+// judgeLabel reports whether senders commonly put a label on all that they send, to say where they are. If it also names
+// a place, hosts that share it share a link. Those of a zone or an environment need not.
+func judgeLabel(name []byte) (isSiteLabel, namesPlace bool) {
 	switch string(name) {
-	case "site", "cluster", "region", "zone", "datacenter", "dc", "location", "env", "environment", "monitor",
-		"prometheus", "origin", "origin_prometheus", "deployment_environment", "deployment.environment",
-		"k8s_cluster_name", "k8s.cluster.name", "cloud_region", "cloud.region":
-		return true
+	case "site", "datacenter", "dc", "location", "cluster", "k8s_cluster_name", "k8s.cluster.name",
+		"prometheus", "origin_prometheus", "monitor":
+		return true, true
+	case "region", "cloud_region", "cloud.region", "zone", "origin",
+		"env", "environment", "deployment_environment", "deployment.environment":
+		return true, false
 	}
-	return false
+	return false, false
 }
 
 // siteLabelsOf returns the site labels of a request, as in "region=eu,site=a". It leaves out any that has been on only
 // a part of a request, since that is a target's, and its sender has others.
-func (s *sites) siteLabelsOf(e entrance, sample []model.Labels) string {
+func (s *sites) siteLabelsOf(e entrance, sample []model.Labels) (origin string, isPlace bool) {
 	var found []string
 	for i, labels := range sample {
 		for name, value := range labels.All() {
-			if !isSiteLabel(name) {
+			isSiteLabel, namesPlace := judgeLabel(name)
+			if !isSiteLabel {
 				continue
 			}
 			key := xxh3.HashSeed(value, xxh3.HashSeed(name, e.hash("a target's label")))
 			if slices.ContainsFunc(sample, func(other model.Labels) bool { return !bytes.Equal(other.Get(string(name)), value) }) {
 				s.hints.mark(key)
 			} else if i == 0 && !s.hints.isMarked(key) {
-				found = append(found, string(name)+"="+string(value))
+				found, isPlace = append(found, string(name)+"="+string(value)), isPlace || namesPlace
 			}
 		}
 	}
-	return strings.Join(found, ",")
+	return strings.Join(found, ","), isPlace
 }
 
 // showsMachines reports whether one request plainly has several. It reads all of an origin's series once a minute,

@@ -46,6 +46,7 @@ func TestASenderOfSeveralMachinesIsASourceOfItsOwn(t *testing.T) {
 		"up instance=a site=eu; up instance=b site=eu":                                "site=eu",
 		"up instance=a site=eu; up instance=b site=eu | up instance=c site=eu":        "site=eu",
 		"up instance=a site=eu zone=1; up instance=b site=eu zone=2":                  "site=eu",
+		"cpu host=a site=eu | cpu host=c site=us | cpu host=b site=eu":                "site=eu",
 		own + "up instance=a site=eu; up instance=b site=eu;" + own + "go site=eu":    "site=eu",
 	} {
 		assert.Equal(t, "lb from "+origin, hearAll(newIntake(false), requests), requests)
