@@ -72,7 +72,18 @@ func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.I
 	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
+	// A source without a name may be a node that its senders have merely left.
+	if machine != watermark.SeveralHosts && f.entrance == "" && f.source != "" && areShares(batch) {
+		machine = watermark.OnlyShares
+	}
 	return source, machine
+}
+
+// areShares reports whether a request has only deltas that name no target.
+func areShares(batch []model.Series) bool {
+	return len(batch) > 0 && !slices.ContainsFunc(batch, func(s model.Series) bool {
+		return len(s.Labels.Get(model.TemporalityLabel)) == 0 || watermark.HasTarget(s.Labels)
+	})
 }
 
 func canonicalHost(host string) string {

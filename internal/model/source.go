@@ -8,6 +8,9 @@ const sourceBits = 1<<31 - 1
 // AnySource is no source's number, and stands for all of them.
 const AnySource = sourceBits
 
+// SeveralSources is no source's number either, and stands for those that add to one delta.
+const SeveralSources = sourceBits + 1
+
 // SourceMayDrop is the flag of a request by OTLP. An SDK drops the points that it cannot send within seconds.
 const SourceMayDrop = 1 << 31
 

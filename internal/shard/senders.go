@@ -101,7 +101,7 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 }
 
 // WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
-// that keep to that source, or with model.AnySource those that may roam.
+// that keep to that source. With model.AnySource it has those that may roam, and with model.SeveralSources the shared deltas.
 type WrittenSeries = struct {
 	Tenant   string
 	Via      uint32
@@ -143,6 +143,9 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 			count(rec, n, own, max(rec.Via&^model.SourceMayDrop, 1))
 			if rec.MayRoam() {
 				count(rec, n, own, model.AnySource)
+			}
+			if rec.Shared() {
+				count(rec, n, own, model.SeveralSources)
 			}
 		}
 	}

@@ -117,7 +117,7 @@ func (s *State) makeAppointment(t *team) {
 
 // nextJudgement returns when judgeSilence could next begin a doubt, in the same circumstances.
 func (c *source) nextJudgement(clock int64) int64 {
-	if c.verdict != unjudged || !c.isFollowed() || clock >= c.dueBy()+Recent {
+	if c.verdict != unjudged || !(c.isFollowed() || c.mayBeSuccessor()) || clock >= c.dueBy()+Recent {
 		return never
 	}
 	return c.dueBy() + 1

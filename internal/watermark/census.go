@@ -49,7 +49,7 @@ func (s *State) Silences(silences []Silence) []Silence {
 
 func (s *State) mayHaveMoved(d *doubt) bool {
 	c := d.source
-	return !d.closed && c != nil && c.name != "" && c.token == "" && !s.isBlocked(c)
+	return !d.closed && c != nil && c.name != "" && c.token == "" && !s.isBlocked(c) && !s.leavesSumsShort(c)
 }
 
 // silentSource returns the source that is in a silence, or nil. Partitions may differ a little in when that began.

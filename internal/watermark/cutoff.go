@@ -254,8 +254,27 @@ func (s *State) takeBackLoss(in *Intake) {
 			}
 			return wasBlocked
 		})
+		s.shortenBriefSilences(t, in.LostAt)
 	}
 	in.LostAt = 0
+}
+
+// shortenBriefSilences is for those that ended while a pause still passed for a loss, and so were put down to a failure.
+func (s *State) shortenBriefSilences(t *team, lostAt int64) {
+	for _, d := range t.doubts {
+		c, closedAt := d.source, d.quietTo-second
+		if s.version < versionKnownPauses || !d.closed || c == nil || c.token != "" || closedAt < lostAt {
+			continue
+		}
+		excess := closedAt - d.own.clock + t.Lateness/5
+		silentSince := closedAt - excess - c.gap
+		wasHeard := c.last > d.own.clock && c.age <= t.Lateness
+		if wasHeard && closedAt-silentSince <= t.Lateness+leastGap && !s.isHindered(t, silentSince) {
+			d.lastFailure = s.thisMoment()
+			d.shorten(excess)
+			s.wake(t)
+		}
+	}
 }
 
 // noteRemoved forgets the intakes that have left the cluster, and sets a deadline for the senders that knew no other.

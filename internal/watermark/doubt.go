@@ -125,8 +125,8 @@ func (s *State) judgeSilence(c *source, next int64, mostStopped bool) {
 	case s.isBlocked(c):
 		c.verdict = judgedForGood
 		s.doubtSource(c).quietFrom = 0 // However seldom its series are written, none can be now.
-	case c.verdict == judgedOverdue || !c.isOverdue(next):
-	case c.hasSeveralHosts() || (mostStopped && next < c.dueBy()+Recent):
+	case c.verdict == judgedOverdue || !(c.isOverdue(next) || s.isOverdueSuccessor(c, next)):
+	case c.hasSeveralHosts() || ((mostStopped || s.leavesSumsShort(c)) && next < c.dueBy()+Recent):
 		c.verdict = judgedOverdue
 		s.doubtSource(c)
 	}
@@ -142,22 +142,28 @@ func (s *State) isBlocked(c *source) bool {
 
 // noteHeard closes the doubt of a source that is back.
 func (s *State) noteHeard(c *source, h Heard) {
-	t := c.team
+	t, wasOutage := c.team, false
 	if d := t.openDoubt(c); d != nil && h.At > c.last {
 		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
 			t.failed = s.thisMoment()
 		}
 		explained := s.closeDoubt(t, d, c.last)
 		if !explained && s.isBrief(c) {
-			d.horizon = min(d.horizon, (s.now-c.last-c.gap)*3/2)
+			d.shorten(s.now - c.last - c.gap)
 		}
+		wasOutage = explained && !s.isBrief(c) && h.At > c.dueBy() && c.isFollowed() && s.version >= versionKnownPauses
 	}
 	// Late points show that a silence was an outage, however brief. The first accounts for them.
 	if len(c.doubts) > 0 && h.Age > t.Lateness && !t.awaitsRedials(c.doubts[0]) {
 		c.doubts[0].horizon = t.Horizon
 	}
-	c.hear(h)
+	if c.hear(h); wasOutage {
+		c.forgetLastPause()
+	}
 }
+
+// shorten awaits a brief silence for about as long as it outlasted its source's usual gap.
+func (d *doubt) shorten(excess int64) { d.horizon = min(d.horizon, excess*3/2) }
 
 // isBrief reports whether a source has been silent for no longer than the lateness. Such a pause is left when only
 // some of its hosts are there. If it is an outage, backoffs are still as short.
@@ -283,7 +289,11 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 			if doubts == nil {
 				selections, doubts = make([]Selection, 0, len(teams)), make([]*doubt, 0, len(teams))
 			}
-			selections = append(selections, Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo})
+			selection := Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo}
+			if s.leavesSumsShort(d.source) {
+				selection.Via = model.SeveralSources
+			}
+			selections = append(selections, selection)
 			doubts = append(doubts, d)
 		}
 	}
@@ -307,7 +317,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 
 // hasMoved reports whether the senders get through, given how many of their series are still silent. c may be nil.
 func (s *State) hasMoved(c *source, silent int) bool {
-	return silent == 0 || (c != nil && !s.isBlocked(c) && c.tally(silent).HasMoved())
+	return silent == 0 || (c != nil && !s.isBlocked(c) && !s.leavesSumsShort(c) && c.tally(silent).HasMoved())
 }
 
 // sizeSources counts the series of each named source that is heard.

@@ -25,6 +25,19 @@ func (s *State) giveUp(t *team, matches func(*doubt) bool) {
 	})
 }
 
+// giveUpUnnoticed lets go of the sources that were overdue at a release, though no tick had said so yet, as after a time
+// without a majority. One that is alive is followed again from its next request.
+func (s *State) giveUpUnnoticed(t *team, releasedAt int64) {
+	if s.version < versionEarlyReleases {
+		return
+	}
+	for _, c := range t.sources {
+		if c.token == "" && c.hasSeveralHosts() && c.isOverdue(releasedAt) {
+			c.verdict = judgedForGood
+		}
+	}
+}
+
 // giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited
 // either.
 func (s *State) giveUpSource(t *team, name string) {

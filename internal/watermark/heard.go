@@ -17,7 +17,7 @@ const (
 type Heard struct {
 	// At is the time of the latest, and Age that of their oldest point on arrival, in whole seconds' milliseconds.
 	At, Age int64
-	// Target is NoHost, SeveralHosts, or a number that stands for the one machine that they were about.
+	// Target is NoHost, SeveralHosts, OnlyShares, or a number that stands for the one machine that they were about.
 	Target uint32
 	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load
 	// balancer.

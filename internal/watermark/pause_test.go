@@ -49,3 +49,25 @@ func TestASourceThatAPausedNodeSilencedIsAwaitedOnlyIfRequestsMayHaveFailed(t *t
 		})
 	}
 }
+
+func TestASourceThatIsHeardElsewhereFirstIsNotAwaitedForANodesPause(t *testing.T) {
+	for _, missedNone := range []bool{true, false} {
+		r, a := newCurrentRig(t)
+		hosts := r.add(a, "lb", 5)
+		r.pass(3 * minute)
+		stop(hosts, true)
+		r.pass(2 * second)
+		r.lose(0)
+		r.pass(4 * second)
+		stop(hosts, false)
+		r.pass(2 * second)
+		r.restoreTwin()
+		if missedNone {
+			r.beats[0].Resumes = r.beats[0].Epoch
+		}
+		r.restart(0)
+		r.pass(20 * second)
+		r.restoreTwin()
+		require.Equal(t, missedNone, r.delay(a) == 0)
+	}
+}

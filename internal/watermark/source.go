@@ -179,12 +179,22 @@ func (c *source) learnGap(h Heard) {
 		wasOutage := p.outageAge != 0 && h.Age >= p.outageAge && p.end > h.At-min(h.Age, c.team.Horizon)
 		return wasOutage || p.memory < 0
 	})
+	c.pickGap(h.At)
+}
+
+// forgetLastPause is for one that a recorded failure explains. It is no habit, even if no late point follows it.
+func (c *source) forgetLastPause() {
+	c.pauses = slices.DeleteFunc(c.pauses, func(p pause) bool { return p.end == c.last })
+	c.pickGap(c.last)
+}
+
+func (c *source) pickGap(now int64) {
 	var longest, second, initial int64
 	shortest := 0
 	for i, p := range c.pauses {
 		longest, second = max(longest, p.length), max(second, min(longest, p.length))
 		// The pauses that a source begins with count at once, until they have had time to repeat.
-		if p.end-p.length < c.first+followedAfter && h.At-c.first < max(3*p.length, longestInterval) {
+		if p.end-p.length < c.first+followedAfter && now-c.first < max(3*p.length, longestInterval) {
 			initial = max(initial, p.length)
 		}
 		if i < len(c.pauses)-2 && p.length < c.pauses[shortest].length {

@@ -42,7 +42,7 @@ type Shard interface {
 }
 
 // A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that
-// keep to that source, or with model.AnySource those that may roam.
+// keep to that source. With model.AnySource it has those that may roam, and with model.SeveralSources the shared deltas.
 type Selection = struct {
 	Tenant   string
 	Via      uint32
@@ -286,6 +286,7 @@ func (s *State) release(tenant, source string, at int64) {
 		s.giveUpSource(t, source)
 	} else if t != nil {
 		s.giveUp(t, func(*doubt) bool { return true })
+		s.giveUpUnnoticed(t, at)
 	}
 	if source == "" {
 		delete(s.troubles, tenant)

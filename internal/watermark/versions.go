@@ -10,6 +10,9 @@ const (
 	versionRememberedLosses   = 8
 	versionUnbrokenRuns       = 8
 	versionSources            = 9
+	versionSuccessors         = 10
+	versionKnownPauses        = 10
+	versionEarlyReleases      = 10
 	versionSites              = 10
 	versionCountedDeletions   = 10
 )

@@ -9,17 +9,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // Two sites send nothing but their shares of one count, which names no host. Then the one with most of the orders is cut off.
 func TestASiteThatSendsOnlyASharedDeltaIsAwaited(t *testing.T) {
 	t.Parallel()
-	// A stall of the node holds the tenant, and so delays the page.
-	if knownbug.OpenByChance(t, "T700", "OrdersLow fires") {
-		return
-	}
 	// A source is missed only once it has written for 20 s.
 	const cutAt, end = 24, 36
 	r := startScrapeRig(t, 1, `{"lateness_seconds": 5}`)

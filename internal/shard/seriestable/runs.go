@@ -26,5 +26,5 @@ func Runs[K any](records iter.Seq2[K, *Record]) iter.Seq2[*Record, int] {
 
 func (rec *Record) isWrittenLike(other *Record) bool {
 	sameWrite := rec.Via == other.Via && rec.At == other.At && rec.Habits == other.Habits
-	return sameWrite && rec.Tenant == other.Tenant && rec.Forgotten() == other.Forgotten()
+	return sameWrite && rec.Tenant == other.Tenant && rec.flags == other.flags
 }
