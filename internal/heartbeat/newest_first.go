@@ -31,6 +31,24 @@ func (f *activeRequest) queue() *activeRequest {
 	}
 }
 
+// The Agent dates StatsD's points at the start of a bucket, and sends the buckets that have ended at each flush.
+const (
+	agentBucket = 10 * second
+	// agentFlush is the time between two flushes, and some for the way.
+	agentFlush = 20 * second
+)
+
+// awaitNextFlush holds for an Agent's open bucket, if its tenant has chosen a lateness that the Agent's points come close
+// to. Their age goes up and down by a bucket from one flush to the next.
+func (tr *tracker) awaitNextFlush(f *activeRequest, now int64) {
+	age, lateness := f.began-f.oldest, f.terms.Lateness
+	if f.newestFirst && lateness < agentBucket+agentFlush && age >= max(agentBucket, lateness-agentBucket) {
+		tr.late.add(f, watermark.Hold{
+			Kind: watermark.Backlog, From: f.began - agentBucket - second, To: now, Seen: now, Until: f.began + agentFlush,
+		}, now)
+	}
+}
+
 // firstHost tells apart the senders that share an address. It is zero if the request names no host.
 func firstHost(batch []model.Series) uint64 {
 	if len(batch) == 0 {

@@ -212,6 +212,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 		return
 	}
 	straggle := tr.queues.accept(f, now)
+	tr.awaitNextFlush(f, now)
 	times := int64(1)
 	longest := int64(backlogHold)
 	if now-f.arrived > slowAnswer {
