@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func fromOwnAddress(tenant int) string { return fmt.Sprint("sender", tenant, ":1") }
@@ -48,4 +50,15 @@ func TestATenantIsInTheQueueIfATargetThatIsNotFollowedComesLate(t *testing.T) {
 	c.pass(9 * minute)
 	require.Less(t, c.held["7"].From, c.now-c.age(0))
 	require.GreaterOrEqual(t, c.held["6"].From, c.now-mostForBystander)
+}
+
+// The third tenant is in the gateway's queue too, and its first late request has yet to arrive.
+func TestTwoTenantsShowAGatewaysQueue(t *testing.T) {
+	if knownbug.Open(t, "T721", "is not held") {
+		return
+	}
+	c := newCrowd(3, throughBalancer)
+	c.fallBehind(2)
+	c.pass(minute)
+	require.Contains(t, c.held, "2", "the third is not held")
 }
