@@ -60,10 +60,23 @@ func machineNamesOf(labels model.Labels) (names machineNames) {
 			hasPod = true
 		}
 	}
+	if names[byHost] != nil && isScrapedFromWebServer(labels) {
+		names[byHost] = nil
+	}
 	if !hasPod && len(bytes.TrimRight(names[byNode], digits)) == 0 {
 		names[byNode] = nil // Exporters number a machine's NUMA nodes so.
 	}
 	return names
+}
+
+// isScrapedFromWebServer reports whether a series' label "host" is the Host header of the requests that it counts.
+// An agent that puts its machine's name there pushes without an instance, or has other metrics that show it.
+func isScrapedFromWebServer(labels model.Labels) bool {
+	switch exporter, _, _ := bytes.Cut(labels.Get("__name__"), []byte("_")); string(exporter) {
+	case "nginx", "apache", "caddy", "traefik", "haproxy", "envoy", "varnish":
+		return len(labels.Get("instance")) > 0
+	}
+	return false
 }
 
 func withoutPort(address []byte) []byte {
