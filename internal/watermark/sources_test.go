@@ -253,7 +253,7 @@ func TestAWaitThatASecondSilenceProlongsIsExplainedByThat(t *testing.T) {
 	require.Equal(t, ReasonSourceSilent, strictest.Reason)
 }
 
-// Every source is new once an upgrade has been finalized, so this is also the limit of P650.
+// This is what is left of P650.
 func TestASiteIsAwaitedOnlyOnceItHasWrittenForTwentySeconds(t *testing.T) {
 	for written, awaited := range map[int64]bool{15 * second: false, 30 * second: true} {
 		r, a := newRig(t), usual("a")

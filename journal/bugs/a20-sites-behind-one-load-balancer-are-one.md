@@ -4,18 +4,24 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**This bug is open** for sites that show neither an address nor a site label.
 
 ## Known issue
 
-By default all of a tenant's sites behind one load balancer are one source, so one site's cut pages, unless each sets `X-Tidemark-Source`. No test shows it yet.
+One site's cut pages if the load balancer sets no `X-Forwarded-For`, and the sites differ in none of the usual labels, such as `site` or `cluster`. So does that of a site whose hosts each write from an address of their own. `X-Tidemark-Source` avoids both.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. All of a tenant's senders behind one load balancer were one source, so the sites that got through vouched for the one that was cut off.
 
-The reviewer's opinion: Fixable: tell sources by `X-Forwarded-For`, token or external labels.
+## The rule, and the fix
 
-## What has been tried
+Many hosts of one sender that stop together are not believed. From cluster version 10 on, a sender that plainly has several machines is a source of its own, such as `lb from 192.0.2.1` or `lb from cluster=eu`. [Finding sites](../finding-sites.md) has the design, the options and the costs.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## What is left
+
+Two relays without an address or a label can be told apart only by which hosts share a request. That is evidence, so no two histories are claimed. The design page says why it is not used.
+
+## The tests
+
+`TestOneOfTwoPrometheusServersBehindALoadBalancerIsAwaited` has real servers, with and without addresses. `TestOneOfTwoSitesBehindALoadBalancerIsAwaited` has agents behind two routers, one of which dies alone and pages after 17 to 18 s. `TestOneMachineStaysInTheCommonSource` guards the other side. `TestSitesWithoutAnAddressOrASiteLabelAreToldApart` is marked.

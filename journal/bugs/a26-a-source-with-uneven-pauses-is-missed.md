@@ -4,18 +4,27 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**This bug is open** for pauses that no recorded failure explains.
 
 ## Known issue
 
-A source with uneven pauses (two restarts, a job) is missed only after its second longest pause. One that writes less often than every 20 min is never awaited (F8). No test shows it yet.
+A source that has lately paused twice by itself, as in two restarts, is missed only after as long, so a cut can page. One that writes less often than every 20 minutes is never awaited (F8).
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. A source's usual gap is its second longest recent pause. Only late points showed that a pause had been an outage, and a sender that drops what it cannot send has none.
 
-The reviewer's opinion: The first is fixable: leave known outages and restarts out of the rhythm.
+## The fix
 
-## What has been tried
+From cluster version 10 on, a pause that a recorded failure explains is no habit.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## Two histories
+
+1. A site's sender restarts twice, for 40 s each time. Then its uplink is cut, and nothing must page.
+2. A sender rests for 40 s after each run. It rests a third time, and the tenant's pages must not wait for it.
+
+Until 40 s into the third silence, the requests are the same. To ask for three pauses moves the line to three restarts. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+## The tests
+
+`TestKnownOutagesTeachASourceNoHabit` failed before. `TestTwoRestartsTeachASourceNoHabit` is marked.

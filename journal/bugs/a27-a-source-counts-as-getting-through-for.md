@@ -8,14 +8,18 @@ Harm: False pages
 
 ## Known issue
 
-A source counts as getting through for 2 min after three quarters of its series ended, as in a deploy. A cut site that returns through another node loses its wait (F690). No test shows it yet.
+A source counts as getting through for 2 min after three quarters of its series ended, as in a deploy. A cut site that returns through another node loses its wait (F690).
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: Fixable in part: count its new series.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestASiteThatHasJustShrunkIsAwaited` shows it, and is marked. A source has moved if only a quarter of its series are silent. A stale marker takes the place of the source in a series' record, so those that have ended cannot be told from those that have moved. Three ways round that were weighed, and none was built:
+
+- **Count the source's series more often.** A source whose hosts move one by one then shrinks too, and one pod that it leaves behind is awaited for two hours.
+- **Ask whether other sources have gained as many.** A large tenant's churn hides a small site's move, with the same result.
+- **Keep the source in an ended series.** That is exact, and changes the shard's snapshots. It is the one to try.

@@ -8,14 +8,19 @@ Harm: False pages
 
 ## Known issue
 
-A pod that moves to a silent source pages in aggregates and recorded counts. With a lost zone, or over 64 silent sources, a few points pass for a whole series (F531). No test shows it yet.
+A pod that moves to a silent source pages in aggregates and recorded counts. With a lost zone, or over 64 silent sources, a few points pass for a whole series (F531).
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: Recorded counts and zones are fixable, as was done for alerts and sources.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+1. A pod ends in one site, and its successor starts in another that is cut off. The service's sum must not page.
+2. The pod ends, and has no successor. The sum must page, and not wait two hours for a site that never had a part in it.
+
+The successor has never been seen. That does not settle recorded counts and lost zones, which could wait as the counts in alerts do. That has not been tried. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestAPodThatStartsInASilentSiteIsAwaitedByEveryAggregate` plays the first, and is marked.

@@ -8,14 +8,19 @@ Harm: False pages
 
 ## Known issue
 
-A source that is silent for over two hours pages. No test shows it yet.
+A source that is silent for over two hours pages.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: No fix: some bound is needed, and a notice came.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+1. A site is cut off for three hours, and then delivers everything. Nothing must page.
+2. It has burnt down, and nobody acts on `TidemarkSourceSilent`. Its pages must come at some time.
+
+Nothing arrives in either. Whatever the patience, a longer cut fails the first. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestASiteIsAwaitedThroughACutOfOverTwoHours` plays the first, and is marked.

@@ -6,14 +6,19 @@ Area: Late data
 
 ## Known issue
 
-Series that fell silent with a dark zone, or with two nodes, are awaited with no timer. So they are if a witness never answers (F530). No test shows it yet.
+Series that fell silent with a dark zone, or with two nodes, are awaited with no timer. So they are if a witness never answers (F530).
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: No fix; a notice comes.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+1. A zone loses power, with its nodes and hosts. The hosts must page.
+2. The zone is split off, and its hosts go on measuring. Nothing must page, however long that lasts.
+
+The other nodes hear nothing from the zone in either. They wait, because they see a cause that still lasts, and send a notice. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestHostsThatDiedWithTheirZoneAreGivenUp` plays the first, and is marked.

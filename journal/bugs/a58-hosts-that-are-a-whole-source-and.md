@@ -6,14 +6,19 @@ Area: Late data
 
 ## Known issue
 
-Hosts that are a whole source and stop without stale markers (a job, each night) hold their tenant two hours. After `recover`, that holds earlier windows too. No test shows it yet.
+Hosts that are a whole source and stop without stale markers (a job, each night) hold their tenant two hours. After `recover`, that holds earlier windows too.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: Earlier windows and nightly stops are fixable.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+1. A job has reported five hosts for some minutes, and ends without stale markers. Nothing should wait for it.
+2. A site has done the same, and is cut off. Its alerts must wait.
+
+The requests are the same. That does not hold for a job's tenth night, whose habit could be learned, or for the windows before a recovery. Neither has been tried. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestAJobThatHasEndedHoldsNothing` plays the first, and is marked.

@@ -6,14 +6,19 @@ Area: Late data
 
 ## Known issue
 
-One stuck, behind or throttled sender holds all of its tenant's `absent` and wide aggregates without end; a slow clock is enough under throttling. No test shows it yet.
+One stuck, behind or throttled sender holds all of its tenant's `absent` and wide aggregates without end; a slow clock is enough under throttling.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
 The reviewer's opinion: Fixable in part: hold by source.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+1. One sender is stuck for hours. A service that it never carried is absent, which must page.
+2. The service has moved behind the stuck sender, and its points are in that queue. Nothing must page.
+
+Only the head of the queue is ever seen. A bound by the patience would be a choice between the two, and has not been made. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestAStuckSenderHoldsAbsencesForAPatienceAtMost` plays the first, and is marked.

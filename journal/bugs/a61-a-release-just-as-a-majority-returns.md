@@ -2,18 +2,20 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-A release just as a majority returns does not end the wait for a source that is not yet listed. One that names the source now gets 409. No test shows it yet.
-
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. A site died while a partition had no majority. A release that came before the next ticks ended nothing, and the site was then awaited for two hours.
 
-The reviewer's opinion: Fixable: release doubts that began before it.
+## The cause
 
-## What has been tried
+A release ended the doubts that a tick had opened, and this one had yet to be opened.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The rule, and the fix
+
+A release covers every silence that began before it. From cluster version 10 on, it also gives up each source of several hosts that is overdue by the release's time. One that is alive is followed again from its next request.
+
+A release that names a source which is not yet listed still gets 409, and says to try again.
+
+## The test
+
+`TestAReleaseEndsASilenceThatHasYetToBeNoticed` failed before.

@@ -2,12 +2,6 @@
 
 Area: Late data
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-After a 5 s pause, a source that is heard elsewhere first is still held a horizon; `real-rolling` would fail on it. No test shows it yet.
-
 ## How it showed
 
 `real-rolling` failed with seed 1100006. After its pause of 5 s, one tenant of four had seven pages up to 90 s after their windows, where 27 are allowed. No request had failed, and no page was false or lost.
@@ -33,10 +27,10 @@ Fifty tenants each wrote every 5 s through HAProxy, and one node of three was pa
 | With the first change alone | 7. Its unit test passed, because that had no probes |
 | With both | 0 |
 
-A source that is heard at another node before the paused one wakes is still awaited for a horizon. That is within the target of 110 s, but `real-rolling` would fail on it.
+That left a source which was heard at another node before the paused one woke. From cluster version 10 on, taking the loss back also shortens the brief silences that had been put down to it, unless a late point or another failure has followed.
 
 ## The test
 
-`TestASourceThatAPausedNodeSilencedIsAwaitedOnlyIfRequestsMayHaveFailed`, which fails without either change.
+`TestASourceThatAPausedNodeSilencedIsAwaitedOnlyIfRequestsMayHaveFailed`, which fails without either change. `TestASourceThatIsHeardElsewhereFirstIsNotAwaitedForANodesPause` fails without the third.
 
 A second reader went through the fix without running it. Taking a pause back twice in one tick does nothing the second time, and hanging probes that then fail still hold by their own span.

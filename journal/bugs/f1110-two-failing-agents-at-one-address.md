@@ -8,7 +8,11 @@ Harm: False pages
 
 ## Known issue
 
-Datadog Agents at one address whose uploads break off before the host is read share one hold, and the later ones page. No test shows it yet.
+Datadog Agents at one address whose uploads break off before the host is read share one hold, and the later ones page.
+
+## What has been tried for that
+
+`TestTwoDatadogAgentsThatFailBeforeTheirHostsAreReadAreBothAwaited` shows it, and is marked. Each single failure fits both a second Agent that fails and a host that dies while the first Agent goes on failing. Their rate could tell, since a new backoff begins short. But an Agent backs off for each endpoint by itself, so one can look like two, and would then hold the page of every host that dies. That was not built.
 
 ## How it showed
 

@@ -8,7 +8,16 @@ Harm: False pages
 
 ## Known issue
 
-A sender that meets a new failure at each try for three retry horizons is given up, and pages. No test shows it yet.
+A sender that meets a new failure at each try for three retry horizons is given up, and pages.
+
+## Two histories
+
+1. A node crashes every minute for ten minutes, each time with one sender's try unread in its socket. That sender must not page.
+2. The host dies at the first crash. It must page, even if the crashes never end.
+
+A request that dies unread leaves no record. Any bound fails the first history if the loop lasts longer, and no bound fails the second. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestASenderIsAwaitedThroughACrashLoopOfAnyLength` plays the first, and is marked.
 
 ## As it was closed
 

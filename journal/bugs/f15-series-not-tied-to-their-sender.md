@@ -8,7 +8,16 @@ Harm: False pages
 
 ## Known issue
 
-An alert passes a failed request that had an extra point or a new series of a host; or a host whose sender has several queues. No test shows it yet.
+An alert passes a failed request that had an extra point or a new series of a host; or a host whose sender has several queues.
+
+## Two histories
+
+1. An upload breaks off before it names anybody. It had an extra point of a series that looks whole, whose alert must wait.
+2. It had only other hosts' points. The alert has all its own, and must page on time.
+
+The request was never read. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestAnExtraPointInARequestThatNamesNobodyIsAwaited` plays the first, and is marked.
 
 ## As it was closed
 

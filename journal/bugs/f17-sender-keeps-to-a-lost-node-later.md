@@ -8,7 +8,16 @@ Harm: False pages
 
 ## Known issue
 
-A sender that keeps to a node that was lost earlier looks like a dead host, and pages. No test shows it yet.
+A sender that keeps to a node that was lost earlier looks like a dead host, and pages.
+
+## Two histories
+
+1. A node is cut off from the others. Ten minutes later one sender begins to keep to it, and must not page.
+2. The same node is cut off, and ten minutes later that host dies. It must page.
+
+Only the node that is cut off could know, and it reaches nobody. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestASenderThatKeepsToANodeWhichWasLostEarlierIsAwaited` plays the first, and is marked.
 
 ## As it was closed
 

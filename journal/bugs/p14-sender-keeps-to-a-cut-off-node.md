@@ -8,7 +8,16 @@ Harm: False pages
 
 ## Known issue
 
-A sender that keeps to a node that has ended looks like a dead host, and pages. No test shows it yet.
+A sender that keeps to a node that has ended looks like a dead host, and pages.
+
+## Two histories
+
+1. A sender has used several nodes. One ends, and the sender keeps trying only that one. It must not page.
+2. The sender's host dies as that node's process ends. It must page, though the node may stay away for days.
+
+Nothing listens where the tries go, so no node learns of them. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+`TestASenderThatKeepsToANodeWhichHasEndedIsAwaited` plays the first, and is marked.
 
 ## As it was closed
 

@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-If two named sources send only a shared delta without a host's label, and one is cut off, the tenant is not held and a rule on the sum pages. It takes an ordinary fault.
-
 ## How it showed
 
 It was found while [T343](t343-a-shared-delta-looked-complete.md) was being fixed, by leaving the hosts' gauges out of that case. Shown: 2 of 2 runs on real processes.
@@ -19,16 +11,22 @@ It was found while [T343](t343-a-shared-delta-looked-complete.md) was being fixe
 3. After 55 s, add the alert `increase(orders[30s]) < 500`, with an interval of 5 s.
 4. After 25 s more, let `us` queue its requests for 80 s, and then deliver them.
 
-During the cut, `held_by` in `/api/v1/watermark` is empty, and the alert pages. Afterwards every window has 720.
+During the cut, `held_by` in `/api/v1/watermark` was empty, and the alert paged. Afterwards every window had 720.
 
 ## The cause
 
-By reading. `judgeSilence` in internal/watermark awaits a silent source only if `hasSeveralHosts`, and one series without a host counts as one machine. Also, `CountRunning` counts no shared series for the silent source, so nothing of it seems to be missing.
+A silent source was awaited only if it had several hosts, and one series without a host counted as one machine. Nor did any series keep to that source, so nothing seemed to be missing.
 
-## What has been tried
+## The rule, and the fix
 
-No fix has been tried yet. With gauges of three hosts added to each site, the test below passes.
+A source that adds to a sum beside others is missed, whatever its hosts. From cluster version 10 on, an intake reports a named source that sends only deltas without a target as such. If it falls silent while an older source goes on, it is awaited for as long as the tenant has a shared delta.
+
+To count such a source as several hosts was simpler. But the death of a lone sender, which shares with nobody, would then page two hours late.
+
+## The cost
+
+Such a source that ends for good must be released, as a site must.
 
 ## The test
 
-`TestASiteThatSendsOnlyASharedDeltaIsAwaited` in `test/cluster` shows it.
+`TestASiteThatSendsOnlyASharedDeltaIsAwaited` was marked, and passes.

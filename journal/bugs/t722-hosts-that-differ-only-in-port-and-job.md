@@ -4,12 +4,27 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**This bug is open** for hosts that also share a sender's address.
 
 ## Known issue
 
-A cut site pages if its hosts share the name in `instance`, and differ only in port and job or in some series' pods. Give each host a `host` label. No test shows it yet.
+A cut site pages if its hosts share the name in `instance`, differ only in port and job or in some series' pods, and are not seen to write from different addresses. Give each host a `host` label.
 
 ## How it showed
 
-It is what is left of [T860](t860-hosts-with-pods-pass-for-one.md). 1a1dfa2e awaited such a site. Its requests have the labels of one host with several exporters, whose death [must page at once](t495-a-host-that-reports-its-pods.md), and that is far more common. The senders' addresses could tell the two apart, which has not been tried.
+It is what is left of [T860](t860-hosts-with-pods-pass-for-one.md). 1a1dfa2e awaited such a site. Its requests have the labels of one host with several exporters, whose death [must page at once](t495-a-host-that-reports-its-pods.md), and that is far more common.
+
+## The fix
+
+Labels had been asked three times for what they do not say. One machine's exporters share an address, so two targets that come from two addresses are two machines. That is not asked if a label names the host or the node, since each of a machine's pods has an address. It needs cluster version 10.
+
+## Two histories
+
+1. One Prometheus scrapes two machines through forwarded ports, as `x:9101` in job `a` and `x:9102` in job `b`. Its uplink is cut, and nothing must page.
+2. It runs on the machine `x`, and scrapes two exporters there. The machine dies, and must page.
+
+The requests are the same bytes from the same address. See also [the other assumptions](../the-assumptions-that-are-left.md).
+
+## The tests
+
+`TestAddressesTellHostsOfOneNameFromOneHostsExporters`. `TestHostsOfOneNameBehindOneSenderAreSeveral` is marked.

@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: Lost pages
 
-**This bug is open** for virtual hosts.
+**This bug is open** for virtual hosts in an application's own metrics.
 
 ## Known issue
 
-A host that is alone in its source and reports several virtual hosts in the label `host` is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. Renaming that label avoids it.
+A host that is alone in its source and reports several virtual hosts in the label `host`, in other metrics than a well-known web server's, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. Renaming that label avoids it.
 
 ## How it showed
 
@@ -28,9 +28,14 @@ A label that some of a machine's series lack is a metric's. The intake remembers
 
 Counting only labels that are on several metrics was weighed. It needs no memory, but takes a disk's `device` for a machine's, and pages for a site whose hosts send one metric at a time.
 
-## What is left
+The third case has the shape of a gateway that reports machines in `host` among its own series. Only the metric says what the label means. So `host` names no machine on a scraped series of nginx, Apache, Caddy, Traefik, HAProxy, Envoy or Varnish. We had first turned such a list down, because Telegraf puts the machine's name on those metrics. But it pushes them without an `instance`, or beside others that show the machines.
 
-The third case has the shape of a gateway that reports hosts in `host` among its own series, which is [T653](t653-a-site-behind-a-gateways-own-series.md) and must not page. So it is awaited. A list of web servers' metrics would not settle it, since Telegraf puts the machine's name in `host` on those too.
+## Two histories
+
+1. One exporter has `requests{host="a"}` and `requests{host="b"}` for two virtual hosts. Its machine dies, and must page.
+2. A gateway has the same series for two machines. Its uplink is cut, and nothing must page.
+
+The requests are the same bytes from one address, so addresses do not help here. See also [the other assumptions](../the-assumptions-that-are-left.md).
 
 ## The cost
 
@@ -38,4 +43,4 @@ A host that splits a scrape many ways can still pass for a site in the minute or
 
 ## The tests
 
-`TestTheLabelsOfOneHostsMetricsMakeNoSite`. `TestVirtualHostsMakeNoSite` is marked.
+`TestTheLabelsOfOneHostsMetricsMakeNoSite` and `TestAWebServersVirtualHostsMakeNoSite`. `TestVirtualHostsMakeNoSite` is marked.

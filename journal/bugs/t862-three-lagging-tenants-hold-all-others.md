@@ -2,14 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-**This bug is open** for tenants that share an address.
-
-## Known issue
-
-While the lag of three or more tenants keeps growing, a punctual tenant that shares an address with them, as behind a load balancer, can have its alerts on missing data and aggregates held without bound and without a notice.
-
 ## How it showed
 
 In an outside test of [T291's fix](../queues-in-front.md), eight tenants wrote straight to a prompt node, each from its own address. Three lost 0.6 s each second. A host of a punctual tenant died, and paged after 294 s, where 1a1dfa2e took 26 s.
@@ -20,18 +12,19 @@ The queue that all senders may share held every writer for its whole length, and
 
 ## The rule, and the fix
 
-Lag that the intake has not caused holds a bystander for one retry horizon at most. A bystander is a tenant whose followed targets were on time when last heard, and share no address with a laggard. The length that the queue had while the intake was slow, or lost its probes, is added to that bound.
+Lag that the intake has not caused holds a bystander for one retry horizon at most. A tenant is a bystander until a request of its own shows that it is in the queue: a followed target is behind, or any request has come a lateness late from a laggard's address. The length that the queue had while the intake was slow, or lost its probes, is added to that bound.
 
-Not holding bystanders at all was weighed. But a gateway may have several addresses, and a tenant's first late request needs time to arrive.
+The first fix also held, in full, every tenant that shared an address with a laggard. Behind a load balancer that is all of them, so the bug stayed.
 
-## What is left
+Not holding bystanders at all was weighed. But a host that has just died and one whose first late request is still in the queue [leave the same record](../the-assumptions-that-are-left.md).
 
-At a laggard's address, a tenant with punctual targets may have another in the queue, as in T291. So it is still held in full. No notice is sent for a queue.
+No new notice was added. A bystander now waits no longer than after a node's loss, which has none. A tenant that is in the queue for over five minutes gets `TidemarkAlertsDelayed`.
 
 ## The cost
 
-A tenant can page falsely if it is in a queue in front of prompt nodes, comes from an address that no laggard has, and its first late request is over a horizon late.
+A bystander's page about missing data is still up to 90 s later than in 1a1dfa2e. And a tenant can page falsely if it is in a queue in front of prompt nodes, and its first late request is over a horizon late.
 
 ## The tests
 
-`TestOthersLagHoldsABystanderForAHorizonAtMost`, and `TestAQueueThatASlowIntakeCausedHoldsBystandersInFull` for the other side. `TestOthersLagHoldsNobodyWithoutBoundBehindABalancer` is marked.
+`TestOthersLagHoldsNobodyWithoutBoundBehindABalancer` was marked, and passes. `TestOthersLagHoldsABystanderForAHorizonAtMost` had demanded the unbounded wait at a laggard's address, and now demands the bound there too.
+`TestAQueueThatASlowIntakeCausedHoldsBystandersInFull` and `TestATenantIsInTheQueueIfATargetThatIsNotFollowedComesLate` guard the other side.

@@ -60,6 +60,16 @@ func (k *breaker) retry() {
 	}
 }
 
+func (w *world) addDatadogAgents(settings tenant.Settings, services int) *team {
+	fleet := w.newFleet("a", settings, services)
+	for _, a := range fleet.agents {
+		a.style, a.every, a.jitter, a.breaker = style{batchSize: 1, parallel: 1000}, scrapeEvery, 0, &breaker{w: w}
+		w.After(w.UpTo(5*sec), a.breaker.retry)
+	}
+	w.teams = append(w.teams, fleet)
+	return fleet
+}
+
 func TestDatadogsAgentPagesNobodyThoughItSendsItsNewestPointsFirst(t *testing.T) {
 	t.Parallel()
 	const outage = 3 * time.Minute
@@ -119,12 +129,7 @@ func TestDatadogsAgentPagesNobodyThoughItSendsItsNewestPointsFirst(t *testing.T)
 				if strings.HasPrefix(name, "many") { // Their troubles are too many to be kept apart.
 					services = 4
 				}
-				fleet := w.newFleet("a", settings, services)
-				for _, a := range fleet.agents {
-					a.style, a.every, a.jitter, a.breaker = style{batchSize: 1, parallel: 1000}, scrapeEvery, 0, &breaker{w: w}
-					w.After(w.UpTo(5*sec), a.breaker.retry)
-				}
-				w.teams = append(w.teams, fleet)
+				fleet := w.addDatadogAgents(settings, services)
 				w.Pass(92*sec + w.UpTo(15*sec))
 				fault(w)
 				w.Pass(outage + 6*time.Minute)
