@@ -51,10 +51,10 @@ func TestTheLabelsOfOneHostsMetricsMakeNoSite(t *testing.T) {
 
 func TestAWebServersVirtualHostsMakeNoSite(t *testing.T) {
 	for requests, several := range map[string]bool{
-		"go @; nginx_vts_requests @ host=shop; nginx_vts_requests @ host=blog; up @":    false,
-		"up @ | caddy_http_requests @ host=shop | caddy_http_requests @ host=blog":      false,
+		"go @; nginx_vts_requests @ host=shop; nginx_vts_requests @ host=blog; up @":   false,
+		"up @ | caddy_http_requests @ host=shop | caddy_http_requests @ host=blog":     false,
 		"go @; nginx_up @ host=a; cpu @ host=a; nginx_up @ host=b; cpu @ host=b; up @": true,
-		"nginx_requests host=a | nginx_requests host=b":                                 true,
+		"nginx_requests host=a | nginx_requests host=b":                                true,
 	} {
 		assert.Equal(t, several, seemsSeveral(strings.ReplaceAll(requests, "@", "job=web instance=web1:9913"), false), requests)
 	}

@@ -152,7 +152,10 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	running := make([]int, len(selections))
 	for number, own := range byTenant {
 		for _, i := range own {
-			if running[i] = tallies[i].Through; selections[i].Via != 0 && selections[i].Via != model.AnySource {
+			switch selections[i].Via {
+			case 0, model.AnySource, model.SeveralSources:
+				running[i] = tallies[i].Through
+			default:
 				running[i] = tallies[i].StickyAmong(&wholes[number])
 			}
 		}

@@ -13,9 +13,10 @@ import (
 // until then it looks like one whose site has been cut off.
 
 // isAboutANode reports whether a doubt has only the silence of a source that writes straight to a node to go by.
+// One that sends only shares has named itself, and its series seem to roam because they are shared.
 func (d *doubt) isAboutANode() bool {
 	c := d.source
-	return c != nil && c.name != "" && c.token == "" && !c.isRelayed() && d.quietFrom != 0
+	return c != nil && c.name != "" && c.token == "" && !c.isRelayed() && d.quietFrom != 0 && c.target != OnlyShares
 }
 
 // acquitRoamers ends such doubts at once, open or closed, if all the tenant's series show signs of roaming.

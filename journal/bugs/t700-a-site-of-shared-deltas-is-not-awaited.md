@@ -21,6 +21,8 @@ A silent source was awaited only if it had several hosts, and one series without
 
 A source that adds to a sum beside others is missed, whatever its hosts. From cluster version 10 on, an intake reports a named source that sends only deltas without a target as such. If it falls silent while an older source goes on, it is awaited for as long as the tenant has a shared delta.
 
+The first two tries failed on real processes. A shared series changes source at every write, so the shard left it out of the count, and then the doubt was taken back as one about senders that go from node to node.
+
 To count such a source as several hosts was simpler. But the death of a lone sender, which shares with nobody, would then page two hours late.
 
 ## The cost
