@@ -96,7 +96,10 @@ func (r *Rule) label(
 			return nil, over, err
 		}
 		work += own
-		ls := model.FromPrometheus(builder.Set(prommodel.AlertNameLabel, r.Name).Labels())
+		ls, err := storable(builder.Set(prommodel.AlertNameLabel, r.Name).Labels())
+		if err != nil {
+			return nil, over, err
+		}
 		if _, exists := existing[string(ls)]; exists || !room.lacks(ls, nil) {
 			found = append(found, breach{&vector[i], ls, exists})
 		} else {

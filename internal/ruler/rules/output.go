@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	prommodel "github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -34,6 +35,16 @@ type output struct {
 	missed map[*Rule]bool
 	// kept has the first maxKeptLeftOut of their points, but for histograms. See v8_left_out.go.
 	kept map[*Rule][]model.Series
+}
+
+// storable encodes the labels of a result. A query can make some that no partition takes, and the window would then try
+// its write for ever.
+func storable(result labels.Labels) (model.Labels, error) {
+	ls := model.FromPrometheus(result)
+	if !ls.Valid() {
+		return nil, faultf("the result has a label without a name, or one label twice: %s", result)
+	}
+	return ls, nil
 }
 
 func (o *output) note(ls model.Labels) {

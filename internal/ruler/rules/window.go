@@ -446,7 +446,10 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 		builder.Reset(s.Metric)
 		builder.Set(prommodel.MetricNameLabel, r.Name)
 		r.Labels.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
-		ls := model.FromPrometheus(builder.Labels())
+		ls, err := storable(builder.Labels())
+		if err != nil {
+			return rulestate.Change{}, err
+		}
 		if _, twice := outputs[string(ls)]; twice {
 			return rulestate.Change{}, faultf("vector contains metrics with the same labelset after applying rule labels")
 		}
