@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -37,12 +36,11 @@ func (h *AppendHandler) completeByReadingBack(
 		if t.newSeries > 0 {
 			t.endCreation()
 		}
-		if !h.mayStayUncompared(replica, t) {
+		if h.mayStayUncompared(replica, t) {
+			h.finish(alone, h.readBackLate(ctx, replica, t), r)
+		} else {
 			h.finish(alone, h.readBack(ctx, replica, t, t.claim().Flow), r)
-			return
 		}
-		h.readBackLate(ctx, replica, t, func(ack Ack) { r.complete(alone, ack, nil) })
-		h.release(alone)
 	})
 }
 
@@ -52,27 +50,19 @@ func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admitted
 	return ok && t.class == Live && !h.cfg.Replicas.ClusterVersion().WritesV9() && t.minT <= replica.Mark(owner)
 }
 
-// readBackLate is readBack for a batch that may need the bucket. It calls answer once, and before the intake gives up:
-// an intake that hears nothing must take the points for missing, and hold all of the tenant's alerts.
-func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t admittedBatch, answer func(Ack)) {
-	const patience = 4 * time.Second
-	impatient := time.AfterFunc(patience, func() {
-		answer(Ack{Outcome: Uncompared, Detail: cannotCompare(replica, "its blocks are slow to read; check the bucket")})
-	})
+// readBackLate is readBack for a batch that may need the bucket. It answers before the intake gives up, since an intake
+// that hears nothing must take the points for missing, and hold all of the tenant's alerts. The cache goes on fetching.
+func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t admittedBatch) Ack {
+	ctx, cancel := context.WithTimeoutCause(ctx, Timeout/2, errors.New("its blocks are slow to read; check the bucket"))
+	defer cancel()
 	// Retries of current points must not queue behind reads that hang.
 	flow := t.claim().Flow
 	flow.Group = 1
-	var ack Ack
-	// The read outlives the answer, so that the retry finds the block in the cache.
-	if failed := h.contain(t.holder.Tenant, func() { ack = h.readBack(context.WithoutCancel(ctx), replica, t, flow) }); failed != nil {
-		ack = *failed
-	}
+	ack := h.readBack(ctx, replica, t, flow)
 	if ack.Outcome == Throttled {
 		ack.Outcome = Uncompared
 	}
-	if impatient.Stop() {
-		answer(ack)
-	}
+	return ack
 }
 
 func cannotCompare(replica *partition.Replica, why any) string {

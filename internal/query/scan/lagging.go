@@ -233,7 +233,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 }
 
 func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {
-	if err := readHistory(ctx, set, i, o.Tenant, buffer); err != nil {
+	if err := readHistory(ctx, set, i, o, buffer); err != nil {
 		return watermark.Evidence{}, err
 	}
 	// This comes second, so that it tells of every write whose points were read.
