@@ -208,6 +208,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	}
 	keep("otlp_scope_labels", here.OTLPScopeLabels, t.Settings.OTLPScopeLabels)
 	keep("influx_bucket_label", here.InfluxBucketLabel, t.Settings.InfluxBucketLabel)
+	keep("datadog_host_tags", here.DatadogHostTags, t.Settings.DatadogHostTags)
 	keep("otlp_exact_labels", here.OTLPExactLabels, t.Settings.OTLPExactLabels)
 	r.note(func() { r.configured[t.ID] = true })
 	now, err := r.change(ctx, t.ID, o)

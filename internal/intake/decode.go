@@ -139,6 +139,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
+		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, Turns: &in.turns,
 		Reserve: reserve, Verbatim: r.Verbatim,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),

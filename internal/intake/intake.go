@@ -56,6 +56,8 @@ type Request struct {
 	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
+	// OnlyLabels says that it has no points, and announces labels for those of later requests. It must be Backfill too.
+	OnlyLabels bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
 	Verbatim bool
 	// RuleOutput says that the points are a replayed rule's. Their series are taken as Writer.Write would take them.
@@ -137,8 +139,10 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 	spellings     decode.Spellings
+	turns         decode.Turns
 	workspaces    pools[workspace]
 
+	learner      learner
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	allowFor     func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
@@ -249,7 +253,10 @@ func (in *Intake) admitAndDecode(ctx context.Context, r *request) (*job, error) 
 	if err != nil {
 		return j, err
 	}
-	return j, in.decode(ctx, &a.body, j, r)
+	if err := in.decode(ctx, &a.body, j, r); err != nil || len(j.builder.ToLearn) == 0 {
+		return j, err
+	}
+	return j, in.learnAndDecodeAgain(ctx, &a.body, j, r)
 }
 
 // postpone lengthens the Retry-After of a refusal that is the node's doing, if so many senders are due back already.

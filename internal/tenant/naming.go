@@ -14,6 +14,7 @@ type Naming struct {
 	OTLPExactLabels               bool     `json:"otlp_exact_labels"`
 	OTLPTranslationStrategy       string   `json:"otlp_translation_strategy"`
 	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
+	DatadogHostTags               bool     `json:"datadog_host_tags"`
 }
 
 // A Renaming is a change of a tenant's Naming.
@@ -29,7 +30,10 @@ func (r Renaming) IsUnderWay(now int64) bool {
 
 // Naming returns that part of the settings.
 func (s *Settings) Naming() Naming {
-	return Naming{s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes}
+	return Naming{
+		s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes,
+		s.DatadogHostTags,
+	}
 }
 
 // WithNaming returns a copy of the tenant that names its series in another way.
@@ -37,5 +41,6 @@ func (t Tenant) WithNaming(n Naming) *Tenant {
 	s := &t.Settings
 	s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel = n.HAReplicaLabel, n.OTLPScopeLabels, n.InfluxBucketLabel
 	s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes = n.OTLPExactLabels, n.OTLPTranslationStrategy, n.OTLPPromoteResourceAttributes
+	s.DatadogHostTags = n.DatadogHostTags
 	return &t
 }

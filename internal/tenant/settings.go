@@ -63,6 +63,8 @@ type Settings struct {
 	// OTLPExactLabels keeps both values of a name that a point shares with its resource, and follows Prometheus's names
 	// to the letter where the tenant has those. Without it, series have the labels that release 0.3.0 gave them.
 	OTLPExactLabels bool `json:"otlp_exact_labels"`
+	// DatadogHostTags gives a host's series the tags that its Agent has announced.
+	DatadogHostTags bool `json:"datadog_host_tags"`
 	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
 	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
 	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
@@ -135,6 +137,7 @@ func Defaults() Settings {
 		OTLPScopeLabels:       true,
 		InfluxBucketLabel:     true,
 		OTLPExactLabels:       true,
+		DatadogHostTags:       true,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		PatienceSeconds:       7200,

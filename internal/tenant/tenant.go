@@ -37,6 +37,7 @@ type Tenant struct {
 	// RaisedFromDays is the shortest retention that it has had, or 0 if its retention was never raised.
 	RaisedFromDays float64
 	Rejections     Rejections
+	Learned        LearnedLabels
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming
 	FormerRules FormerRules

@@ -4,22 +4,19 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-With name translation, `a.b` and `a_b` in separate requests become one series: with a warning at one node, with none across nodes.
+With name translation, `a.b` and `a_b` in separate requests share a series for their first points, and for good if they keep to different nodes.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it among our limits. A gauge `a.b` of 1 and a gauge `a_b` of 2 both got 200, and made one series that changed. A program that has been respelt sends the same two requests.
 
-The reviewer's opinion: Fixable: keep the spelling with the series at its leader.
+## The fix, and what is left
 
-## What has been tried
+A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
+For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
 
-Nothing yet. It needs a fix, or two histories that leave the same evidence.
-
-## The test
-
-`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` shows it. It has one node.
+`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` is marked as expected to fail.

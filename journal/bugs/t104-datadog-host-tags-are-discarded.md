@@ -4,11 +4,11 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing. It takes plain use.
+After a restore, a Datadog Agent's series lack its host tags until it next announces them, so selectors on those match nothing new. Restart the Agents, or wait about half an hour. A tenant from before 0.4.0 lacks the tags until it sets `datadog_host_tags=true`.
 
 ## How it showed
 
@@ -22,20 +22,21 @@ The script sends `region:eu` for the host `a` in that way, and then `cpu.load` o
 
 The manual does say that "host metadata" is not stored. It does not say that this includes the team's tags, and its own example has such a tag. So this lies between a bug and a gap in the manual.
 
-## The cause, as the tester gave it
+## The cause
 
-I am sure of it. `DatadogHandshake` in internal/api/writeapi/datadog.go gives `/datadog/intake/` to `discard`.
+`/datadog/intake/` was answered unread. **The rule:** where we stand in for Datadog, a selector picks what it would there.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-By reading, counts and sketches lack these tags too, so a `keep` rule on one would drop all of an Agent's series with 202.
+A host's tags are kept in its tenant's record in the catalog before the 202, and the decoder adds them to that host's gauges, counts and sketches. Drop rules see them. A series' own tag wins, and a tag that would make it invalid is left out.
 
-Keep each host's tags, and attach them. At least tell the tenant, as for Telegraf's strings, and have docs/agents.md say how to make an Agent put them on its series.
+Older tenants must ask for this, because it renames running series, as [T825](t825-finalizing-paged-for-renamed-series.md) showed. We did not use the store of metrics' metadata, since an intake would have to ask a partition before it could name a series.
 
-## What has been tried
+## What it costs
 
-No fix has been tried yet.
+It needs cluster version 10, for the setting and the catalog's `learned`. The tags take up to 2 MiB of a tenant's room there. An announcement with new tags gets 503 while the catalog is down.
+Points that come before a host's first announcement, or through a node whose catalog is behind, are stored without the tags, so a sum sees both series for five minutes. A count that is retried across a change of tags counts twice.
 
-## The test
+## The tests
 
-`TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster` shows it.
+`TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster`, and `TestAHostsTagsCostItsSeriesNothing` in `intake/decode`. `TestARestoredTenantKnowsItsHostsTags` is marked as expected to fail.

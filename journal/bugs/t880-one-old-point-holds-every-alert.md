@@ -23,7 +23,7 @@ The fix of [A1](a1-a-second-value-is-acknowledged.md) made such a write an ordin
 - A leader answers `Uncompared` if it cannot read back a live batch with points behind the watermark, and at the latest after 4 s. The cache goes on fetching for the retry. Such reads have a queue of their own.
 - The intake stores the rest of the request, and reports a failure with the reason `uncompared`.
 - That trouble awaits only series that have fallen silent and may be the sender's. It holds no series that has never been seen, so aggregates over other senders page on time.
-- With short blocks, the check for lagging series met the bucket in its five minutes of history. It now makes do with the part that it can read, if the series has a point there.
+- With short blocks, the check for lagging series met the bucket in its five minutes of history. It now makes do with the points that it can read, if no hole is awaited. We first demanded one at the watermark, but the held watermark itself soon lay in the bucket.
 
 | Option | Why not |
 |---|---|

@@ -4,24 +4,31 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**A part of this bug is open.**
 
 ## Known issue
 
-Two versions of a library share a series if a batch is split between them (rate 10,071 for 10), and a series' labels depend on its request. No test shows it yet.
+If a batch is split between two versions of a library, their counters share a series for their first points, and for good if they keep to different nodes. Their gauges always do, and a series' labels depend on whether its request has both.
 
 ## How it showed
 
 We had written that such versions get 400. That needs two values in one millisecond. On a real node, two counters that were stamped a millisecond apart got 200, and their rate was 10,071 for a true 10.1. Two equal ones got 200 too, and counted half.
 
-## The fix
+## The first fix
 
 Where one resource has a scope's name in several versions, each gets `otel_scope_version`. Both rates are now exact. `testdata/formats/otlp` in `internal/intake/decode` has the test.
 
-## What is left
+## What that left
 
 A series' name now depends on its request, which [we had avoided](../second-values.md#labels-that-keep-series-apart). But only series that were being mixed up, and the others of their scope, are renamed. A request that has one version alone, as when a Collector splits a batch, is stored without the label.
 
 Such a request is the same bytes as one after an upgrade of the library, and there the series must go on. Labelling every version would serve the first history. In the second it would rename all of a Collector's series at each of its upgrades, which doubles their sums for five minutes and pages their absence. So we propose the rest as a limit.
 
 Second reading: agreed. The request must be named and acknowledged before anything can tell the two histories apart, and by then it is two senders that write one series, which no store can undo. It takes two versions with one metric and equal attributes, and a split between them, which the Collector does not make by default. The second resource in that test asserts the limit.
+
+## The fix, and what is left
+
+A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
+For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
+
+`TestVersionsThatKeepToTheirOwnNodesShareNoSeries` in `test/cluster` is marked as expected to fail.

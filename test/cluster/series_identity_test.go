@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,9 +23,6 @@ func exportJSON(t *testing.T, n *localcluster.Node, body string) bool {
 // Each of two workers counts one request a second. They differ only in an attribute that is not promoted.
 func TestTheWorkersOfOneInstanceShareNoSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T627", "requests a second of both workers") {
-		return
-	}
 	n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
 	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"otlp_promote_resource_attributes": ["k8s.pod.name"]}`)
 	const export = `{"resourceMetrics": [{"resource": {"attributes": [
@@ -55,18 +53,37 @@ func TestTwoSpellingsInSeparateRequestsShareNoSeries(t *testing.T) {
 	require.Zero(t, instantValue(t, n.URL, "sum(changes(a_b[1h]))"), "one series has the points of both spellings")
 }
 
+func sendAsAgent(t *testing.T, n *localcluster.Node, path, body string) {
+	a := postUntilFinal(t, n.URL+"/datadog"+path, body, "Content-Type", "application/json", "User-Agent", "datadog-agent/7.60.0")
+	require.Equal(t, http.StatusAccepted, a.status, a.body)
+}
+
+const tagsOfHost = `{"internalHostname": "a", "host-tags": {"system": ["region:eu"]}}`
+
+func requireTaggedLoad(t *testing.T, n *localcluster.Node) {
+	sendAsAgent(t, n, "/api/v1/series",
+		fmt.Sprintf(`{"series": [{"metric": "load", "host": "a", "type": "gauge", "points": [[%d, 9]]}]}`, time.Now().Unix()))
+	require.Equal(t, 1, pointsIn(t, n, "default", `load{host="a"}[1h]`))
+	require.Equal(t, 1, pointsIn(t, n, "default", `load{region="eu"}[1h]`), "the host's tag selects nothing")
+}
+
 func TestTheHostTagsOfADatadogAgentBecomeLabels(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	sendAsAgent(t, n, "/intake/", tagsOfHost)
+	n.Stop()
+	require.NoError(t, n.Restart(patiently(t)))
+	requireTaggedLoad(t, n)
+}
+
+func TestARestoredTenantKnowsItsHostsTags(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "T104", "the host's tag selects nothing") {
 		return
 	}
-	n := start(t, 1).Nodes[0]
-	send := func(path, body string) {
-		a := postUntilFinal(t, n.URL+"/datadog"+path, body, "Content-Type", "application/json", "User-Agent", "datadog-agent/7.60.0")
-		require.Equal(t, http.StatusAccepted, a.status, a.body)
-	}
-	send("/intake/", `{"internalHostname": "a", "host-tags": {"system": ["region:eu"]}}`)
-	send("/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "load", "host": "a", "type": "gauge", "points": [[%d, 9]]}]}`, time.Now().Unix()))
-	require.Equal(t, 1, pointsIn(t, n, "default", `load{host="a"}[1h]`))
-	require.Equal(t, 1, pointsIn(t, n, "default", `load{region="eu"}[1h]`), "the host's tag selects nothing")
+	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], filepath.Join(t.TempDir(), "backup")
+	sendAsAgent(t, from, "/intake/", tagsOfHost)
+	shell{node: from}.run(t, "backup "+folder, 0)
+	shell{node: to}.run(t, "restore "+folder, 0)
+	requireTaggedLoad(t, to)
 }

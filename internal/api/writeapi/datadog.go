@@ -40,6 +40,11 @@ func (h handlers) datadog(ofJSON, ofOther decode.Decoder) func(http.ResponseWrit
 
 func isDatadog(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/datadog/") }
 
+const datadogHostPath = "/datadog/intake/"
+
+// announcesHost reports whether a request may have a host's tags. It has no points, so it must hold no watermark.
+func announcesHost(r *http.Request) bool { return strings.Contains(r.URL.Path, datadogHostPath) }
+
 // paceOf returns what a sender needs of its tenant's settings, if that is more than the defaults give.
 func paceOf(r *http.Request) tenant.Pace {
 	if isDatadog(r) && (r.Header.Get("Dd-Agent-Version") != "" || strings.HasPrefix(r.UserAgent(), "datadog-agent/")) {
@@ -60,7 +65,7 @@ func DatadogHandshake() []rest.Route {
 		rest.JSON(w, http.StatusOK, object{"valid": true})
 	}
 	routes := []rest.Route{{Pattern: "GET /datadog/api/v1/validate", Scope: rest.Write, Serve: validate}}
-	for _, path := range []string{"api/v1/check_run", "api/v1/metadata", "api/v2/host_metadata", "intake/"} {
+	for _, path := range []string{"api/v1/check_run", "api/v1/metadata", "api/v2/host_metadata"} {
 		routes = append(routes, rest.Route{Pattern: "POST /datadog/" + path, Scope: rest.Write, Serve: discard})
 	}
 	return routes

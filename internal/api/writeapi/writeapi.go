@@ -59,6 +59,7 @@ func Routes(in Intake) []rest.Route {
 		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogJSON)},
 		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogSeries)},
 		{Pattern: "POST /datadog/api/beta/sketches", Scope: rest.Write, Serve: h.datadog(decode.DatadogSketches, decode.DatadogSketches)},
+		{Pattern: "POST " + datadogHostPath, Scope: rest.Write, Serve: h.datadog(decode.DatadogHost, decode.DatadogHost)},
 
 		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.
 		{Pattern: "POST /api/v1/push", Scope: rest.Write, Serve: h.remoteWrite},
@@ -133,7 +134,8 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		readPrefix = message.readPrefix
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
-		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r), Verbatim: rest.IsVerbatim(r),
+		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Verbatim: rest.IsVerbatim(r),
+		Backfill: rest.IsBackfill(r) || announcesHost(r), OnlyLabels: announcesHost(r),
 		RuleOutput: rest.IsRuleOutput(r),
 		ReadPrefix: readPrefix, Pace: paceOf(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,

@@ -149,6 +149,8 @@ type Change struct {
 	// SetBaseline and NoteBlockGivenUp, which is a time, are made from cluster version 10.
 	SetBaseline      *SetBaseline `json:"set_baseline,omitempty"`
 	NoteBlockGivenUp int64        `json:"note_block_given_up,omitempty"`
+	// LearnLabels is made from cluster version 10.
+	LearnLabels *LearnLabels `json:"learn_labels,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -235,6 +237,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.rejectSeries(*c.RejectSeries)
 	case c.NoteRejection != nil:
 		err = s.noteRejection(*c.NoteRejection)
+	case c.LearnLabels != nil:
+		err = s.learnLabels(*c.LearnLabels)
 	case c.Reshard != nil:
 		err = s.reshard(*c.Reshard)
 	case c.PutGroup != nil:

@@ -319,7 +319,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked} {
+	for _, err := range []error{ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull} {
 		if reason == err.Error() {
 			return err
 		}

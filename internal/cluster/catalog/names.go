@@ -22,7 +22,7 @@ func (s *state) defaults(r TenantRecord) tenant.Settings {
 		settings.OTLPScopeLabels, settings.InfluxBucketLabel = false, false
 	}
 	if r.KeepsOTLPLabels || s.Versions.Current < release.V10 {
-		settings.OTLPExactLabels = false
+		settings.OTLPExactLabels, settings.DatadogHostTags = false, false
 	}
 	return settings
 }

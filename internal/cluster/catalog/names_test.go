@@ -55,16 +55,16 @@ func TestFinalizingLeavesEachTenantItsOTLPLabels(t *testing.T) {
 	require.Equal(t, before, s.tenants["old"].Settings)
 
 	for _, value := range []string{"true", "null"} {
-		applyAll(t, s, Change{Configure: &Configure{Tenant: tenant.Template, Overrides: tenant.Overrides{settingOfV10: []byte(value)}}})
+		applyAll(t, s, Change{Configure: &Configure{Tenant: tenant.Template, Overrides: tenant.Overrides{"otlp_exact_labels": []byte(value)}}})
 		require.Equal(t, value == "true", s.tenants["old"].Settings.OTLPExactLabels)
 		require.True(t, s.tenants["new"].Settings.OTLPExactLabels)
 	}
 }
 
 func TestTheLastReleaseIsSentNoSettingThatItLacks(t *testing.T) {
-	c, err := Configure{Overrides: tenant.Overrides{settingOfV10: []byte("false"), "max_series": []byte("1")}}.withoutSettingOfV10()
+	c, err := Configure{Overrides: tenant.Overrides{"otlp_exact_labels": []byte("false"), "max_series": []byte("1")}}.withoutSettingsOfV10()
 	require.NoError(t, err)
 	require.Equal(t, tenant.Overrides{"max_series": []byte("1")}, c.Overrides)
-	_, err = Configure{Overrides: tenant.Overrides{settingOfV10: []byte("true")}}.withoutSettingOfV10()
+	_, err = Configure{Overrides: tenant.Overrides{"otlp_exact_labels": []byte("true")}}.withoutSettingsOfV10()
 	require.ErrorContains(t, err, "until the upgrade is finalized")
 }

@@ -49,7 +49,7 @@ func (p *Pager) jsonBytes() int {
 
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
-	bytes += rejectionBytes(s.Tenants[id].Rejections)
+	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
 	}
@@ -92,6 +92,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.RejectSeries.Tenant, nameBytes(c.RejectSeries.Metric)
 	case c.RejectSeries != nil:
 		return c.RejectSeries.Tenant, 0
+	case c.LearnLabels != nil:
+		return c.LearnLabels.Tenant, 0
 	case c.NoteRejection != nil:
 		return c.NoteRejection.Tenant, 0
 	case c.Configure != nil && c.Configure.ByTenant:

@@ -74,6 +74,8 @@ type TenantRecord struct {
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
 
 	Rejections tenant.Rejections `json:"rejections,omitempty"`
+	// Learned is kept from cluster version 10.
+	Learned tenant.LearnedLabels `json:"learned,omitempty"`
 	// TokensMade counts the tokens that the team has made itself.
 	TokensMade int `json:"tokens_made,omitempty"`
 	KeptNames
@@ -270,7 +272,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
-		FormerRules: r.FormerRules,
+		FormerRules: r.FormerRules, Learned: r.Learned,
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored. It may be called
@@ -59,6 +60,11 @@ type Rules struct {
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
 	ScopeLabels, BucketLabel bool
+	// HostTags adds the tags of Datadog's hosts, which are among Learned.
+	HostTags bool
+	Learned  tenant.LearnedLabels
+	// Turns, if set, finds the senders that share a series.
+	Turns *Turns
 	// Translation is for OTLP.
 	Translation Translation
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
@@ -101,6 +107,8 @@ type Builder struct {
 	copies map[deltaCopy]uint64
 
 	exemplarPairs []pair
+	// unlabelledBucket is the variant of line protocol whose bucket is no label, or 0.
+	unlabelledBucket uint64
 
 	open    pendingSeries
 	symbols [][]byte
@@ -134,6 +142,9 @@ type findings struct {
 	Respelt string
 	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
 	NamesSDK bool
+
+	// ToLearn is what the request adds to Rules.Learned. Its series may differ if it is decoded again with those.
+	ToLearn tenant.LearnedLabels
 
 	skippedExemplars int
 
@@ -222,6 +233,9 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 
 // finish does what must wait until all of a part's series are there.
 func (b *Builder) finish() {
+	if b.unlabelledBucket != 0 {
+		b.nameBucketsSenders()
+	}
 	b.nameHalves()
 	b.tallyDeltas()
 	if b.rules.Filter != nil {

@@ -27,9 +27,10 @@ type datadogSeries struct {
 	kind         uint64
 	interval     int64 // in seconds
 	tags         []pair
+	ofHost       hostLabels
 }
 
-func (s *datadogSeries) reset() { *s = datadogSeries{b: s.b, tags: s.tags[:0]} }
+func (s *datadogSeries) reset() { *s = datadogSeries{b: s.b, tags: s.tags[:0], ofHost: s.ofHost} }
 
 func (s *datadogSeries) addLabel(name, value []byte) {
 	if len(name) == 0 || len(value) == 0 || len(s.tags) > maxPairs {
@@ -45,11 +46,15 @@ func (s *datadogSeries) addLabel(name, value []byte) {
 }
 
 func (s *datadogSeries) addTag(tag []byte) {
+	p := splitTag(tag)
+	s.addLabel(p.name, p.value)
+}
+
+func splitTag(tag []byte) pair {
 	if colon := bytes.IndexByte(tag, ':'); colon > 0 && colon < len(tag)-1 {
-		s.addLabel(tag[:colon], tag[colon+1:])
-	} else if len(tag) > 0 {
-		s.addLabel(tag, noTagValue)
+		return pair{tag[:colon], tag[colon+1:]}
 	}
+	return pair{tag, noTagValue}
 }
 
 // isDelta reports whether each point counts what happened in its interval. The Agent sends StatsD's counters as rates.
@@ -60,6 +65,7 @@ func (s *datadogSeries) isDelta() bool {
 // describe must come between a series' tags and its points. Tags are a set, in which a key may have several values.
 func (s *datadogSeries) describe(kind model.MetricType) {
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
+	s.addHostTags()
 	if len(s.tags) > maxPairs || sortPairs(s.tags) < 0 {
 		return
 	}

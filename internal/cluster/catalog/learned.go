@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// LearnLabels adds to a tenant's learned labels, or replaces some, unless that tenant has been deleted since.
+type LearnLabels struct {
+	Tenant     string               `json:"tenant"`
+	Generation uint64               `json:"generation,omitempty"`
+	Labels     tenant.LearnedLabels `json:"labels"`
+	// At is the time by which entries count as unused.
+	At int64 `json:"at"`
+}
+
+// learnLabels forgets unused entries only once room is short, since a sender that returns would have its series renamed.
+func (s *state) learnLabels(c LearnLabels) error {
+	record, ok := s.Tenants[c.Tenant]
+	if !ok || record.Generation != c.Generation {
+		return nil
+	}
+	all := tenant.LearnedLabels{}
+	maps.Copy(all, record.Learned)
+	maps.Copy(all, c.Labels)
+	// The room is asked for twice over, so that the tenant's rules can still grow.
+	isTooLarge := func() bool {
+		size, before := all.Bytes(), record.Learned.Bytes()
+		return size > before && (size > tenant.MaxLearnedBytes || s.overShare(c.Tenant, 2*size-before, s.room()))
+	}
+	if isTooLarge() {
+		maps.DeleteFunc(all, func(_ string, l tenant.Learned) bool { return l.IsUnused(c.At) })
+	}
+	if isTooLarge() {
+		return tenant.ErrLearnedFull
+	}
+	record.Learned = all
+	return s.setTenant(c.Tenant, record)
+}
+
+// Learn makes a LearnLabels. The error is tenant.ErrLearnedFull if there is no room.
+func (c *Catalog) Learn(ctx context.Context, t *tenant.Tenant, labels tenant.LearnedLabels, at int64) error {
+	return c.Apply(ctx, Change{LearnLabels: &LearnLabels{Tenant: t.ID, Generation: t.Generation, Labels: labels, At: at}})
+}

@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// A likeness is a way in which two senders differ that a tenant's settings leave out of their series' labels.
+// In resource and scope, # stands for the sender's number.
+type likeness struct {
+	settings, resource, scope, point string
+	byBucket                         bool
+}
+
+func attribute(key, value string) string {
+	return fmt.Sprintf(`{"key": %q, "value": {"stringValue": %q}}`, key, value)
+}
+
+func likenesses() map[string]likeness {
+	return map[string]likeness{
+		"workers": {
+			settings: `{"otlp_promote_resource_attributes": ["k8s.pod.name"]}`,
+			resource: attribute("service.instance.id", "web-0") + "," + attribute("process.pid", "#"),
+		},
+		"versions": {settings: `{}`, scope: `"name": "http", "version": "#"`},
+		"scopes":   {settings: `{"otlp_scope_labels": false}`, scope: `"name": "library-#"`},
+		"hidden":   {settings: `{"otlp_exact_labels": false}`, resource: attribute("host", "#"), point: attribute("host", "db")},
+		"buckets":  {settings: `{"influx_bucket_label": false}`, byBucket: true},
+	}
+}
+
+// send writes a counter that rises by one a second. Each sender's is at another height.
+func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) {
+	value, at := int64(sender)*1000+second, (began+second)*1e9
+	if l.byBucket {
+		a := postUntilFinal(t, fmt.Sprint(n.URL, "/api/v2/write?bucket=b", sender), fmt.Sprintf("requests,a=1,z=1 total=%d %d", value, at))
+		require.Equal(t, http.StatusNoContent, a.status, a.body)
+		return
+	}
+	export := fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [%s]}, "scopeMetrics": [{"scope": {%s},
+		"metrics": [{"name": "requests_total", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
+		"dataPoints": [{"attributes": [%s], "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, l.resource, l.scope, l.point, at, value)
+	require.True(t, exportJSON(t, n, strings.ReplaceAll(export, "#", fmt.Sprint(sender))))
+}
+
+// takeTurns has two senders write from one second to another, each through a node of its own.
+func (l likeness) takeTurns(t *testing.T, first, second *localcluster.Node, began, from, to int64) {
+	for at := from; at < to; at += 15 {
+		l.send(t, first, 1, began, at)
+		l.send(t, second, 2, began, at+1)
+	}
+}
+
+func (l likeness) configure(t *testing.T, nodes ...*localcluster.Node) {
+	for _, n := range nodes {
+		team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", l.settings)
+	}
+}
+
+func requireBothRates(t *testing.T, n *localcluster.Node, at int64) {
+	rate := instantValue(t, n.URL, "sum(rate(requests_total[2m]))", fmt.Sprint("time=", at))
+	require.InDelta(t, 2, rate, 0.01, "requests a second of both senders")
+}
+
+func TestSendersThatTakeTurnsStayApartAcrossARestart(t *testing.T) {
+	t.Parallel()
+	for name, l := range likenesses() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
+			l.configure(t, n)
+			l.takeTurns(t, n, n, began, 0, 120)
+			n.Stop()
+			require.NoError(t, n.Restart(patiently(t)))
+			l.takeTurns(t, n, n, began, 120, 210)
+			requireBothRates(t, n, began+200)
+		})
+	}
+}
+
+// A restart or an upgrade must not rename a series, even if the old process's last request is sent again.
+func TestASenderThatFollowsAnotherGoesOnWithItsSeries(t *testing.T) {
+	t.Parallel()
+	for name, l := range likenesses() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, began := start(t, 1).Nodes[0], time.Now().Unix()-100
+			l.configure(t, n)
+			for _, write := range [][2]int{{1, 0}, {1, 15}, {2, 30}, {1, 15}, {2, 45}, {1, 20}, {2, 60}} {
+				l.send(t, n, write[0], began, int64(write[1]))
+			}
+			require.Equal(t, 1.0, instantValue(t, n.URL, "count(requests_total)"))
+		})
+	}
+}
+
+// keepToOwnNodes has no node see both senders.
+func keepToOwnNodes(t *testing.T, l likeness) {
+	nodes, began := start(t, 3).Nodes, time.Now().Unix()-400
+	l.configure(t, nodes...)
+	l.takeTurns(t, nodes[0], nodes[1], began, 0, 210)
+	requireBothRates(t, nodes[0], began+200)
+}
+
+func TestWorkersThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T627", "requests a second of both senders") {
+		return
+	}
+	keepToOwnNodes(t, likenesses()["workers"])
+}
+
+func TestVersionsThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "Y640", "requests a second of both senders") {
+		return
+	}
+	keepToOwnNodes(t, likenesses()["versions"])
+}
+
+func TestBucketsThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A10", "requests a second of both senders") {
+		return
+	}
+	keepToOwnNodes(t, likenesses()["buckets"])
+}
+
+func TestHiddenResourcesThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T732", "requests a second of both senders") {
+		return
+	}
+	keepToOwnNodes(t, likenesses()["hidden"])
+}
