@@ -291,7 +291,8 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		RecoveredAt:    r.RecoveredAt(),
 		Deleters:       r.snapshotDeleters(),
 	}
-	encodeRules, encodeMetadata, encodePagers := r.rules.Capture(), r.metadata.Capture(), r.pagers.Capture()
+	encodeRules := r.rules.Capture(r.set.ClusterVersion().WritesV9())
+	encodeMetadata, encodePagers := r.metadata.Capture(), r.pagers.Capture()
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
 	encodeDashboards := r.dashboards.Capture()

@@ -6,14 +6,16 @@ Area: Queries, the UI and the commands
 
 ## Known issue
 
-Limits are exceeded at a change of quota owner; rules and resharding double `max_series`; `ALERTS` take the senders' room. No test shows it yet.
+Limits are exceeded at a change of quota owner; rules and resharding double `max_series`; `ALERTS` take the senders' room.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
-
-The reviewer's opinion: Small.
+A review of the documents of 1a1dfa2e found it among our limits. A tenant with 90 series and a limit of 100 records a copy of each, and is then over its limit. The other ways have not been run.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+No fix. Each excess is bounded, and buys something. A rule without that room would lose results whenever senders fill the tenant. A resharding would refuse running series. A new quota owner would have to refuse all new series until the old one's grants had run out.
+
+## The test
+
+`TestRecordedSeriesStayWithinMaxSeries` in `test/cluster` is marked as expected to fail.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-One team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series. It takes a rare combination (but any team with `manage` can do it, within its limits), and a restart. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 2 of 2 runs on real processes; the control, with short labels, passed 2 of 2. A run takes seven minutes.
@@ -32,12 +26,18 @@ By reading, and it fits the sizes. `Stamp` in internal/partition/rulestate/outbo
 
 `Page.toProto` in snapshot.go writes the labels out for each page, and `Restore` gives each page its own copy. That is 20,000 times 60 kB, or 1.2 GB, on each node.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-A replica that is filled from a snapshot, as on a new node, should fare the same.
+**The rule:** what pages share in memory is multiplied neither by a snapshot nor by restoring it.
 
-Keep each distinct stamp once, in memory and in snapshots, and charge it. Also bound `external_labels`: only the 64 KiB of a request does now. Test that a restored state takes no more memory than was charged for it.
+From cluster version 10 a snapshot has the labels once for each run of pages that share them. Restored pages share one copy, from a snapshot of either format.
 
-## What has been tried
+We first bounded a team's `external_labels` to 2 KiB, which needs no new format. We took that back, since it refused settings that work today.
 
-No fix has been tried yet.
+## What it costs
+
+One field in the snapshot. Until an upgrade is finalized, a node still needs the memory of all the copies while it writes or reads one.
+
+## The test
+
+`TestASnapshotDoesNotMultiplyExternalLabels` in `partition/rulestate`.

@@ -15,12 +15,12 @@ import (
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.capture(s.toProto())()
+	return s.capture(s.toProto(), true)()
 }
 
 // capture returns a function that encodes a message of toProto, and with it the groups and pages as they are now. Those are
 // nearly all of a state. They are immutable, so that work can be done beside Apply.
-func (s *State) capture(m *rulestatepb.Snapshot) (encode func() []byte) {
+func (s *State) capture(m *rulestatepb.Snapshot, repeatsStamps bool) (encode func() []byte) {
 	rest := slices.Clip(codec.AppendProto(nil, m))
 	groups, ahead := maps.Clone(s.groups), maps.Clone(s.ahead)
 	pages := make(map[string]map[uint64]*Page, len(s.outbox.pages))
@@ -31,6 +31,9 @@ func (s *State) capture(m *rulestatepb.Snapshot) (encode func() []byte) {
 		m := &rulestatepb.Snapshot{Groups: codec.ConvertMap(groups, func(id uint64, g *Group) *rulestatepb.Group { return g.toProto(ahead[id]) })}
 		for _, tenant := range slices.Sorted(maps.Keys(pages)) {
 			m.Pages = append(m.Pages, codec.ConvertMap(pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
+		}
+		if !repeatsStamps {
+			omitRepeatedStamps(m.Pages)
 		}
 		return codec.AppendProto(rest, m) // Messages that follow one another decode as one.
 	}
@@ -77,6 +80,7 @@ func Restore(snapshot []byte) (*State, error) {
 	for _, f := range m.FormerGaps {
 		s.putFormerGap(formerGapFromProto(f))
 	}
+	shareStamps(m.Pages)
 	for _, p := range m.Pages {
 		s.outbox.put(p.Tenant, d.page(p))
 	}

@@ -3114,12 +3114,14 @@ type Page struct {
 	External []byte `protobuf:"bytes,11,opt,name=external,proto3" json:"external,omitempty"`
 	Stamped  bool   `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// The rest is from cluster version 9.
-	DoubtedUntil  int64  `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
-	Held          bool   `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
-	Listed        bool   `protobuf:"varint,26,opt,name=listed,proto3" json:"listed,omitempty"`
-	Hole          *Hole  `protobuf:"bytes,27,opt,name=hole,proto3" json:"hole,omitempty"`
-	Report        uint64 `protobuf:"varint,28,opt,name=report,proto3" json:"report,omitempty"`
-	Awaits        uint32 `protobuf:"varint,29,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	DoubtedUntil int64  `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
+	Held         bool   `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
+	Listed       bool   `protobuf:"varint,26,opt,name=listed,proto3" json:"listed,omitempty"`
+	Hole         *Hole  `protobuf:"bytes,27,opt,name=hole,proto3" json:"hole,omitempty"`
+	Report       uint64 `protobuf:"varint,28,opt,name=report,proto3" json:"report,omitempty"`
+	Awaits       uint32 `protobuf:"varint,29,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// From cluster version 10: external is left out, and is that of the page before it in the snapshot.
+	SameExternal  bool `protobuf:"varint,40,opt,name=same_external,json=sameExternal,proto3" json:"same_external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3278,6 +3280,13 @@ func (x *Page) GetAwaits() uint32 {
 		return x.Awaits
 	}
 	return 0
+}
+
+func (x *Page) GetSameExternal() bool {
+	if x != nil {
+		return x.SameExternal
+	}
+	return false
 }
 
 type Delivery struct {
@@ -3596,7 +3605,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x125\n" +
-	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\x85\x04\n" +
+	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xaa\x04\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3618,7 +3627,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06listed\x18\x1a \x01(\bR\x06listed\x12,\n" +
 	"\x04hole\x18\x1b \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\x12\x16\n" +
 	"\x06report\x18\x1c \x01(\x04R\x06report\x12\x16\n" +
-	"\x06awaits\x18\x1d \x01(\rR\x06awaits\"`\n" +
+	"\x06awaits\x18\x1d \x01(\rR\x06awaits\x12#\n" +
+	"\rsame_external\x18( \x01(\bR\fsameExternal\"`\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
