@@ -168,6 +168,12 @@ func (s *Store) failFast(from time.Duration) {
 	s.failFastUntil.Store(max(s.failFastUntil.Load(), int64(from+failFastFor)))
 }
 
+// hasJustFailed reports whether the bucket has failed its last reader, within about a minute.
+func (s *Store) hasJustFailed() bool {
+	until := s.failFastUntil.Load()
+	return until != 0 && s.cfg.Clock.Mono() < time.Duration(until)+time.Minute
+}
+
 // startFetch takes over an element of s.fetches. If the piece is on its way already, it returns that fetch.
 func (s *Store) startFetch(id pieceID) *fetch {
 	s.mu.Lock()

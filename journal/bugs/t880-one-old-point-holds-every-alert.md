@@ -24,6 +24,7 @@ The fix of [A1](a1-a-second-value-is-acknowledged.md) made such a write an ordin
 - The intake stores the rest of the request, and reports a failure with the reason `uncompared`.
 - That trouble awaits only series that have fallen silent and may be the sender's. It holds no series that has never been seen, so aggregates over other senders page on time.
 - With short blocks, the check for lagging series met the bucket in its five minutes of history. It now makes do with the points that it can read, if no hole is awaited. We first demanded one at the watermark, but the held watermark itself soon lay in the bucket.
+- Early pages replay the windows since the watermark, whose blocks left the disk during the outage. A node now keeps its copies while the bucket fails its readers.
 
 | Option | Why not |
 |---|---|
