@@ -168,8 +168,8 @@ func (s *Store) failFast(from time.Duration) {
 	s.failFastUntil.Store(max(s.failFastUntil.Load(), int64(from+failFastFor)))
 }
 
-// hasJustFailed reports whether the bucket has failed its last reader, within about a minute.
-func (s *Store) hasJustFailed() bool {
+// HasJustFailed reports whether the bucket has failed its last reader, within about a minute.
+func (s *Store) HasJustFailed() bool {
 	until := s.failFastUntil.Load()
 	return until != 0 && s.cfg.Clock.Mono() < time.Duration(until)+time.Minute
 }

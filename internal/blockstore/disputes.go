@@ -45,7 +45,7 @@ func (p *Partition) FetchDisputed(ctx context.Context, blocks []*Block) (err err
 // replica has looked for in vain, since it may be the majority that has a copy of the bucket. It must be given all the
 // copies that could go: a replica that has objected keeps its say until it has seen them all.
 func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) (err error) {
-	if len(blocks) > 0 && p.store.hasJustFailed() {
+	if len(blocks) > 0 && p.store.HasJustFailed() {
 		return nil // Readers could get these blocks nowhere else, so they go in a later round.
 	}
 	others := p.store.otherReplicas(p.id)

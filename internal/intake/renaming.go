@@ -28,11 +28,12 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	if r.Backfill || !slices.ContainsFunc(r.tenant.Renamings, isUnderWay) {
 		return
 	}
+	r.endings = nil // A request may be decoded twice.
 	var b decode.Builder
 	defer b.Close()
 	each := func(t *tenant.Tenant, visit func(*model.Series)) error {
 		rules := in.rulesFor(&request{Request: r.Request, tenant: t}, nil)
-		rules.Now, rules.Filter, rules.Translation.Recent = now, nil, nil
+		rules.Now, rules.Filter, rules.Translation.Recent, rules.Turns = now, nil, nil, nil
 		err := b.Decode(r.Decoder, plain, rules)
 		for ; err == nil; err = b.NextPart() {
 			for i := range b.Series {

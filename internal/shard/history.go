@@ -111,7 +111,10 @@ func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
 func (sh *Shard) AdoptionDue() bool {
 	logged, served := sh.lists()
 	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, func(b *sealedBlock) bool {
-		return sh.mustKeep(served.List, b.Meta) != b.bytes.IsLocal()
+		if sh.mustKeep(served.List, b.Meta) {
+			return !b.bytes.IsLocal()
+		}
+		return b.bytes.IsLocal() && !sh.store.cfg.Blocks.HasJustFailed()
 	})
 }
 
