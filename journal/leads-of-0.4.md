@@ -16,9 +16,15 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Writes | A quoted number or a null tag from Datadog gets 400, and the valid series beside it are not stored | Once |
 | Writes | An Influx string that is not UTF-8 has its whole line refused | Once |
 | Backups | A standby of 1a1dfa2e, restored into by the new command, takes an earlier restore's rules for later edits | Once |
+| Rules | A retention rule does not spare what only a template's `query` reads | Once, with no control |
+| Rules | `replay --record` before a group's first window leaves series that linger and page. The manual says to wait | Once, with no control |
+| Backups | A restore puts back a `max_series` that was raised meanwhile, says so, and exits with 0 | Once |
+| Backups | A second restore reports a later edit of a dashboard that nobody made | Twice |
+| Backups | With every disk full, `backup` says nothing for 40 s | Twice |
+| The UI | An import may drop fields without listing them | Read |
 
 ## Not tried
 
-- The core: real cgroup limits, file systems that expose a missing sync of a folder, EIO on removing a file, late deltas without the bucket, and clocks that are set back for over an hour. Of 205 promises, the check of 1a1dfa2e found 118 held and 27 broken, and left 60 unchecked. Most of those concern the pager, recovery, upgrades, the UI and scale.
-- Clients: Telegraf's sample rates, the Go SDK's backoff, collisions of Datadog's tags, a whole Datadog Agent, real SLO generators, and gauge histograms of pairs.
-- Tools: `recover --reset` with recording rules, a second recovery, export's limits, full disks, draining while a zone's other node is down, and rule files that a proxy cuts short.
+- The core: real cgroup limits, file systems that expose a missing sync of a folder, EIO on removing a file, late deltas without the bucket, clocks that are set back for over an hour, the margin of a backlog's hold, and over 256 unknown tenants. [The last check](promise-check-of-0.4.md) left 60 promises unchecked.
+- Clients: sign-in in a browser, tokens over gRPC, senders with TLS, email and PagerDuty, Pyrra, the Go SDK's backoff, a whole Datadog Agent, and gauge histograms of pairs.
+- Tools: export's limits, a deletion's late copy, retention beside a group that owes windows, and rule files that a proxy cuts short.

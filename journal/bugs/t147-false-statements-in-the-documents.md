@@ -2,12 +2,6 @@
 
 Area: Checking the fixes
 
-**This bug is open.**
-
-## Known issue
-
-Statements in the documents that are false. It takes plain use. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: The first two in 2 of 2 runs on real processes; the control without the trigger passed 2 of 2. The others were seen by hand.
@@ -27,6 +21,30 @@ The first holds only for a selector that names the metric. The history's states 
 
 Correct the sentences, and have `--record` begin where the retention does, as `import` does.
 
-## What has been tried
+## The fix
 
-No fix has been tried yet.
+The four sentences now say what the program does. A review of the promises had also listed fifteen places where two documents disagree. Each was settled by reading the code.
+
+| The documents disagreed on | What was true |
+|---|---|
+| What the known issues are | The README now lists each that does harm |
+| Whether a 2xx always means stored | The first guarantee has the exceptions, and the others link to it |
+| Whether no evaluation is ever skipped | Not once its points have expired, nor beyond a rule's limits |
+| Whether every page that waits is named | Only for a silent source, or after five minutes |
+| Whether `series` is exact | It is. The listings of labels are not |
+| Whether deleted bytes go in 20 minutes | Not from blocks that are set aside, or a bucket that the nodes may not delete from |
+| Whether writes go on without the catalog | Not those of which a setting drops or rejects a series |
+| Whether a tenant can always write within 10 s | Not while millions of its series are resharded |
+| Who hears of a lost majority | A node without the cluster's majority tells only the operator |
+| Redirects, and whether all tenants' rules are bounded | Followed within an address, and they are |
+| What a sender does when its token has expired | That depends on the sender |
+| Whom a full accept queue holds | Every tenant, if strangers fill it |
+| What needs no token | Also `/ping`, signing in, and a notification's link |
+| Three rows of the older list of promises | The manual |
+| Which releases share a cluster, and the chart's version | Only after finalizing. The chart was two releases behind |
+
+Several of these are the edges of open bugs, which keep their own pages: A35, A42, A49, A53, F1081, X6 and Y9.
+
+## The test
+
+`TestTheChartAndTheChangelogHaveTheReleasesNumber`. No test reads the other sentences.

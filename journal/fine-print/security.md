@@ -5,9 +5,9 @@ The constants and rare cases behind [the manual's page](../../docs/security.md),
 ## What else is bounded
 
 - Request headers, bodies, decompression, regular expressions and templates have limits; slow clients are timed out.
-- Connections have [a budget](../../docs/sharing.md#connections). A client that fills it, with or without a token, loses its own connections, and the node still answers senders, health checks and administrators.
+- Connections have [a budget](../../docs/sharing.md#connections). A client that fills it, with or without a token, loses its own connections, and the node still answers senders, health checks and administrators, unless the kernel's accept queue fills too.
 - A token is signed and names its tenant. So a request with a made-up one cannot make a tenant's alerts wait, even while [the catalog](../../docs/operating.md#losing-the-catalog), which keeps the tokens, is unreachable.
-- A tenant cannot aim notifications at an internal address. Only an administrator names outside Alertmanagers, whose redirects are not followed, and a tenant's own receivers [reach only public addresses](../../docs/pager.md#what-a-receiver-may-reach).
+- A tenant cannot aim notifications at an internal address. Only an administrator names outside Alertmanagers, whose redirects are followed only within their address, and a tenant's own receivers [reach only public addresses](../../docs/pager.md#what-a-receiver-may-reach).
 - A browser on another site cannot make changes, even on a loopback node without credentials. Against DNS rebinding, such a node gives 403 to a GET other than `/ping`, `/query` and the health checks, and to any request with an `Origin`, unless its `Host` is an IP address, `localhost`, the node's own name or that of `--external-url`.
 
 ## Limits of all this
@@ -21,7 +21,7 @@ The constants and rare cases behind [the manual's page](../../docs/security.md),
 - A flood of new connections can fill the kernel's accept queue. Open connections still work, but new ones may take seconds. While it stays full, any sender may be kept out,
   so every tenant's alerts about missing data wait. Put a firewall or a proxy that limits the rate of connections before a port that anonymous clients can reach.
 - While the connection budget is used up, a request that is still on the network when its idle connection is closed is lost unseen, and so may be a write with more than 8 KiB of headers. Senders retry both.
-- Rules are [bounded for each tenant](../../docs/rules.md#limits), and not for all together. On nodes with less than 1 GiB, or with many tenants that you do not trust with the `rules` scope, lower `max_rule_bytes` and `max_alert_state_bytes`.
+- Rules are [bounded for each tenant](../../docs/rules.md#limits), and for all together. On nodes with less than 1 GiB, or with many tenants that you do not trust with the `rules` scope, lower `max_rule_bytes` and `max_alert_state_bytes`.
 - Tenants that fill the memory for [pagers](../../docs/pager.md#limits) leave another an eighth of an equal share, and at least some 35 alerts. Beyond that its new alerts are refused, and `TidemarkPagerFull` pages it.
 - A pager's groups are bounded for all tenants together, but their lists of the alerts that each integration has been told of can take [seven times as much as the alerts](../third-attack.md#left-as-it-is). That matters on a node of under 1 GiB.
 - A single node answers 503, not 401, to a write whose token has the right form and an ID that it has never issued: it [may have lost its disk](../../docs/operating.md#a-node-that-began-alone).

@@ -107,7 +107,7 @@ A connection belongs to the tenant that last used it. Until then it is anonymous
 - **At the budget** the node goes on accepting, and closes other connections. Tenants lose some only while they hold over seven eighths together, and anonymous clients keep the rest. Within each class the client that holds the most loses
   first, beginning with its costliest and longest silent connections. A new connection has 250 ms to send its request, unless the accept queue is filling up.
 - **A write that has reached the machine is never dropped unseen.** Its connection is closed only once its tenant is known, and that tenant's watermark then waits for the retry. No other tenant's does.
-- **If the kernel's accept queue is half full**, senders may be turned away where the node cannot see them. When one tenant opens those connections, its [alerts wait](../../docs/on-call.md). When many do, every tenant's alerts wait.
+- **If the kernel's accept queue is half full**, senders may be turned away where the node cannot see them. When one tenant opens those connections, its [alerts wait](../../docs/on-call.md). When many do, or clients without a token, every tenant's alerts wait.
   If it stays full for three heartbeats, whoever fills it, every tenant's alerts about missing data wait.
   When anonymous clients do, no alerts wait: see [security](../../docs/security.md#limits-of-all-this).
 

@@ -74,8 +74,8 @@ The figures are for the benchmark's hosts, which have eight to ten labels a seri
 A series without a point for 20 minutes stops counting as active. It leaves memory after 75 minutes, or at the next
 snapshot if many fell idle together. Its points can be read as before.
 
-Series and label listings know when a series began and ended to about a minute, and label listings do not know of its
-gaps. So they may name a series that has no point in the range asked for.
+Label listings know when a series began and ended to about a minute, and do not know of its
+gaps. So they may name the labels of a series that has no point in the range asked for.
 
 So memory and disk stay level when series keep being replaced, as those of pods are. [The journal](../history.md#level-under-churn) has a measurement.
 

@@ -1,0 +1,41 @@
+# Checking the promises after the first fixes of 0.4
+
+An outside test ran 52ce6e3e on four cores. It recorded what clients sent and got back, and checked that against a list of 205 promises from the brief and the documents.
+
+| Run | Faults |
+|---|---|
+| Nodes with roles, on slow disks | Overload, kills, pauses, resharding, wipes, cuts and dark nodes |
+| With S3 | Slow disks, power cuts, outages of the bucket, resharding and damage |
+| Nodes with roles, on slow disks | Overload alone |
+| From 1a1dfa2e | A rolling upgrade among cuts and wipes |
+| Plain | Slow disks and power cuts, with a longer calm at the end |
+
+No acknowledged point was lost in 22.5 million comparisons, and no page in the records was false. Two runs ended while senders were still awaited, so they say less about rules.
+
+Of the promises, 132 held, 13 broke and 60 were not checked. Many held by one case only. The unchecked ones are mostly of the pager, access, operating, the UI and scale. The broken ones came from stories written after reading the code, as in every earlier check: T900 to T904, T925 and T880.
+
+## Older leads that were run
+
+Two further tests, of clients and of the operator's tools, ran these. Most ran once.
+
+| Lead | Verdict |
+|---|---|
+| A gateway's pool answers out of order, or its backlog passes for a slow clock | No false page at 107 s and 155 s behind |
+| A gateway catches up slowly | T904 |
+| A recorder over a limit | No hole, but T901 |
+| Ten recorders in a chain, on disks that sync in 2 s | Right values and pages. The slowest page took 72 s |
+| 40 SLOs from Sloth, through an edit and a kill | Only the two that burned paged |
+| Revocation across a real cut | 401 within 5 s at the others, and 503 at the cut node after 123 s |
+| Senders with tokens, without a majority | No false page |
+| An alert that is resolved and posted again with the same start | It pages, as in Alertmanager |
+| Odd values in Datadog's JSON, its fractional intervals, Telegraf's sample rates | T923, T926 and T927 |
+| `changes` of a histogram with empty buckets | T924 |
+| Resharding's fences across `recover` | They held, but the runs found T941 and T942 |
+| A second restore repeats deltas | Sums were exact after four |
+| Histograms conflict where imports overlap | They did not. Prometheus's sealed blocks were not tried |
+| Two replicas end in one zone | Not seen |
+| Two recoveries in a row | Points were whole in six seeds, but T940 |
+| The warning after a longer retention | T944 |
+| A short `replay --record` before a long one | T945 |
+
+The steps of backup.md, upgrading.md and moving-from-prometheus.md were played in their order with senders and rules. Left out were the migration from b60e70b, a store that is unfit, and moving from Mimir, VictoriaMetrics or Datadog.
