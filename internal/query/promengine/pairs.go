@@ -17,6 +17,7 @@ import (
 // as it is. A pair's points must be chosen before its deltas are added up.
 func init() {
 	addUpDeltas()
+	promql.FunctionCalls["changes"] = withoutEmptyBuckets(promql.FunctionCalls["changes"])
 	for name, f := range parser.Functions {
 		if arg := slices.Index(f.ArgTypes, parser.ValueTypeMatrix); arg >= 0 {
 			promql.FunctionCalls[name] = choosingHalves(promql.FunctionCalls[name], arg, pair.FunctionNamed(name))
