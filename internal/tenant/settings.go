@@ -259,6 +259,9 @@ func (o Overrides) CheckPatterns() error {
 	if _, err := s.MetricRelabelConfigs.Compile(""); err != nil {
 		return fmt.Errorf("metric_relabel_configs: %w", err)
 	}
+	if err := s.MetricRelabelConfigs.CheckLabels(); err != nil {
+		return fmt.Errorf("metric_relabel_configs: %w", err)
+	}
 	if err := s.BlockedQueries.checkPatterns(); err != nil {
 		return fmt.Errorf("blocked_queries: %w", err)
 	}

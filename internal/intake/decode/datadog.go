@@ -25,7 +25,7 @@ type datadogSeries struct {
 	b            *Builder
 	metric, unit []byte
 	kind         uint64
-	interval     int64 // in seconds
+	interval     float64 // in seconds
 	tags         []pair
 	ofHost       hostLabels
 }
@@ -109,7 +109,7 @@ func (s *datadogSeries) point(seconds, v float64) {
 		return
 	}
 	if s.kind == datadogRate {
-		v = countOf(v, float64(s.interval))
+		v = countOf(v, s.interval)
 	}
 	if s.b.err == nil {
 		s.open(true)
@@ -165,7 +165,7 @@ func (s *datadogSeries) read(message []byte) error {
 		case 6<<3 | wireBytes:
 			s.unit = f.bytes
 		case 8<<3 | wireVarint:
-			s.interval = int64(f.number)
+			s.interval = float64(int64(f.number))
 		default:
 			f.skip(1, 2, 3, 4, 5, 6, 8)
 		}

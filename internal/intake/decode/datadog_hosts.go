@@ -26,7 +26,7 @@ func DatadogHost(body []byte, b *Builder) error {
 	var host string
 	var tags []string
 	announced := false
-	in := jsonReader{jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}
+	in := jsonReader{Lexer: jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}
 	readTags := func(source string) {
 		if source != "system" { // The others are a cloud's.
 			in.SkipRecursive()
@@ -49,7 +49,7 @@ func DatadogHost(body []byte, b *Builder) error {
 			in.SkipRecursive()
 		}
 	})
-	if in.Error() != nil || !announced || host == "" || len(host) > maxHostTagBytes || !utf8.ValidString(host) {
+	if in.Error() != nil || in.mistyped || !announced || host == "" || len(host) > maxHostTagBytes || !utf8.ValidString(host) {
 		return nil
 	}
 	slices.Sort(tags)

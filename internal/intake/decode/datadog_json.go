@@ -2,10 +2,12 @@ package decode
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"strconv"
 
 	"github.com/mailru/easyjson/jlexer"
 )
@@ -21,14 +23,14 @@ func DatadogJSON(body []byte, b *Builder) error {
 	if !b.fits(0) {
 		return b.err
 	}
-	s := datadogJSON{datadogSeries: datadogSeries{b: b}, in: jsonReader{jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}}
+	s := datadogJSON{datadogSeries: datadogSeries{b: b}, in: jsonReader{Lexer: jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}}
 	hasSeries := false
 	s.in.object(func(key string) {
 		if key != "series" {
 			s.in.SkipRecursive()
 			return
 		}
-		hasSeries = true
+		hasSeries = s.in.IsDelim('[')
 		s.in.list(s.read)
 	})
 	s.in.Consumed()
@@ -58,7 +60,17 @@ type datadogPoint struct{ seconds, value float64 }
 func (s *datadogJSON) read() {
 	s.reset()
 	s.points = s.points[:0]
-	s.in.object(s.readField)
+	s.in.mistyped = false
+	var field string // the first whose value is mistyped
+	s.in.object(func(key string) {
+		if s.readField(key); s.in.mistyped && field == "" {
+			field = key
+		}
+	})
+	if s.in.mistyped {
+		s.b.Reject("series %.120q: there is a value of the wrong type in %q", s.metric, cmp.Or(field, "series"))
+		return
+	}
 	s.beginPoints()
 	for _, p := range s.points {
 		if math.IsNaN(p.seconds) || math.IsNaN(p.value) {
@@ -75,19 +87,19 @@ func (s *datadogJSON) read() {
 func (s *datadogJSON) readField(key string) {
 	switch in := &s.in; key {
 	case "metric":
-		s.metric = in.UnsafeBytes()
+		s.metric = in.text()
 	case "unit":
-		s.unit = in.UnsafeBytes()
+		s.unit = in.text()
 	case "host":
-		s.addLabel(hostLabel, in.UnsafeBytes())
+		s.addLabel(hostLabel, in.text())
 	case "device":
-		s.addLabel(deviceLabel, in.UnsafeBytes())
+		s.addLabel(deviceLabel, in.text())
 	case "resources":
 		in.list(s.readResource)
 	case "tags":
-		in.list(func() { s.addTag(in.UnsafeBytes()) })
+		in.list(func() { s.addTag(in.text()) })
 	case "interval":
-		s.interval = int64(in.Float64())
+		s.interval = in.number()
 	case "type":
 		s.kind = datadogKind(in.Raw())
 	case "points":
@@ -114,9 +126,9 @@ func (s *datadogJSON) readResource() {
 	s.in.object(func(key string) {
 		switch key {
 		case "type":
-			kind = s.in.UnsafeBytes()
+			kind = s.in.text()
 		case "name":
-			name = s.in.UnsafeBytes()
+			name = s.in.text()
 		default:
 			s.in.SkipRecursive()
 		}
@@ -126,12 +138,14 @@ func (s *datadogJSON) readResource() {
 
 func (s *datadogJSON) readPoint() {
 	in, p := &s.in, datadogPoint{math.NaN(), math.NaN()}
+	// What is no number is lacking, and costs only its point.
+	defer func(mistyped bool) { in.mistyped = mistyped }(in.mistyped)
 	read := func(key string) {
 		switch key {
 		case "timestamp":
-			p.seconds = in.Float64()
+			p.seconds = in.number()
 		case "value":
-			p.value = in.Float64()
+			p.value = in.number()
 		default:
 			in.SkipRecursive()
 		}
@@ -152,10 +166,47 @@ func (s *datadogJSON) readPoint() {
 }
 
 // A jsonReader walks JSON without copying it. After an error it reads nothing more.
-type jsonReader struct{ jlexer.Lexer }
+type jsonReader struct {
+	jlexer.Lexer
+	// mistyped says that a value was passed over, because it was not of the kind that was asked for.
+	mistyped bool
+}
+
+// expect passes over the next value unless it is of the right kind, and reports whether it is.
+func (in *jsonReader) expect(isRight bool) bool {
+	if !isRight && (in.IsDelim(']') || in.IsDelim('}')) {
+		in.AddError(errors.New("a value is missing"))
+	} else if !isRight {
+		in.mistyped = true
+		in.SkipRecursive()
+	}
+	return isRight
+}
+
+func (in *jsonReader) text() []byte {
+	if !in.expect(in.CurrentToken() == jlexer.TokenString) {
+		return nil
+	}
+	return in.UnsafeBytes()
+}
+
+func (in *jsonReader) number() float64 {
+	if !in.expect(in.CurrentToken() == jlexer.TokenNumber) {
+		return math.NaN()
+	}
+	v, err := strconv.ParseFloat(string(in.Raw()), 64)
+	if err != nil {
+		in.mistyped = true
+		return math.NaN()
+	}
+	return v
+}
 
 // list calls read for each element, which must consume it.
 func (in *jsonReader) list(read func()) {
+	if !in.expect(in.IsDelim('[')) {
+		return
+	}
 	for in.Delim('['); !in.IsDelim(']'); in.WantComma() {
 		read()
 	}
@@ -164,6 +215,9 @@ func (in *jsonReader) list(read func()) {
 
 // object calls read for each value that is not null, which must consume it.
 func (in *jsonReader) object(read func(key string)) {
+	if !in.expect(in.IsDelim('{')) {
+		return
+	}
 	for in.Delim('{'); !in.IsDelim('}'); in.WantComma() {
 		key := in.UnsafeFieldName(false)
 		in.WantColon()

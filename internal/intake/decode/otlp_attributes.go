@@ -29,6 +29,8 @@ type attributes struct {
 	spelling uint64
 	// asPrometheus spells the values that are not strings as Prometheus does.
 	asPrometheus bool
+	// sortsMaps gives a map one spelling, in whichever order its keys were sent.
+	sortsMaps bool
 }
 
 func (a *attributes) reset() {
@@ -110,7 +112,7 @@ func (a *attributes) appendValue(value []byte, depth int, b *Builder) error {
 func (a *attributes) appendElements(list []byte, brackets string, depth int, b *Builder) error {
 	a.text = append(a.text, brackets[0])
 	start, inOrder := len(a.text), each
-	if brackets == "{}" && a.asPrometheus {
+	if brackets == "{}" && a.sortsMaps {
 		inOrder = eachByKey
 	}
 	err := inOrder(list, 1, func(element []byte) (err error) {

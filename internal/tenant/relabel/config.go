@@ -72,6 +72,19 @@ func (c *Configs) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// CheckLabels refuses rules that read Mimir's label for the tenant. No series has that here, so a keep would drop them all.
+// Applying a change must not call it, since earlier releases took such rules.
+func (c Configs) CheckLabels() error {
+	const tenantLabel = "__meta_tenant_id"
+	configs, err := parse([]byte(cmp.Or(c, "[]")))
+	for i, rule := range configs {
+		if slices.Contains(rule.SourceLabels, tenantLabel) || (rule.comparesLabels() && rule.TargetLabel == tenantLabel) {
+			return fmt.Errorf("rule %d: series have no label %s here; give the rule, without it, to the tenants that it is for", i+1, tenantLabel)
+		}
+	}
+	return err
+}
+
 func parse(data []byte) ([]config, error) {
 	var list []json.RawMessage
 	if json.Unmarshal(data, &list) != nil || len(list) > maxRules {
