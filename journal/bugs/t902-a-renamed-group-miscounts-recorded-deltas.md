@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-While a recording rule of deltas is in two groups, as in a move in two steps, it counts them twice. By reading, a move or a new interval in a hold can still miscount one interval.
+While a recording rule of deltas is in two groups, as in a move in two steps, it counts them twice. By reading, a move or a new interval in a hold can still miscount one interval, and so can a move to a group that is some seconds behind.
 
 ## How it showed
 

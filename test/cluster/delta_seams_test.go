@@ -41,6 +41,9 @@ func countDeltasAcross(t *testing.T, name, interval string, overlaps bool) {
 		})
 	}
 	put("g", "2s")
+	// A reader that lags keeps the old group in the catalog, however far behind a busy machine leaves the new one.
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: reader, interval: 100ms, query_offset: 1h, rules: [{alert: A, expr: total < 0}]}`)
+	time.Sleep(200 * time.Millisecond) // Its first window must lie before the edit.
 	awaitPoints(2)
 	put(name, interval)
 	if overlaps {
