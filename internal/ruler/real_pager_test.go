@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,6 +34,9 @@ type realPager struct {
 
 	mu    sync.Mutex
 	heard []string
+	// away says that it neither answers nor flushes, and startedAt when it last came back.
+	away      atomic.Bool
+	startedAt atomic.Int64
 }
 
 // startPager gives the tenant a pager. The configuration is YAML's flow style without the braces and the receivers.
@@ -52,10 +56,13 @@ func (w *world) startAlertmanager(text string) *realPager {
 
 func (p *realPager) RoundTrip(r *http.Request) (*http.Response, error) {
 	type object = map[string]any
+	if p.away.Load() {
+		return nil, io.ErrUnexpectedEOF
+	}
 	var answer any
 	switch path.Base(r.URL.Path) {
 	case "status":
-		answer = object{"config": object{"original": p.config}}
+		answer = object{"config": object{"original": p.config}, "uptime": time.UnixMilli(p.startedAt.Load())}
 	case "silences":
 		answer = codec.Convert(p.state.Tenant(p.w.tenant.ID).GetSilences(), func(s *pagerstate.Silence) object {
 			return object{"id": s.Id, "startsAt": time.UnixMilli(s.StartsAt), "endsAt": time.UnixMilli(s.EndsAt), "matchers": s.Matchers}
@@ -74,7 +81,8 @@ func (p *realPager) RoundTrip(r *http.Request) (*http.Response, error) {
 		p.apply(&c)
 	}
 	body, err := json.Marshal(answer)
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
+	header := http.Header{"Date": {time.Now().UTC().Format(http.TimeFormat)}}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(bytes.NewReader(body))}, err
 }
 
 func (w *world) runPager(text string) *realPager {
@@ -84,7 +92,7 @@ func (w *world) runPager(text string) *realPager {
 	require.NoError(w.t, err)
 	go func() {
 		for clock.Sleep(w.t.Context(), time.Second) {
-			if state := p.state.Tenant(w.tenant.ID); state != nil {
+			if state := p.state.Tenant(w.tenant.ID); state != nil && !p.away.Load() {
 				p.carryOut(plan.New(config, configuredAt), state) // Each plan is a new leader's.
 			}
 		}

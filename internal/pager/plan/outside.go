@@ -2,24 +2,31 @@ package plan
 
 import (
 	"context"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
+// unknownMute is for how much longer an inhibition or a time interval is taken to last. Only a silence tells its end.
+const unknownMute = 15 * time.Minute
+
 // A Standing is how a page fares at an outside Alertmanager, which mutes by the present alone.
 type Standing struct {
-	// Turn is the longest wait of the routes that would have told of it on time, or 0 if none would have.
+	// MutedUntil is when the mutes end, or ended, that have kept the page from every route. It is 0 if some route heard it without waiting.
+	MutedUntil int64
+	// Turn is the longest wait of the routes that would have told of it before then, had it come on time, or 0 if none would have.
 	Turn time.Duration
-	// Muted says that it is muted now on every route, and Unheard that it has been ever since it was sent.
-	Muted, Unheard bool
 	// Inhibits says that it matches the source of an inhibition rule.
 	Inhibits bool
 }
 
-// Standings judges the wanted alerts of a state that stands for an outside Alertmanager's. Each alert is one page, with one spell.
+// Standings judges some alerts of a state that stands for an outside Alertmanager's. Each alert is one page, with one spell.
+// unheardAt has those alerts, each with the last time at which it was found muted and unheard, or 0. The state cannot
+// always show that, because a source of inhibition leaves no trace once it is resolved.
 func (p *Planner) Standings(
-	ctx context.Context, state *pagerstate.Tenant, now int64, wanted func(*pagerstate.Alert) bool,
+	ctx context.Context, state *pagerstate.Tenant, now int64, unheardAt map[*pagerstate.Alert]int64,
 ) (map[*pagerstate.Alert]Standing, error) {
 	v, err := p.View(ctx, state, now)
 	if err != nil {
@@ -29,39 +36,100 @@ func (p *Planner) Standings(
 	all := map[*pagerstate.Alert]Standing{}
 	for _, g := range v.Groups {
 		for _, a := range g.Alerts {
-			if !wanted(a.Alert) {
+			since, wanted := unheardAt[a.Alert]
+			if !wanted {
 				continue
 			}
 			s, seen := all[a.Alert]
 			if !seen {
-				s = Standing{Muted: true, Unheard: true, Inhibits: a.sourceOf != ruleSet{}}
+				s = Standing{MutedUntil: unended, Inhibits: a.sourceOf != ruleSet{}}
 			}
-			deserved, heard := v.outsideFlushes(ctx, g, a)
-			if deserved {
+			page := outsidePage{v.pastOf(ctx, g, a, a.Spells[0].StartsAt), a}
+			until := page.mutedUntil(ctx, since)
+			if page.wasDueBefore(until) {
 				s.Turn = max(s.Turn, g.Route.GroupWait, g.Route.GroupInterval)
 			}
-			s.Muted = s.Muted && v.isMuted(ctx, g, a, now)
-			s.Unheard = s.Unheard && s.Muted && !heard
+			s.MutedUntil = min(s.MutedUntil, until)
 			all[a.Alert] = s
 		}
 	}
 	return all, ctx.Err()
 }
 
-// outsideFlushes reports whether a flush would have told of a page on time, and whether one has since it was sent.
-func (v *View) outsideFlushes(ctx context.Context, g *Group, a *Alert) (deserved, heard bool) {
-	spell := a.Spells[0]
-	there, past := v.onTime(a, spell), v.pastOf(ctx, g, a, spell.StartsAt)
-	// Alertmanager counts group_wait from an alert's start.
-	waited, interval := spell.StartsAt+g.Route.GroupWait.Milliseconds(), g.Route.GroupInterval.Milliseconds()
-	first := max(there.from, waited)
-	for at := range flushes(first, interval, span{first, min(there.to, v.now)}) {
-		deserved = deserved || !past.mutedAt(at, there, spell.Lateness)
+// An outsidePage is one page on one route of an outside Alertmanager.
+type outsidePage struct {
+	past
+	alert *Alert
+}
+
+// waited is the end of group_wait, which Alertmanager counts from an alert's start.
+func (p outsidePage) waited() int64 {
+	return p.alert.Spells[0].StartsAt + p.group.Route.GroupWait.Milliseconds()
+}
+
+// wasDueBefore reports whether a flush would have told of the page before some time, if nothing had been late.
+func (p outsidePage) wasDueBefore(end int64) bool {
+	spell := p.alert.Spells[0]
+	there := p.onTime(p.alert, spell)
+	first := max(there.from, p.waited())
+	for at := range flushes(first, p.group.Route.GroupInterval.Milliseconds(), span{first, min(there.to, p.now, end)}) {
+		if !p.mutedAt(at, there, spell.Lateness) {
+			return true
+		}
 	}
-	// A late page is not relied on to have got ahead of the others that were sent with it.
-	first = a.ReceivedAt + max(g.Route.GroupWait, pagerstate.Punctuality).Milliseconds()
-	for at := range flushes(first, interval, span{first, v.now}) {
-		heard = heard || (!past.silencedAt(at) && v.InhibitedBy(ctx, a, at) == nil)
+	return false
+}
+
+// mutedUntil returns the end of the last mute before the first flush that tells of the page, or 0 if no flush has left it out.
+func (p outsidePage) mutedUntil(ctx context.Context, unheardAt int64) int64 {
+	arrival, interval := max(p.alert.ReceivedAt, p.waited()), p.group.Route.GroupInterval.Milliseconds()
+	if unheardAt == 0 {
+		// A new group is flushed on arrival. The beat of an older one is not known, so the page is given group_wait.
+		unheardAt = arrival
+		if !p.isLeftOut(ctx, arrival) && p.joinedAGroup() {
+			unheardAt = p.alert.ReceivedAt + max(p.group.Route.GroupWait, pagerstate.Punctuality).Milliseconds()
+		}
+		if !p.isLeftOut(ctx, unheardAt) {
+			return 0
+		}
 	}
-	return deserved, heard
+	for {
+		end := p.endOfMute(ctx, unheardAt)
+		unheardAt = end + (interval-(end-arrival)%interval)%interval
+		if end > p.now || !p.isLeftOut(ctx, unheardAt) || ctx.Err() != nil {
+			return end
+		}
+	}
+}
+
+// joinedAGroup reports whether an earlier page is known to have begun the page's group.
+func (p outsidePage) joinedAGroup() bool {
+	return slices.ContainsFunc(p.group.Alerts, func(other *Alert) bool {
+		if other.FiresAt(p.now) {
+			return other.ReceivedAt < p.alert.ReceivedAt
+		}
+		return other.Spells[0].StartsAt < p.alert.Spells[0].StartsAt // A group outlasts its resolved alerts by a flush.
+	})
+}
+
+// isLeftOut reports whether a flush at some time leaves out the page. The page is not relied on to have got ahead
+// of a source of inhibition that was sent at about that time.
+func (p outsidePage) isLeftOut(ctx context.Context, at int64) bool {
+	soon := at + pagerstate.Punctuality.Milliseconds()
+	return p.silencedAt(at) || p.InhibitedBy(ctx, p.alert, at) != nil || p.InhibitedBy(ctx, p.alert, soon) != nil
+}
+
+// endOfMute returns the end of what mutes the page at some time, or that time if nothing does.
+func (p outsidePage) endOfMute(ctx context.Context, from int64) int64 {
+	if i := slices.IndexFunc(p.silenced, func(s span) bool { return s.from <= from && from < s.to }); i >= 0 {
+		return p.silenced[i].to
+	}
+	last := max(from, p.now)
+	for _, at := range append(slices.Collect(flushes(from, p.group.Route.GroupInterval.Milliseconds(), span{from, last})), last) {
+		if !p.isLeftOut(ctx, at) {
+			return from + int64(sort.Search(int(at-from), func(ms int) bool { return !p.isLeftOut(ctx, from+int64(ms)) }))
+		}
+		from = at
+	}
+	return last + unknownMute.Milliseconds()
 }

@@ -233,6 +233,7 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 		}
 		return
 	}
+	state.surveyAfresh()
 	if state.backoff < maxBackoff && 2*state.backoff >= maxBackoff {
 		d.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "error", err)
 	}

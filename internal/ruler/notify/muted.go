@@ -21,13 +21,14 @@ import (
 // time interval, or by a source of inhibition that is only left firing. While pages or rules are late, a survey in the
 // background finds such pages. Each is left firing until its mute is over and it has had a turn. No page waits for a survey.
 //
+// A survey works out a time: when the page will have had its turn. It does so from the silences, expired ones included, so a new
+// leader comes to the same time. A survey that fails changes nothing.
+//
 // That must cost no punctual page. So a page is not kept if some route can hear it, since that route would miss the alert's
 // end and its next start. Nor is a source of inhibition kept for its own mute, since it inhibits even while it is muted.
 
 const (
 	surveyEvery = 4 * time.Second
-	// mutedFor is how long a page counts as muted if later surveys fail.
-	mutedFor = time.Minute
 	// sourceGrace is how long a source whose end was awaited is left firing, so that the pages which it did cover are resolved first.
 	sourceGrace = 3 * surveyEvery
 	// longestMuted bounds the wait for a mute to end. Alertmanager has then forgotten the silences of the page's own time.
@@ -74,18 +75,24 @@ type muteSurvey struct {
 	surveying             <-chan map[uint64]finding
 	// blind says that the last one failed.
 	blind bool
-	// muted is true for the pages that wait for the end of a mute, and false for those that are having their turn after it.
-	// keepUntil has when those and their sources may be resolved.
-	muted     map[uint64]bool
+	// unheardAt has when each page that is kept was last found muted and unheard.
+	unheardAt map[uint64]int64
+	// keepUntil has when those pages and their sources may be resolved.
 	keepUntil map[uint64]time.Duration
 	// lateEnds has, for each page whose end is late, until when its resolution waits for a survey that knows of that end.
 	lateEnds map[uint64]time.Duration
 }
 
+// A finding is what a survey says of one page. keepUntil and unheardAt are 0 unless the page is kept for its own mute.
 type finding struct {
-	pagerplan.Standing
-	awaited, ended bool
+	keepUntil                time.Duration
+	unheardAt                int64
+	inhibits, awaited, ended bool
 }
+
+// surveyAfresh has the late resolutions wait for a new survey. It follows a failed post, since the destination may come back
+// without its alerts.
+func (s *muteSurvey) surveyAfresh() { s.surveying, s.blind, s.lateEnds = nil, false, nil }
 
 // keptFor returns for how much longer a page must be left firing.
 func (s *muteSurvey) keptFor(page uint64, mono time.Duration) time.Duration {
@@ -101,26 +108,21 @@ func (s *muteSurvey) takeFindings(mono time.Duration) {
 	default:
 	}
 	for page, f := range findings {
-		switch waits, wasMuted := s.muted[page]; {
-		case f.Turn > 0 && !f.Inhibits && (f.Unheard || (f.Muted && wasMuted)):
-			s.muted[page], s.keepUntil[page] = true, mono+mutedFor
-		case waits:
-			s.muted[page] = false
-			delete(s.keepUntil, page)
-			if f.Turn > 0 {
-				s.keepUntil[page] = mono + f.Turn + turnSlack
-			}
+		if !f.inhibits || s.unheardAt[page] != 0 {
+			s.keepUntil[page], s.unheardAt[page] = f.keepUntil, f.unheardAt
 		}
 		endIsNews := f.ended && s.lateEnds[page] > mono
 		if endIsNews {
 			s.lateEnds[page] = mono
 		}
-		if f.Inhibits && (f.awaited || endIsNews) {
+		if f.inhibits && (f.awaited || endIsNews) {
 			s.keepUntil[page] = max(s.keepUntil[page], mono+sourceGrace)
 		}
 	}
 	maps.DeleteFunc(s.keepUntil, func(_ uint64, until time.Duration) bool { return until <= mono })
-	maps.DeleteFunc(s.muted, func(page uint64, _ bool) bool { return s.keepUntil[page] == 0 })
+	if findings != nil {
+		maps.DeleteFunc(s.unheardAt, func(page uint64, _ int64) bool { return findings[page].unheardAt == 0 && s.keepUntil[page] == 0 })
+	}
 }
 
 // followMutes keeps a route's survey up to date with its pages. It returns when to look again.
@@ -139,7 +141,7 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 		shown = true
 		spell := d.spellOf(r.tenant, page)
 		endsLate := page.EndsAt != 0 && pagerstate.IsLate(spell, page.EndsAt, now)
-		if endsLate || s.muted[page.ID] || d.isBehind(page, spell, now) {
+		if endsLate || s.unheardAt[page.ID] != 0 || d.isBehind(page, spell, now) {
 			s.surveyUntil = mono + maxShown // Late sources are left firing for so long.
 		}
 		if endsLate && !s.blind {
@@ -163,17 +165,17 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 
 // survey starts one in the background, and wakes the dispatcher if it brings news.
 func (d *Dispatcher) survey(ctx context.Context, r route, state *muteSurvey, mono time.Duration) {
-	if state.muted == nil {
-		state.muted, state.keepUntil = map[uint64]bool{}, map[uint64]time.Duration{}
+	if state.unheardAt == nil {
+		state.unheardAt, state.keepUntil = map[uint64]int64{}, map[uint64]time.Duration{}
 	}
 	result := make(chan map[uint64]finding, 1)
 	state.surveyAt, state.surveying = mono+surveyEvery, result
-	wasBlind := state.blind
+	wasBlind, unheardAt := state.blind, maps.Clone(state.unheardAt)
 	d.tasks.Go(func() {
 		var findings map[uint64]finding
 		// The Guard reports a crash. After any failure, the next survey tries again.
 		_ = d.Guard.Run(ctx, crashguard.Work{Kind: "delivery", Tenant: r.tenant, Name: "mutes"}, func(ctx context.Context) (err error) {
-			findings, err = d.findMuted(ctx, r)
+			findings, err = d.findMuted(ctx, r, unheardAt)
 			return err
 		})
 		result <- findings
@@ -194,43 +196,66 @@ func (d *Dispatcher) isBehind(page *rulestate.Page, spell *pagerstate.Spell, now
 }
 
 // findMuted judges the pages of this partition that a destination has as firing.
-func (d *Dispatcher) findMuted(ctx context.Context, r route) (map[uint64]finding, error) {
+func (d *Dispatcher) findMuted(ctx context.Context, r route, unheardAt map[uint64]int64) (map[uint64]finding, error) {
 	m, err := d.Client.mutesAt(ctx, r, d.Clock.Mono())
 	if err != nil {
 		return nil, err
 	}
-	to, now := d.Client.destinationID(r.destination), d.latestTime()
+	to, now, mono := d.Client.destinationID(r.destination), d.latestTime(), d.Clock.Mono()
 	showings := d.Showings(r.tenant, to)
-	own := len(showings)
+	own, partial := len(showings), false
 	if len(m.config.Inhibits) > 0 {
 		others, err := d.OtherShowings(ctx, r.tenant, to)
-		if err != nil {
-			return nil, err
-		}
-		showings = append(showings, others...)
+		showings, partial = append(showings, others...), err != nil
 	}
 	state := &pagerstate.Tenant{Silences: m.silences}
-	wanted := map[*pagerstate.Alert]*Showing{}
+	wanted := map[*pagerstate.Alert]int64{}
 	for i, s := range showings {
 		a := &pagerstate.Alert{Labels: s.Labels, Spells: []*pagerstate.Spell{s.Spell}, ReceivedAt: cmp.Or(s.SentAt, now)}
 		if s.SentAt != 0 {
 			a.EndsAt = math.MaxInt64
 		}
 		if i < own && !s.resolved && now-a.ReceivedAt < longestMuted.Milliseconds() {
-			wanted[a] = &showings[i]
+			wanted[a] = unheardAt[s.Spell.Page]
 		}
 		state.Alerts = append(state.Alerts, a)
 	}
 	m.matching.Lock()
 	defer m.matching.Unlock()
-	standings, err := pagerplan.New(m.config, 0).Standings(ctx, state, now, func(a *pagerstate.Alert) bool { return wanted[a] != nil })
+	standings, err := pagerplan.New(m.config, 0).Standings(ctx, state, now, wanted)
 	if err != nil {
 		return nil, err
 	}
 	findings := map[uint64]finding{}
-	for a, standing := range standings {
-		s := wanted[a]
-		findings[s.Spell.Page] = finding{Standing: standing, awaited: s.Awaited, ended: s.Spell.EndsAt != 0 && !s.Awaited}
+	for i, a := range state.Alerts {
+		standing, judged := standings[a]
+		f := m.findingOf(showings[i], standing, wanted[a], now, mono)
+		// Without the other partitions' sources, a survey can show that a page must be kept, but not that it may go.
+		if judged && (!partial || f.unheardAt == now || (f.keepUntil > mono && wanted[a] == 0)) {
+			findings[showings[i].Spell.Page] = f
+		}
+	}
+	if partial && len(findings) == 0 {
+		return nil, errMutesUnknown
 	}
 	return findings, nil
+}
+
+// findingOf works out until when a page is kept. now and mono are the same moment.
+func (m *mutes) findingOf(s Showing, standing pagerplan.Standing, unheardAt, now int64, mono time.Duration) finding {
+	f := finding{inhibits: standing.Inhibits, awaited: s.Awaited, ended: s.Spell.EndsAt != 0 && !s.Awaited}
+	if standing.MutedUntil == 0 || standing.Turn == 0 || standing.Inhibits {
+		return f
+	}
+	if f.unheardAt = unheardAt; standing.MutedUntil > now {
+		f.unheardAt = now
+	}
+	until := min(standing.MutedUntil, cmp.Or(s.SentAt, now)+longestMuted.Milliseconds())
+	monoAt := func(at int64) time.Duration { return mono + time.Duration(at-now)*time.Millisecond }
+	turnBegins := monoAt(until)
+	if started := m.readAt - m.uptime; m.uptime > 0 && s.SentAt != 0 && started > monoAt(s.SentAt) {
+		turnBegins = max(turnBegins, started+repeatEvery+betweenRepeats) // It has the page again only from the next repeat.
+	}
+	f.keepUntil = turnBegins + standing.Turn + turnSlack
+	return f
 }

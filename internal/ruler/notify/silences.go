@@ -24,9 +24,9 @@ var errMutesUnknown = errors.New("the destination's mutes are not known")
 
 // mutes are a destination's at some time. config is nil if it has not shown them.
 type mutes struct {
-	readAt   time.Duration
-	config   *amconfig.Config
-	silences []*pagerstate.Silence
+	readAt, uptime time.Duration
+	config         *amconfig.Config
+	silences       []*pagerstate.Silence
 	// matching is held while the configuration's matchers run.
 	matching sync.Mutex
 }
@@ -41,7 +41,7 @@ func (c *Client) mutesAt(ctx context.Context, r route, mono time.Duration) (*mut
 		if err != nil {
 			return nil, err
 		}
-		m = &mutes{readAt: mono, silences: reply.Silences}
+		m = &mutes{readAt: mono, uptime: reply.Uptime, silences: reply.Silences}
 		if reply.Config != "" {
 			if m.config, err = amconfig.ParseOutside(reply.Config); err != nil {
 				m.config = nil
