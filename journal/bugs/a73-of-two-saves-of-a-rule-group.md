@@ -2,24 +2,26 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-**This bug is open.**
-
-## Known issue
-
-Two saves of one rule group or of the receivers at one moment both succeed, and one is lost. Only dashboards have `If-Match`.
-
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. Two people read one rule group, or the receivers, and each saved an edit. Both saves succeeded, and the first was lost.
 
-The reviewer's opinion: Fixable: a version to compare.
+## The cause
 
-## What has been tried
+A save did not say which version it replaced. The rule that was broken: **an acknowledged change stays until somebody who has seen it changes it.**
 
-Nothing yet. It needs a fix, or two histories that leave the same evidence.
+## The fix
 
-## The test
+A `GET` gives an `ETag`, and `POST` and `DELETE` take `If-Match` and `If-None-Match: *`, as for dashboards. The UI sends them. The condition is part of the catalog's entry, and is judged when that is applied, since two nodes that compare beforehand can both pass.
 
-`TestTheSecondSaveOfOneVersionIsRefused` in `test/cluster` shows it. It expects `If-Match` to work as it does for dashboards.
+The ETag is made from the revision. A hash of the text, as dashboards have, would let a reader test guesses of a receiver's secrets.
+A save that would change nothing succeeds, so a request can be repeated. If the node itself had to repeat an entry and then meets a conflict, it answers 503, since its first try may have been made.
+
+## The cost
+
+Entries have a new field from cluster version 10. Until the upgrade is finalized the node compares beforehand, which misses two saves within one commit.
+A client that sends no condition still replaces whatever is stored, as `mimirtool` means to.
+
+## The tests
+
+`TestTheSecondSaveOfOneVersionIsRefused` and `TestOfSavesAtOneMomentOnSeveralNodesOneSucceeds` in `test/cluster`, and `TestASaveInTheBrowserLosesNoOtherOfTheSameMoment` in `test/e2e`.

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -179,7 +178,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	if !a.allow(w, tenant, len(d.Document)/bytesPerRequest) {
 		return
 	}
-	if err := a.Dashboards.Save(r.Context(), tenant, d, ifMatch(r), rest.IsVerbatim(r)); err != nil {
+	if err := a.Dashboards.Save(r.Context(), tenant, d, rest.IfMatch(r), rest.IsVerbatim(r)); err != nil {
 		fail(w, err)
 		return
 	}
@@ -188,25 +187,11 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
-	if err := a.Dashboards.Delete(r.Context(), tenant, r.PathValue("id"), ifMatch(r)); err != nil {
+	if err := a.Dashboards.Delete(r.Context(), tenant, r.PathValue("id"), rest.IfMatch(r)); err != nil {
 		fail(w, err)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
-}
-
-// ifMatch returns a request's condition, as dashboard.Service.Save takes it.
-func ifMatch(r *http.Request) *string {
-	if r.Header.Get("If-None-Match") == "*" {
-		return new("")
-	}
-	etag := r.Header.Get("If-Match")
-	if etag == "" {
-		return nil
-	}
-	// A proxy that compresses the answer marks its ETag as weak.
-	etag = strings.Trim(strings.TrimPrefix(etag, "W/"), `"`)
-	return new(strings.ToValidUTF8(etag, "?"))
 }
 
 func fail(w http.ResponseWriter, err error) {

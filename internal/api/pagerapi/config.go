@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
@@ -43,6 +45,7 @@ func (a api) getConfig(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.w.Header().Set("ETag", strconv.Quote(source.ETag()))
 	r.w.Header().Set("Content-Type", "application/yaml")
 	_, _ = r.w.Write(text) // Fails only if the client has gone.
 	return nil
@@ -65,7 +68,7 @@ func (a api) postConfig(r *request) error {
 		return err
 	}
 	p := catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}
-	if err := a.Catalog.PutPager(r.ctx, p); err != nil {
+	if err := a.Catalog.PutPager(r.ctx, p, rest.IfMatch(r.Request)); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusCreated)
@@ -73,7 +76,7 @@ func (a api) postConfig(r *request) error {
 }
 
 func (a api) deleteConfig(r *request) error {
-	if err := a.Catalog.Apply(r.ctx, catalog.Change{DeletePager: r.tenant}); err != nil {
+	if err := a.Catalog.Apply(r.ctx, catalog.Change{DeletePager: r.tenant, IfMatch: rest.IfMatch(r.Request)}); err != nil {
 		return err
 	}
 	if err := a.Pagers.Retire(r.ctx, r.tenant); err != nil {

@@ -43,7 +43,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	Versions() catalog.Versions
 	Pager(tenant string) *catalog.Pager
-	PutPager(ctx context.Context, p catalog.Pager) error
+	PutPager(ctx context.Context, p catalog.Pager, ifMatch *string) error
 	Apply(ctx context.Context, change catalog.Change) error
 }
 
@@ -162,7 +162,7 @@ func (r *request) fail(err error) {
 	switch {
 	case errors.As(err, new(*receiver.Invalid)), errors.As(err, new(*catalog.Invalid)):
 		status = http.StatusBadRequest
-	case errors.Is(err, pager.ErrNotConfigured):
+	case errors.Is(err, pager.ErrNotConfigured), errors.Is(err, catalog.ErrConflict):
 		status = http.StatusPreconditionFailed
 	case status == http.StatusServiceUnavailable:
 		r.w.Header().Set("Retry-After", "1")

@@ -56,7 +56,7 @@ func (f *fake) Hurry(ctx context.Context, _ string, _ ...ruler.GroupStatus) (con
 	return context.WithCancel(ctx)
 }
 
-func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
+func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup, _ *string) error {
 	if g.Rules > 2 {
 		return &catalog.Invalid{Reason: "over max_rules"}
 	}
@@ -66,7 +66,7 @@ func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 	return f.err
 }
 
-func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string, _ int64) error {
+func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string, _ int64, _ *string) error {
 	f.groups = slices.DeleteFunc(f.groups, func(g *catalog.RuleGroup) bool { return g.Namespace == namespace })
 	return f.err
 }

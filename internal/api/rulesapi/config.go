@@ -39,8 +39,8 @@ type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
-	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
-	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
+	PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error
+	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64, ifMatch *string) error
 	SkipRuleWindows(ctx context.Context, skip catalog.SkipWindows) error
 }
 
@@ -158,6 +158,7 @@ func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
 	if groups, ok := a.configured(w, r, tenant); ok {
+		w.Header().Set("ETag", strconv.Quote(groups[0].ETag()))
 		writeYAML(w, groups[0].YAML)
 	}
 }
@@ -189,7 +190,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	if err := a.catalog.PutRuleGroup(r.Context(), group); err != nil {
+	if err := a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r)); err != nil {
 		fail(w, err)
 		return
 	}
@@ -245,6 +246,11 @@ func (a api) check(group *catalog.RuleGroup) error {
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
+	ifMatch := rest.IfMatch(r)
+	if ifMatch != nil && *ifMatch != "*" && r.PathValue("group") == "" {
+		rest.Fail(w, http.StatusPreconditionFailed, "a namespace has no ETag; delete its groups one by one, or leave out the condition")
+		return
+	}
 	if err := a.catalog.Sync(r.Context()); err != nil {
 		fail(w, err)
 		return
@@ -259,7 +265,7 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 		return
 	}
-	if err := a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()); err != nil {
+	if err := a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now(), ifMatch); err != nil {
 		fail(w, err)
 		return
 	}
@@ -302,6 +308,8 @@ func fail(w http.ResponseWriter, err error) {
 	status := http.StatusServiceUnavailable
 	if errors.As(err, new(*catalog.Invalid)) {
 		status = http.StatusBadRequest
+	} else if errors.Is(err, catalog.ErrConflict) {
+		status = http.StatusPreconditionFailed
 	}
 	rest.Fail(w, status, "%v", err)
 }

@@ -332,7 +332,7 @@ func TestACopyIsConfirmedOverSlowLinks(t *testing.T) {
 
 func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 	nodes, log := copies(t)
-	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup))
+	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup, nil))
 	captured, err := log.replica.Capture()()
 	require.NoError(t, err)
 	_, err = log.replica.Open(Group, nil, captured)

@@ -71,6 +71,9 @@ func (s *state) applyAttempt(a attempt) error {
 	if err := s.admit(a.By); err != nil {
 		return invalid("%v", err)
 	}
+	if !s.meetsCondition(a.Change) {
+		return invalid("%v", ErrConflict)
+	}
 	id, growth := s.effect(a.Change)
 	if a.KeepAll && a.Room != 0 && (growth > 0 || a.PutGroup != nil) {
 		a.Room += s.parsedByOthers(id)
@@ -106,8 +109,12 @@ func (s *state) applyAttempt(a attempt) error {
 	return nil
 }
 
-// Change is one change of the catalog. Exactly one field is set.
+// Change is one change of the catalog. Exactly one field is set, besides IfMatch.
 type Change struct {
+	// IfMatch, from cluster version 10, has one rule group or a pager saved or deleted only if it has one of the ETags
+	// in this text. An empty text asks that there be none, and "*" that there be any.
+	IfMatch *string `json:"if_match,omitempty"`
+
 	// Join adds a member, or updates the addresses, zone, roles and versions of a known one.
 	// A new member at the peer address of an old one inherits its replicas.
 	Join            *Member          `json:"join,omitempty"`

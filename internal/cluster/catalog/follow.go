@@ -117,10 +117,13 @@ func longPoll(members int) time.Duration {
 
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
-// Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrBeingDeleted or ErrRevisionsKept.
+// Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	if err := c.checkSettingsOfV9(&change); err != nil {
+		return err
+	}
+	if err := c.checkConditionOfV9(ctx, &change); err != nil {
 		return err
 	}
 	if change.Configure != nil {
@@ -132,7 +135,8 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		}
 	}
 	by := tenant.CallerOf(ctx)
-	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
+	unanswered := false
+	err := c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {
 			keep := change.PutGroup != nil || change.DeleteGroups != nil
 			return attempt{
@@ -149,9 +153,14 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 			c.mu.Lock()
 			c.neededFence = max(c.neededFence, a.After+1)
 			c.mu.Unlock()
+			unanswered = true
 		}
 		return rep, err
 	})
+	if unanswered && errors.Is(err, ErrConflict) {
+		return errPerhapsMade
+	}
+	return err
 }
 
 // sendChange proposes a change, and brings this copy up to it. Only one call at a time has the changes that the copy
@@ -279,16 +288,16 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 }
 
 // PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow, Exempt and UpdatedAt.
-func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
+func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
-	return c.Apply(ctx, Change{PutGroup: &g})
+	return c.Apply(ctx, Change{PutGroup: &g, IfMatch: ifMatch})
 }
 
 // DeleteRuleGroups deletes a tenant's groups as of a time. An empty namespace or name matches all.
-func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error {
-	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name, At: at}})
+func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64, ifMatch *string) error {
+	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name, At: at}, IfMatch: ifMatch})
 }
 
 func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.NodeID) (reply, error)) error {
@@ -319,7 +328,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull} {
 		if reason == err.Error() {
 			return err
 		}

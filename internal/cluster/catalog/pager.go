@@ -35,11 +35,11 @@ func (c *Catalog) Pager(tenant string) *Pager {
 }
 
 // PutPager creates or replaces a configuration, given its Tenant, Config, ParsedBytes and UpdatedAt.
-func (c *Catalog) PutPager(ctx context.Context, p Pager) error {
+func (c *Catalog) PutPager(ctx context.Context, p Pager, ifMatch *string) error {
 	if _, err := c.EnsureTenant(ctx, p.Tenant); err != nil {
 		return err
 	}
-	return c.Apply(ctx, Change{PutPager: &p})
+	return c.Apply(ctx, Change{PutPager: &p, IfMatch: ifMatch})
 }
 
 func (s *state) putPager(p Pager) error {
