@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -21,9 +22,9 @@ func (r *read) misreadsReplicaLabel(node rpc.NodeID, q *scan.Request) bool {
 	}
 	differs := func(t scan.Task) bool {
 		readsPoints := t.ReadsPoints() || t.Kind == scan.Pipeline || t.Kind == scan.Halves
-		return slices.ContainsFunc(t.Matchers, namesLabel) && !(readsPoints && shard.NamesHalves(t.Matchers, q.ReplicaLabel))
+		return slices.ContainsFunc(t.Matchers, namesLabel) && !(readsPoints && shard.NamesHalves(regex.CompileSmall(t.Matchers), q.ReplicaLabel))
 	}
-	return r.cfg.RunsV9 != nil && slices.ContainsFunc(q.Tasks, differs) && r.cfg.RunsV9(node)
+	return r.cfg.RunsV9 != nil && r.cfg.RunsV9(node) && slices.ContainsFunc(q.Tasks, differs)
 }
 
 // noteMisreading marks the answer if a node that has served it misreadsReplicaLabel. A rule's answer is not marked, since the

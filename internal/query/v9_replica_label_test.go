@@ -23,7 +23,10 @@ func TestAMatcherOnTheReplicaLabelAvoidsNodesOfVersion9OrSaysSo(t *testing.T) {
 			upgraded = c.Nodes[0].ID()
 			c.AddTenant("t", func(*tenant.Settings) {})
 			c.Write("t", scraped("n", "h", "a", 0, 100), scraped("n", "h", "b", 4, 104))
-			for expr, differs := range map[string]bool{`n`: false, `n{__replica__="a"}`: false, `n{__replica__=""}`: true, `n{__replica__!="b"}`: true} {
+			for expr, differs := range map[string]bool{
+				`n`: false, `n{__replica__="a"}`: false, `sum(n{__replica__=~".+"})`: false,
+				`n{__replica__=""}`: true, `n{__replica__!="b"}`: true, `sum(n{__replica__!~"b|c"})`: true,
+			} {
 				a, err := c.Nodes[0].Instant(t.Context(), "t", expr, time.UnixMilli(afterEpoch(100)), query.Options{})
 				require.NoError(t, err)
 				require.Equal(t, differs && nodes == 6, a.MixedReleases, expr)

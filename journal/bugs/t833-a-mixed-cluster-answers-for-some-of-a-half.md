@@ -18,6 +18,8 @@ The broken rule: a selector means one thing everywhere, or the answer says so.
 
 `query/v9_replica_label.go` has such a read try the upgraded replicas first. If a partition has none, the answer is marked incomplete, with the cause. A rule's read is not marked, since the rule would stand still until the upgrade is over. It then sees those partitions as 0.3.0 did. Refusing the old nodes for good would have cost each such panel ten seconds.
 
+Our first version asked a plan's regular expression whether it accepts the empty text. Those are not compiled, so every query with one on the replica label failed, which three tests of real nodes showed.
+
 It costs such reads one more round while releases are mixed.
 
 ## The test

@@ -35,3 +35,21 @@ func (s Selectors) Match(ctx context.Context, label func(name string) []byte) (m
 	}
 	return false, nil
 }
+
+// CompileSmall compiles a selector. It leaves out the regular expressions that would be costly, and so may select more.
+func CompileSmall(matchers []*labels.Matcher) []*labels.Matcher {
+	compiled, size := make([]*labels.Matcher, 0, len(matchers)), 0
+	for _, m := range matchers {
+		isRegex := m.Type >= labels.MatchRegexp
+		if isRegex && size <= Small {
+			size += MatcherSize(m.Value, Small)
+		}
+		if isRegex && size > Small {
+			continue
+		}
+		if m, err := labels.NewMatcher(m.Type, m.Name, m.Value); err == nil {
+			compiled = append(compiled, m)
+		}
+	}
+	return compiled
+}

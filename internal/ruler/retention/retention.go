@@ -220,29 +220,11 @@ func (w *Warner) Warning(t *tenant.Tenant, matchers []*labels.Matcher, minT int6
 			w.selectors.Add(rule.Match, selector)
 		}
 		if compiled == nil {
-			compiled = compileSmall(matchers)
+			compiled = regex.CompileSmall(matchers)
 		}
 		if mayOverlap(selector, compiled) {
 			return fmt.Sprintf("expired: the tenant's retention_rules may have deleted points before %s", oldest.UTC().Format(time.RFC3339))
 		}
 	}
 	return ""
-}
-
-// compileSmall compiles a selector. It leaves out the regular expressions that would be costly, and so may select more.
-func compileSmall(matchers []*labels.Matcher) []*labels.Matcher {
-	compiled, size := make([]*labels.Matcher, 0, len(matchers)), 0
-	for _, m := range matchers {
-		isRegex := m.Type >= labels.MatchRegexp
-		if isRegex && size <= regex.Small {
-			size += regex.MatcherSize(m.Value, regex.Small)
-		}
-		if isRegex && size > regex.Small {
-			continue
-		}
-		if m, err := labels.NewMatcher(m.Type, m.Name, m.Value); err == nil {
-			compiled = append(compiled, m)
-		}
-	}
-	return compiled
 }
