@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-A short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good. It takes a disk fault, with one replica. No test shows it yet.
+A short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good. It takes a disk fault, with one replica.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ Let a snapshot open without a block that the list says is in the bucket.
 ## What has been tried
 
 No fix has been tried yet.
+
+## The test
+
+`TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket` in `internal/shard` shows the step that fails, since a real node takes five minutes to trim its log.

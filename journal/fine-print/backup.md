@@ -100,7 +100,10 @@ Rules go by the points that are there. So an alert that began before the recover
 
 ## What is recorded after a recovery
 
-The restore names a tenant that has rule groups if the recovered cluster refuses any of its points. Wrong values for which the backup has none, as after its last window, go unnamed.
+A restore mends a group's windows from its first after the latest recovery, for as long as they read the time before it. Once the loss is accepted, it mends only up to the backup. Those windows are evaluated on the points that are there by then, so delete no input before you restore.
+It deletes and writes again only what differs. If it is killed between the two, run it again.
+
+Of what cannot be mended, the restore names the tenant if the cluster refuses any of its points. Such values for which the backup has none go unnamed.
 
 ## A partition with nothing left
 

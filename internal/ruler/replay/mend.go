@@ -101,14 +101,18 @@ func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced b
 		_, err := s.replay.write(ctx, s.markers().within(s.from, s.to))
 		return false, err
 	}
-	for p := range s.stored {
-		if first <= p.at && p.at <= last && !s.isWindow(p.at) {
-			return false, errNotOnlyRules
-		}
-	}
 	// No rule may find the metric absent because its newest point is being replaced.
 	if err := s.await(ctx, s.p, func(Group) int64 { return last }); err != nil {
 		return false, err
+	}
+	// A sender may have made up its backlog meanwhile, and one that has any point near may be about to.
+	if err := s.readStored(ctx); err != nil {
+		return false, err
+	}
+	for p := range s.stored {
+		if !s.isWindow(p.at) {
+			return false, errNotOnlyRules
+		}
 	}
 	return true, s.replace(ctx, first, last)
 }
