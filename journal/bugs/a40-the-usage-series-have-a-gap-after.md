@@ -18,4 +18,4 @@ A series without a source whose name begins with `tidemark_tenant_` has its gaps
 
 ## The test
 
-`TestOnlyTheUsageSeriesAmongThoseWithoutASourceDropPoints`.
+`TestOnlyTheUsageSeriesAmongThoseWithoutASourceDropPoints`, and `TestTheGapThatAnOutageLeavesInTheUsageSeriesIsListedAndNotPaged`, which kills a real node. With a retry horizon of 8 s that paged, since the next point had not come when the hold ended. As for an SDK, the horizon must exceed the interval, which the default does.

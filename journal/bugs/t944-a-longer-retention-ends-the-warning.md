@@ -22,7 +22,7 @@ The broken rule: an answer that may be short says so.
 
 ## The fix
 
-From cluster version 10 on, the catalog keeps each rule that is removed or lengthened, with the time before which it may have deleted. The warning goes by those too. It stays if the points are restored.
+From cluster version 10 on, the catalog keeps each rule that is removed or lengthened, with the time before which it may have deleted. The warning goes by those too. It stays if the points are restored. An older test then showed that a former `debug_.*` warned a query of `kept.*`, so two regular expressions that begin differently no longer count as overlapping.
 
 We did not do the same for `retention_days`. The usual way to move in is to raise a new tenant's retention and then import its history. Each long panel of that tenant would warn for a year, though nothing had ever expired. The catalog cannot tell, so the shards must record when they have really dropped points. That needs a field in their lists of blocks and in their replies, and has not been built.
 

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -180,7 +181,12 @@ func (cfg Config) neededFrom(ctx context.Context, id string, selector []*labels.
 
 // mayOverlap is false only if no series can match both selectors.
 func mayOverlap(a, b []*labels.Matcher) bool {
-	rulesOut := func(fixed, m *labels.Matcher) bool { return fixed.Type == labels.MatchEqual && !m.Matches(fixed.Value) }
+	rulesOut := func(fixed, m *labels.Matcher) bool {
+		if fixed.Type == labels.MatchRegexp && m.Type == labels.MatchRegexp {
+			return !strings.HasPrefix(fixed.Prefix(), m.Prefix()) && !strings.HasPrefix(m.Prefix(), fixed.Prefix())
+		}
+		return fixed.Type == labels.MatchEqual && !m.Matches(fixed.Value)
+	}
 	for _, x := range a {
 		if slices.ContainsFunc(b, func(y *labels.Matcher) bool { return x.Name == y.Name && (rulesOut(x, y) || rulesOut(y, x)) }) {
 			return false
