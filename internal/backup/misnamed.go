@@ -39,7 +39,8 @@ func (r *restore) awaitPairs(ctx context.Context, id, replicaLabel string) {
 	const slowScrape = 75 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, slowScrape)
 	defer cancel()
-	path := "/api/v1/query?query=" + url.QueryEscape(fmt.Sprintf(`group by (%q) ({%[1]q!=""})`, replicaLabel))
+	// A selector on the replica label would show the halves of a merged pair apart too.
+	path := "/api/v1/query?query=" + url.QueryEscape(fmt.Sprintf(`group by (%q) ({__name__!=""})`, replicaLabel))
 	type result struct{ Metric map[string]string }
 	for {
 		var answer struct{ Data struct{ Result []result } }

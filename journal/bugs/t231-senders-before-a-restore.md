@@ -48,7 +48,7 @@ An outside test of the fix showed, before any release had it, that it destroyed 
 
 *A series that a setting has renamed ends where its successor begins.* The catalog keeps a tenant's former naming with the time of the change. For ten minutes each intake reads a live request by both, and writes a stale marker at the time of the new point into each former series that exists (`intake/renaming.go`). So only a sender's own next point ends its series, which rules out T843, and nothing is copied or deleted, which rules out T844 and T845. It works for any change of such a setting, also without a restore.
 
-The restore waits up to 75 s for each half of a pair to send once more, before it loads any rule.
+The restore waits up to 75 s for each half of a pair to send once more, before it loads any rule. It cannot tell, and does not wait, if the tenant has more series than one query may read.
 
 It costs two fields in the catalog, from cluster version 10. For those ten minutes the tenant's requests are decoded three times, and are answered after a second write. If a sender that was not renamed shares a series with one that was, that series has gaps between its points for as long.
 
