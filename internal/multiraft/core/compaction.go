@@ -251,8 +251,8 @@ func (r *replica) needsLogBefore(segment wal.Offset, urgent bool) bool {
 		return true
 	case urgent && m.haltedAt == 0:
 		// Every replica may have halted at the same entry, and then the log is the only copy of
-		// what was acknowledged since the snapshot. So only a damaged machine gives it up.
-		return last > m.snapshotIndex && (m.state != machineDamaged || m.busy)
+		// what was acknowledged since the snapshot. So only a machine that cannot be opened gives it up.
+		return last > m.snapshotIndex && (m.state != machineDamaged || m.busy || m.isPaused())
 	}
 	return last > m.snapshotIndex || r.n.now < r.keepUntil
 }

@@ -247,7 +247,7 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 		generation := r.machine.generation
 		// Hashing every block would take as long as reading all history. It is needed only to find a damaged file.
 		var trusted []snapshot.File
-		if r.machine.state == machineOpen {
+		if r.machine.state == machineOpen && r.machine.flaw.cause == nil {
 			trusted = r.machine.files
 		}
 		var download *snapshot.Download
@@ -392,7 +392,7 @@ func (r *replica) installSnapshot() {
 			r.abortReceive()
 			return
 		}
-		m.open = opened
+		m.open, m.flaw = opened, flaw{}
 		m.generation = manifest.Generation
 		if rx.aborted {
 			// The replica has been deleted, or the node is stopping.
