@@ -74,7 +74,7 @@ func FuzzStoredHistogramsKeepTheirMeaningAndCanBeAddedUp(f *testing.F) {
 				_, _, chunk, err = chunk.AppendFloatHistogram(nil, 0, int64(i), h.Copy(), false)
 				require.NoError(t, err)
 			}
-			_, _, err = tally.Sum(tally.Join(deltas))
+			_, _, err = tally.Sum(t.Context(), tally.Join(deltas))
 			require.NoError(t, err)
 			require.NotPanics(t, func() { read[1].DetectReset(&read[0]) })
 			difference, _, _, err := read[0].Sub(&read[1])

@@ -97,7 +97,7 @@ func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.S
 	if err != nil {
 		return err
 	}
-	c := comparison{set: &Set{store: sh.store, f: f}, reader: sh.store.readers.Get().(*reader), found: found}
+	c := comparison{set: &Set{store: sh.store, f: f}, reader: sh.store.readers.Get().(*reader), found: found, sums: map[int64]sample{}}
 	defer c.set.Close()
 	defer sh.store.putReader(c.reader)
 	defer func() { c.reader.points = chunk.Points{} }()
@@ -116,6 +116,8 @@ type comparison struct {
 	set    *Set
 	reader *reader
 	found  *Conflicts
+	// sums has, by time, the sums of the tallies that were last read.
+	sums map[int64]sample
 }
 
 // compare takes series n of the set, and what was sent at a position of the batch. A dense series is read in parts,
@@ -137,26 +139,53 @@ func (c *comparison) compare(ctx context.Context, n, position int, sent *model.S
 		return err
 	}
 	for _, p := range sent.Points {
-		// A point that is missing has been deleted since, or has expired.
-		if first, ok := sampleAt(stored, p.T); ok && !first.standsFor(sample{v: p.V}) {
-			c.found.note(position, p.T, true)
+		if err := c.comparePoint(ctx, stored, position, p.T, sample{v: p.V}); err != nil {
+			return err
 		}
 	}
 	for _, h := range sent.Histograms {
-		first, ok := sampleAt(stored, h.T)
-		counts, repeated := true, false
-		if tally.Is(first.h) && tally.Is(h.Data) {
-			counts, repeated = tally.Find(h.Data, first.h)
-		} else if ok {
-			counts = first.standsFor(sample{h: h.Data})
-		}
-		if !counts {
-			c.found.note(position, h.T, tally.IsNumber(h.Data))
-		} else if repeated {
-			c.found.Repeats = append(c.found.Repeats, position)
+		if err := c.comparePoint(ctx, stored, position, h.T, sample{h: h.Data}); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// comparePoint asks the context each time, since its cost is that of the stored point, however small the sent one is.
+func (c *comparison) comparePoint(ctx context.Context, stored *chunk.Points, position int, t int64, sent sample) (err error) {
+	first, ok := sampleAt(stored, t)
+	counts, repeated := true, false
+	switch {
+	case !ok: // The point has been deleted since, or has expired.
+	case tally.Is(first.h) && tally.Is(sent.h):
+		counts, repeated = tally.Find(sent.h, first.h)
+	default:
+		if first.isNumber() == sent.isNumber() {
+			first, err = c.sumOnce(ctx, t, first)
+		}
+		if err == nil {
+			counts, err = first.standsFor(ctx, sent)
+		}
+	}
+	if !counts {
+		c.found.note(position, t, sent.isNumber())
+	} else if repeated {
+		c.found.Repeats = append(c.found.Repeats, position)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// sumOnce adds up the stored point of a time, however many points have been sent for it.
+func (c *comparison) sumOnce(ctx context.Context, t int64, stored sample) (sum sample, err error) {
+	if !tally.Is(stored.h) {
+		return stored, nil
+	}
+	sum, known := c.sums[t]
+	if !known {
+		sum, err = stored.summed(ctx)
+		c.sums[t] = sum
+	}
+	return sum, err
 }
 
 // read returns the points of series n in a span. Unlike a query, it leaves tallies as they are.
@@ -169,6 +198,7 @@ func (c *comparison) read(ctx context.Context, n int, minT, maxT int64) (*chunk.
 		r.meter.Room = limitSlice
 	}
 	r.points.Reset()
+	clear(c.sums)
 	r.points.Meter = &r.meter
 	r.downsampled.begin(&f.sel, minT, true)
 	if err := cmp.Or(ctx.Err(), r.findTombstones(ctx, c.set, n)); err != nil {
@@ -215,24 +245,47 @@ func sampleAt(p *chunk.Points, t int64) (s sample, found bool) {
 	return s, found
 }
 
-// summed returns what a query would see of s.
-func (s sample) summed() sample {
-	if tally.Is(s.h) {
-		if v, h, err := tally.Sum(s.h); err == nil {
-			return sample{v, h}
-		}
+func (s sample) isNumber() bool { return s.h == nil || tally.IsNumber(s.h) }
+
+func (s sample) isStale() bool {
+	switch {
+	case s.h == nil:
+		return value.IsStaleNaN(s.v)
+	case tally.Is(s.h):
+		return tally.IsStale(s.h)
 	}
-	return s
+	return model.IsStaleHistogram(s.h)
+}
+
+// summed returns what a query would see of s. It fails only if the context ends: a tally that cannot be added up stays as it is.
+func (s sample) summed(ctx context.Context) (sample, error) {
+	if !tally.Is(s.h) {
+		return s, nil
+	}
+	v, h, err := tally.Sum(ctx, s.h)
+	if err != nil {
+		return s, ctx.Err()
+	}
+	return sample{v, h}, nil
 }
 
 // standsFor reports whether nothing is lost if s is kept in the place of another. A stale marker is no value, and may
 // give way: Prometheus sends one beside a point when a series passes from one target or rule to another.
-func (s sample) standsFor(sent sample) bool {
-	s, sent = s.summed(), sent.summed()
-	if sent.h != nil {
-		return model.IsStaleHistogram(sent.h) || (s.h != nil && sameHistogram(s.h, sent.h))
+func (s sample) standsFor(ctx context.Context, sent sample) (bool, error) {
+	if sent.isStale() || s.isNumber() != sent.isNumber() {
+		return sent.isStale(), nil
 	}
-	return value.IsStaleNaN(sent.v) || (s.h == nil && sameNumber(s.v, sent.v))
+	s, err := s.summed(ctx)
+	if err != nil {
+		return false, err
+	}
+	if sent, err = sent.summed(ctx); err != nil {
+		return false, err
+	}
+	if sent.h != nil {
+		return sameHistogram(s.h, sent.h), nil
+	}
+	return sameNumber(s.v, sent.v), nil
 }
 
 // sameNumber takes every NaN but a stale marker for the same, since languages differ in its bits.
@@ -245,7 +298,10 @@ func sameHistogram(stored, sent []byte) bool {
 	if bytes.Equal(stored, sent) {
 		return true
 	}
+	if math.Float64bits(model.HistogramCount(stored)) != math.Float64bits(model.HistogramCount(sent)) {
+		return false
+	}
 	var a, b histogram.FloatHistogram
 	err := cmp.Or(model.DecodeHistogram(stored, &a), model.DecodeHistogram(sent, &b))
-	return err == nil && a.Compact(0).Equals(b.Compact(0))
+	return err == nil && model.CompactHistogram(&a, 0).Equals(model.CompactHistogram(&b, 0))
 }

@@ -38,7 +38,9 @@ func (b *builder) dropSecondValues(t *tenant, s *listedSeries) error {
 	for _, at := range own.T {
 		second, keep := sampleAt(own, at)
 		if first, taken := sampleAt(firsts, at); taken {
-			second, keep = second.behind(first)
+			if second, keep, err = second.behind(b.firsts.ctx, first); err != nil {
+				return err
+			}
 		}
 		if keep && second.h != nil {
 			kept.AddHistogram(at, second.h)
@@ -52,16 +54,16 @@ func (b *builder) dropSecondValues(t *tenant, s *listedSeries) error {
 }
 
 // behind returns what is to be sealed of s, given the value that an earlier block has for its time.
-func (s sample) behind(first sample) (_ sample, keep bool) {
-	switch {
-	case tally.Is(first.h) && tally.Is(s.h):
+func (s sample) behind(ctx context.Context, first sample) (_ sample, keep bool, _ error) {
+	if tally.Is(first.h) && tally.Is(s.h) {
 		s.h = tally.KeepCounted(s.h, first.h)
-		return s, s.h != nil
-	case first.standsFor(s):
-		return s, true
+		return s, s.h != nil, nil
+	}
+	if same, err := first.standsFor(ctx, s); same || err != nil {
+		return s, true, err
 	}
 	// Behind a tally, s has had later tallies refused. A stale marker goes on keeping those out, and is no value.
-	return sample{v: math.Float64frombits(value.StaleNaN)}, tally.Is(first.h)
+	return sample{v: math.Float64frombits(value.StaleNaN)}, tally.Is(first.h), nil
 }
 
 // earlierBlocks opens the served blocks for one seal, each when it is first needed.

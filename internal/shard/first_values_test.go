@@ -110,7 +110,9 @@ func TestARefusedValueOfAnyKindDoesNotOutliveTheFirst(t *testing.T) {
 				require.False(t, o.refuses(sent[0]), "a retry of the first")
 				require.True(t, o.refuses(sent[1]), "a retry of the second")
 				o.sealAfter(1)
-				acknowledged := sampleOf(sent[0]).summed().v
+				sum, err := sampleOf(sent[0]).summed(t.Context())
+				require.NoError(t, err)
+				acknowledged := sum.v
 				o.loseAndGiveUp(first)
 				for _, v := range o.stored() {
 					require.True(t, v == acknowledged || value.IsStaleNaN(v), "%v is read", v)

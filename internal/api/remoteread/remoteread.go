@@ -18,10 +18,12 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/promchunks"
 	"github.com/harborlight/tidemark/internal/model/timeseries"
 )
 
@@ -133,23 +135,31 @@ func (e *encoder) points(s storage.Series, minT int64) chunkenc.Iterator {
 	return &laterPoints{Iterator: e.iterator, ctx: e.ctx, minT: minT}
 }
 
-// laterPoints also ends if its context does, which encoder.keep then reports.
+// laterPoints also ends if its context does. Asking the context lets other queries have the processor.
 type laterPoints struct {
 	chunkenc.Iterator
 	ctx   context.Context
 	minT  int64
 	count int
+	// stopped is the error of the context.
+	stopped error
 }
 
+func (it *laterPoints) Err() error { return cmp.Or(it.stopped, it.Iterator.Err()) }
+
 func (it *laterPoints) Next() chunkenc.ValueType {
-	const pointsPerCheck = 4096
-	it.count++
-	if it.count%pointsPerCheck == 0 && it.ctx.Err() != nil {
-		return chunkenc.ValNone
-	}
+	// A histogram may cost as much as thousands of floats, so the context is asked for each.
+	const floatsPerCheck = 4096
 	kind := it.Iterator.Next()
 	if kind != chunkenc.ValNone && it.AtT() < it.minT {
-		return it.Seek(it.minT)
+		kind = it.Seek(it.minT)
+	}
+	it.count++
+	isHistogram := kind != chunkenc.ValNone && kind != chunkenc.ValFloat
+	if isHistogram || it.count%floatsPerCheck == 0 {
+		if it.stopped = it.ctx.Err(); it.stopped != nil {
+			return chunkenc.ValNone
+		}
 	}
 	return kind
 }
@@ -220,23 +230,26 @@ func (e *encoder) frames(queries []Query, selected [][]storage.Series) error {
 }
 
 func (e *encoder) seriesFrames(query int, s storage.Series, minT int64) error {
-	inRange := &storage.SeriesEntry{SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator { return e.points(s, minT) }}
-	chunks, err := storage.ExpandChunks(storage.NewSeriesToChunkEncoder(inRange).Iterator(nil))
 	frame := &prompb.ChunkedSeries{Labels: prompb.FromLabels(s.Labels(), nil)}
 	size := 0
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		c := chunks[i]
+	flush := func() error {
+		err := e.frame(&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{frame}, QueryIndex: int64(query)})
+		frame.Chunks, size = frame.Chunks[:0], 0
+		return err
+	}
+	err := promchunks.Encode(e.points(s, minT), func(c chunks.Meta) error {
 		frame.Chunks = append(frame.Chunks, prompb.Chunk{
 			MinTimeMs: c.MinTime, MaxTimeMs: c.MaxTime, Type: prompb.Chunk_Encoding(c.Chunk.Encoding()), Data: c.Chunk.Bytes(),
 		})
-		size += len(c.Chunk.Bytes())
-		if size >= frameBytes || i+1 == len(chunks) {
-			err = e.frame(&prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{frame}, QueryIndex: int64(query)})
-			frame.Chunks = frame.Chunks[:0]
-			size = 0
+		if size += len(c.Chunk.Bytes()); size >= frameBytes {
+			return flush()
 		}
+		return nil
+	})
+	if err != nil || size == 0 {
+		return err
 	}
-	return err
+	return flush()
 }
 
 // frame writes a message behind its size and its CRC-32C.

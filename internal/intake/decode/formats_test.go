@@ -60,7 +60,7 @@ func showBy(t testing.TB, rules Rules, decode Decoder, body []byte) string {
 		}
 		for _, stored := range s.Histograms {
 			if tally.Is(stored.Data) {
-				v, h, err := tally.Sum(stored.Data)
+				v, h, err := tally.Sum(t.Context(), stored.Data)
 				require.NoError(t, err)
 				if stored.Data = h; h == nil {
 					fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(v, v), stored.T)

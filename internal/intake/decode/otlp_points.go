@@ -258,7 +258,7 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 		d.refuse("its exponential histogram has a scale below -4 or above 52")
 	case d.open(""):
 		if d.b.checkIntegers(d.t, h) {
-			d.b.Histogram(d.t, h.ToFloat(nil).Compact(2))
+			d.b.Histogram(d.t, model.CompactHistogram(h.ToFloat(nil), 2))
 		}
 		d.giveExemplars(math.Inf(1))
 		d.end()

@@ -51,7 +51,7 @@ func readAll(t *testing.T, decode Decoder, body []byte, rules Rules) (all conten
 		require.NoError(t, b.NextPart())
 	}
 	for key, stored := range tallies {
-		sum, _, err := tally.Sum(tally.Join(stored))
+		sum, _, err := tally.Sum(t.Context(), tally.Join(stored))
 		require.NoError(t, err)
 		all.Tallies[key] = sum
 	}

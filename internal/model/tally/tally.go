@@ -13,6 +13,7 @@ package tally
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -230,8 +231,9 @@ func counted(tally []byte) iter.Seq[delta] {
 	}
 }
 
-// Sum returns the point that a tally stands for: a histogram, or else a number.
-func Sum(tally []byte) (v float64, h []byte, _ error) {
+// Sum returns the point that a tally stands for: a histogram, or else a number. It asks the context before each
+// costly step.
+func Sum(ctx context.Context, tally []byte) (v float64, h []byte, _ error) {
 	d, rest, _ := cut(tally[1:])
 	alone := len(rest) == 0
 	if !alone {
@@ -244,7 +246,7 @@ func Sum(tally []byte) (v float64, h []byte, _ error) {
 	case alone:
 		return d.number(), nil, nil
 	case d.isHistogram():
-		h, err := sumHistograms(tally)
+		h, err := sumHistograms(ctx, tally)
 		return 0, h, err
 	}
 	for d := range counted(tally) {
@@ -253,7 +255,9 @@ func Sum(tally []byte) (v float64, h []byte, _ error) {
 	return v, nil, nil
 }
 
-func sumHistograms(tally []byte) ([]byte, error) {
+func sumHistograms(ctx context.Context, tally []byte) ([]byte, error) {
+	const bucketsPerCheck = 4096
+	unchecked := 0
 	var sum *histogram.FloatHistogram
 	var next histogram.FloatHistogram
 	for d := range counted(tally) {
@@ -262,11 +266,17 @@ func sumHistograms(tally []byte) ([]byte, error) {
 		}
 		if sum == nil {
 			sum = next.Copy()
-		} else if _, _, _, err := sum.Add(&next); err != nil {
+		} else if err := model.AddHistogram(sum, &next); err != nil {
 			return nil, err
 		}
+		if unchecked += 1 + model.BucketsOf(sum); unchecked >= bucketsPerCheck {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			unchecked = 0
+		}
 	}
-	return model.AppendHistogram(nil, sum.Compact(2)), nil
+	return model.AppendHistogram(nil, model.CompactHistogram(sum, 2)), nil
 }
 
 // KeepCounted returns a tally without the deltas that do not count behind an earlier one, or nil if none is left.

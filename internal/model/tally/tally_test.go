@@ -41,7 +41,7 @@ func TestDeltasAddUpUnlessTheyAreTheSame(t *testing.T) {
 		"a stale marker":     {stale, 3},
 		"a histogram":        {observations(1, 1), 3},
 	} {
-		v, h, err := Sum(join(AppendNumber(nil, 3, first), c.second))
+		v, h, err := Sum(t.Context(), join(AppendNumber(nil, 3, first), c.second))
 		require.NoError(t, err)
 		require.Nil(t, h, name)
 		require.Equal(t, c.want, v, name)
@@ -51,7 +51,7 @@ func TestDeltasAddUpUnlessTheyAreTheSame(t *testing.T) {
 func TestHistogramsAddUpBesideAStreamThatHasEnded(t *testing.T) {
 	require.True(t, IsStale(join(stale, stale)))
 	stored := join(stale, observations(2, 1), number(1, 1), observations(2, 2), observations(2, 1))
-	_, h, err := Sum(stored)
+	_, h, err := Sum(t.Context(), stored)
 	require.NoError(t, err)
 	require.Equal(t, 4.0, model.HistogramCount(h))
 
@@ -73,11 +73,11 @@ func TestTheOrderOfMergingChangesNothingThatCounts(t *testing.T) {
 	}
 	whole := Join(all)
 	require.InDelta(t, FullBytes, len(whole), 20, "the tally is full")
-	want, _, _ := Sum(whole)
+	want, _, _ := Sum(t.Context(), whole)
 	for range 4 {
 		at := random.IntN(len(all))
 		merged := join(Join(all[:at]), Join(all[at:]))
-		got, _, _ := Sum(merged)
+		got, _, _ := Sum(t.Context(), merged)
 		require.Equal(t, want, got)
 		counts, _ := Find(whole, merged)
 		require.True(t, counts)
@@ -93,7 +93,7 @@ func FuzzTally(f *testing.F) {
 		joined := join(slices.Concat([]byte{marker}, encoded))
 		require.Len(t, join(joined, joined), len(joined))
 		if Check(joined, (*histogram.FloatHistogram).Validate) == nil {
-			_, h, err := Sum(joined)
+			_, h, err := Sum(t.Context(), joined)
 			require.NoError(t, err)
 			require.Equal(t, IsNumber(joined), h == nil)
 		}

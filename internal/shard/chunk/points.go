@@ -184,7 +184,7 @@ func (p *Points) SumTallies(ctx context.Context) (err error) {
 		if len(data) > quickBytes && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if p.V[i], p.H[i], err = tally.Sum(data); err != nil {
+		if p.V[i], p.H[i], err = tally.Sum(ctx, data); err != nil {
 			return err
 		}
 	}

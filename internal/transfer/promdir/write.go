@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 	"github.com/prometheus/prometheus/tsdb/index"
 	"github.com/prometheus/prometheus/tsdb/tombstones"
+
+	"github.com/harborlight/tidemark/internal/model/promchunks"
 )
 
 // A blockWriter writes chunks as they come, and keeps what the index needs until the end.
@@ -56,7 +58,11 @@ func WriteBlock(ctx context.Context, folder string, read func(yield func(*promql
 }
 
 func (w *blockWriter) add(s *promql.Series) error {
-	metas, err := storage.ExpandChunks(storage.NewSeriesToChunkEncoder(promql.NewStorageSeries(*s)).Iterator(nil))
+	var metas []chunks.Meta
+	err := promchunks.Encode(promql.NewStorageSeries(*s).Iterator(nil), func(m chunks.Meta) error {
+		metas = append(metas, m)
+		return nil
+	})
 	if err != nil || len(metas) == 0 {
 		return err
 	}
