@@ -26,8 +26,11 @@ const (
 	relayCandidates = 3
 	// A peer that answers by no path is checked again after a pause, which doubles up to longestPause.
 	longestPause = 5 * time.Second
-	// returnAfter is how often a relayed peer is tried directly.
-	returnAfter = 10 * time.Second
+	// returnAfter is how often a relayed peer is tried directly. Until that works, a stall of the relay cuts the peer off too.
+	returnAfter = time.Second
+	// Each change of path fails the calls under way. So a link that has failed again within flapsWithin of a return is
+	// first tried after returnAfterFlap.
+	flapsWithin, returnAfterFlap = 10 * time.Second, 10 * time.Second
 
 	methodPing Method = "path.ping"
 )
@@ -54,6 +57,9 @@ type path struct {
 	unheard   int  // ticks of silence, which a failed check does not reset
 	pause     time.Duration
 	checkedAt time.Time
+	// returning says that a relayed peer is being tried directly, which is next due at returnAt.
+	returning            bool
+	returnAt, returnedAt time.Time
 }
 
 func (p *path) noteSent() { p.silence.CompareAndSwap(0, 1) }
@@ -129,7 +135,7 @@ func (n *Network) Relays() map[NodeID]NodeID {
 	return relays
 }
 
-// watchPaths starts a check of each peer that is silent, and now and then of each that is relayed.
+// watchPaths starts a check of each peer that is silent, and tries directly each that is relayed.
 func (n *Network) watchPaths() {
 	for clock.Sleep(n.ctx, tick) {
 		n.mu.Lock()
@@ -146,35 +152,63 @@ func (n *Network) watchPaths() {
 			if p.unheard++; silence <= 1 && !p.failed {
 				p.unheard = 0
 			}
-			since := time.Since(p.checkedAt)
-			silent := silence >= silentTicks && since >= p.pause
-			mayReturn := p.relay != 0 && since >= returnAfter
-			if !p.checking && (silent || mayReturn) {
+			if !p.checking && silence >= silentTicks && time.Since(p.checkedAt) >= p.pause {
 				p.checking = true
 				p.heard.Store(false)
 				relay := p.relay
-				n.running.Go(func() { n.checkPath(id, p, relay, mayReturn) })
+				n.running.Go(func() { n.checkPath(id, p, relay) })
+			}
+			if p.relay != 0 && !p.returning && !time.Now().Before(p.returnAt) {
+				p.returning, p.returnAt = true, time.Now().Add(returnAfter)
+				n.running.Go(func() { n.tryReturn(id, p) })
 			}
 		}
 		n.mu.Unlock()
 	}
 }
 
-func (n *Network) checkPath(to NodeID, p *path, current NodeID, mayReturn bool) {
-	relay, found := n.findPath(to, p, current, mayReturn)
+// tryReturn runs beside checkPath, so that a link that is still cut does not put off the search for another relay.
+func (n *Network) tryReturn(to NodeID, p *path) {
+	mended := n.connects(n.ctx, to, 0, directTimeout)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p.returning = false
+	if mended && p.relay != 0 {
+		p.silence.Store(0)
+		n.reroute(to, p, 0)
+	}
+}
+
+func (n *Network) checkPath(to NodeID, p *path, current NodeID) {
+	relay, found := n.findPath(to, p, current)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p.checking = false
+	if p.relay != current {
+		return // The peer has answered directly meanwhile.
+	}
 	p.failed = !found
 	p.silence.Store(0)
-	if mayReturn || !found || relay != current {
+	if !found || relay != current {
 		p.checkedAt = time.Now()
 	}
 	if !found {
 		p.pause = min(max(2*p.pause, time.Second), longestPause)
 	}
-	if relay == current {
-		return
+	if relay != current {
+		n.reroute(to, p, relay)
+	}
+}
+
+// reroute moves a peer's connections to another path. n.mu must be held.
+func (n *Network) reroute(to NodeID, p *path, relay NodeID) {
+	switch {
+	case relay == 0:
+		p.returnedAt = time.Now()
+	case time.Since(p.returnedAt) < flapsWithin:
+		p.returnAt = time.Now().Add(returnAfterFlap)
+	default:
+		p.returnAt = time.Now().Add(returnAfter)
 	}
 	p.relay = relay
 	for r, l := range n.clientConns {
@@ -185,16 +219,13 @@ func (n *Network) checkPath(to NodeID, p *path, current NodeID, mayReturn bool) 
 	if relay != 0 {
 		n.cfg.Logger.Warn("a node cannot be reached directly, so another relays the connections to it; check the network between them",
 			"node", to, "relay", relay)
-	} else if found {
+	} else if !p.failed {
 		n.cfg.Logger.Info("a node can be reached directly again", "node", to)
 	}
 }
 
 // findPath returns the relay to use from now on, or zero for none, and whether the peer answers that way.
-func (n *Network) findPath(to NodeID, p *path, current NodeID, mayReturn bool) (relay NodeID, found bool) {
-	if mayReturn && n.connects(n.ctx, to, 0, directTimeout) {
-		return 0, true
-	}
+func (n *Network) findPath(to NodeID, p *path, current NodeID) (relay NodeID, found bool) {
 	ctx, cancel := context.WithTimeout(n.ctx, pingTimeout)
 	defer cancel()
 	if _, err := n.Call(ctx, to, Control, methodPing, nil); err == nil || p.heard.Load() {
