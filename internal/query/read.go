@@ -66,6 +66,7 @@ type read struct {
 	retention   time.Duration
 	sureTime    int64
 	readIndexes *probe.Result
+	waits       *sharedWaits // nil unless several tenants are read
 	coverage    Coverage
 	fetched     bool
 	split       bool // whether points were fetched for steps that span a resharding
@@ -114,7 +115,10 @@ func (r *read) timed(d *time.Duration) func() {
 
 // attempt runs f once the query has been admitted, and classifies its error.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
-	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
+	if v := r.options.View; v != nil && v.across != nil {
+		r.tenant, r.readIndexes, r.waits = v.tenant, v.readIndexes, v.across
+		r.coverage.Complete = !r.waits.catalogSilent
+	} else if v != nil && v.tenant != nil && v.tenant.ID == r.id {
 		r.tenant = v.tenant
 		r.readIndexes = v.readIndexes
 	} else {
@@ -129,6 +133,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		r.coverage = Coverage{Complete: true, Watermark: math.MaxInt64}
 	} else if tenant.IsSeveral(r.id) {
 		settings = tenant.SettingsAcross(r.id, r.cfg.Catalog.Tenant)
+		r.waits = &sharedWaits{catalogSilent: !r.coverage.Complete}
 	}
 	if !r.options.Upkeep {
 		r.maxSeries = int64(settings.MaxQuerySeries)
@@ -350,7 +355,10 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		partitions = slices.DeleteFunc(partitions, func(p model.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
 			damaged, forGood := r.isDamaged(p)
-			if !lost && (damaged || r.elapsed() > giveUpAt) {
+			if !lost && !damaged && r.elapsed() > giveUpAt {
+				r.waits.giveUp(p)
+			}
+			if !lost && (damaged || r.elapsed() > giveUpAt || r.waits.hasGivenUp(p)) {
 				r.markMissing(p)
 				r.coverage.Unreadable = append(r.coverage.Unreadable, p)
 				slices.Sort(r.coverage.Unreadable)

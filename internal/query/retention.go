@@ -37,7 +37,7 @@ func (r *read) mayHaveOldRetention() bool {
 // currentRetention asks the catalog, or else the tenant's first partition, which a complete answer needs anyway. It returns 0
 // if neither can say.
 func (r *read) currentRetention(ctx context.Context) time.Duration {
-	if r.cfg.Catalog.Confirm(ctx) {
+	if r.waits.confirm(ctx, r.cfg.Catalog.Confirm) {
 		if t, ok := r.cfg.Catalog.Tenant(r.id); ok {
 			return t.Settings.Retention()
 		}

@@ -79,7 +79,11 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 		var own [][][]byte
 		var hold scan.Hold
 		exists := false
-		o := Options{Filter: r.options.Filter, Raw: true}
+		view, err := r.viewAcross(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		o := Options{Filter: r.options.Filter, Raw: true, View: view}
 		coverage, stats, err := r.run(ctx, id, o, func(ctx context.Context, part *read) (err error) {
 			exists = part.tenant != nil
 			part.refines, part.hold = r.refines, scan.NoHold()
@@ -92,6 +96,7 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 		if err != nil {
 			return nil, fmt.Errorf("tenant %s: %w", id, err)
 		}
+		r.waits.noteCoverage(&coverage)
 		if exists || !coverage.Complete {
 			alone := Answer{Coverage: coverage}
 			alone.refine(hold)

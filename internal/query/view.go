@@ -11,6 +11,8 @@ import (
 type View struct {
 	tenant      *tenant.Tenant
 	readIndexes *probe.Result
+	// across is set for one tenant's part in a read of several. A nil tenant then stands for one that the catalog lacks.
+	across *sharedWaits
 }
 
 // View probes once for a series of queries, such as the rules of a group.
