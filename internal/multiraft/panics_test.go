@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 const poison = "poison"
@@ -103,19 +105,41 @@ func TestAReplicaThatAlonePanicsDoesNotDrift(t *testing.T) {
 	})
 }
 
+// writeBesideHalted halts group 0 everywhere after some entries, and sends group 1 so many, of which 64 would fill the log.
+func (c *cluster) writeBesideHalted(entries []string, others int) {
+	c.plantBug("Apply", 1, 2, 3)
+	c.limits.WALBytes, c.limits.SegmentBytes = 16<<20, 1<<20
+	c.bootstrapped(2, 1, 2, 3).write(0, entries...)
+	_, _ = c.leader(0).propose(0, poison)
+	for range others {
+		_, err := c.leader(1).propose(1, strings.Repeat(" ", 256<<10))
+		require.NoError(c.t, err, "a write beside a halted group")
+		time.Sleep(time.Second)
+	}
+}
+
 func TestOtherGroupsGoOnWritingHoweverLongOneIsHalted(t *testing.T) {
+	// The power is cut before, while and after the entries are first carried forward.
+	for _, others := range []int{30, 32, 33, 34, 100} {
+		t.Run(fmt.Sprint(others), func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				entries := words(strings.Repeat("x", 4<<10), 100)
+				c.writeBesideHalted(entries, others)
+				c.decorate = nil
+				for id, disk := range map[rpc.NodeID]*vfstest.Memory{1: c.crash(1), 2: c.crash(2), 3: c.crash(3)} {
+					c.start(id, disk)
+				}
+				for id := range c.nodes {
+					require.True(t, slices.Equal(append(entries, poison), c.read(0, id)), "node %d has other entries after %d writes", id, others)
+				}
+			})
+		})
+	}
+}
+
+func TestOtherGroupsGoOnWritingBesideAHaltedOneWithALargeLog(t *testing.T) {
 	if knownbug.Open(t, "A44", "beside a halted group") {
 		return
 	}
-	scenario(t, func(t *testing.T, c *cluster) {
-		c.plantBug("Apply", 1, 2, 3)
-		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
-		c.bootstrapped(2, 1, 2, 3).write(0, "a")
-		_, _ = c.leader(0).propose(0, poison)
-		for range 300 {
-			_, err := c.leader(1).propose(1, strings.Repeat("x", 4<<10))
-			require.NoError(t, err, "a write beside a halted group")
-			time.Sleep(time.Second)
-		}
-	})
+	scenario(t, func(t *testing.T, c *cluster) { c.writeBesideHalted([]string{strings.Repeat("x", 600<<10)}, 100) })
 }

@@ -249,9 +249,12 @@ func (r *replica) needsLogBefore(segment wal.Offset, urgent bool) bool {
 		return false
 	case last > r.raftCommit:
 		return true
-	case urgent && m.haltedAt == 0:
+	case m.haltedAt != 0 && last > m.snapshotIndex:
 		// Every replica may have halted at the same entry, and then the log is the only copy of
-		// what was acknowledged since the snapshot. So only a machine that cannot be opened gives it up.
+		// what was acknowledged since the snapshot.
+		r.carryLog()
+	case urgent:
+		// Only a machine that cannot be opened gives up its log.
 		return last > m.snapshotIndex && (m.state != machineDamaged || m.busy || m.isPaused())
 	}
 	return last > m.snapshotIndex || r.n.now < r.keepUntil
