@@ -72,6 +72,7 @@ type peer struct {
 	unanswered bool          // a probe has been sent since the last answer
 	since      time.Duration // when the first of those was
 	down       bool          // the last probe showed that the node is not running, or not yet serving
+	downSince  time.Duration // when the first of such probes in a row did
 }
 
 // question is the groups about which one Result wants to ask one node.
@@ -112,14 +113,30 @@ func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	return p.cfg.Clock.Mono() - l.since
 }
 
-// deadNodes returns those that are down, or have been silent for too long to be waited for.
-func (p *Prober) deadNodes() map[rpc.NodeID]bool {
+// An absence is what is known of a node that owes an answer.
+type absence uint8
+
+const (
+	stalled     absence = iota // it has been silent for less than stallLimit
+	longSilent                 // for longer
+	justStopped                // it has been down for less than mendingLimit
+	longStopped                // for longer
+)
+
+func (p *Prober) absences() map[rpc.NodeID]absence {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	nodes := make(map[rpc.NodeID]bool, len(p.peers))
+	nodes := make(map[rpc.NodeID]absence, len(p.peers))
 	now := p.cfg.Clock.Mono()
 	for node, l := range p.peers {
-		nodes[node] = l.down || now-l.since >= stallLimit
+		switch {
+		case l.down && now-l.downSince < mendingLimit:
+			nodes[node] = justStopped
+		case l.down:
+			nodes[node] = longStopped
+		case now-l.since >= stallLimit:
+			nodes[node] = longSilent
+		}
 	}
 	return nodes
 }
@@ -196,6 +213,9 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		more = len(l.next) > 0
 		l.sending = more
 		_, turnedAway := errors.AsType[*rpc.RemoteError](err)
+		if !l.down {
+			l.downSince = p.cfg.Clock.Mono()
+		}
 		l.down = turnedAway || errors.Is(err, rpc.ErrConnectionRefused)
 		if err == nil {
 			now := p.cfg.Clock.Mono()

@@ -227,9 +227,6 @@ func TestReplicasThatAllTurnSlowAtOnceAreStillAMajority(t *testing.T) {
 
 // Two of the three replicas run and can be reached at every moment. The shorter cut shows that a late answer alone is waited for.
 func TestAReplicaWhoseCutHasJustEndedCountsThoughAnotherStops(t *testing.T) {
-	if knownbug.Open(t, "N23", "no majority after a cut of 5s") {
-		return
-	}
 	for _, cut := range []time.Duration{2 * time.Second, 5 * time.Second} {
 		bubble.Test(t, func(t *testing.T) {
 			p, replicas := start(t, 2, 3, 4)
@@ -245,4 +242,20 @@ func TestAReplicaWhoseCutHasJustEndedCountsThoughAnotherStops(t *testing.T) {
 			require.True(t, ok, "no majority after a cut of %s", cut)
 		})
 	}
+}
+
+func TestACutThatGoesOnIsWaitedForOnlyJustAfterAnotherReplicaStops(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		replicas[2].delay.Store(int64(time.Hour))
+		probe(t, p)
+		time.Sleep(5 * time.Second)
+		replicas[3].network.Close()
+		for _, longest := range []time.Duration{4 * time.Second, time.Second} {
+			began := time.Now()
+			_, ok := probe(t, p).ReadIndex(0)
+			require.False(t, ok)
+			require.Less(t, time.Since(began), longest)
+		}
+	})
 }

@@ -23,6 +23,10 @@ const (
 // So a probe goes on for a node that has stalled, until that has been silent for stallLimit.
 const stallLimit = 4 * time.Second
 
+// A node whose cut has ended stays silent until TCP next retransmits. So for mendingLimit after another replica has
+// stopped, a probe also waits for a node that has long been silent: the majority may never have been lost.
+const mendingLimit = 3 * time.Second
+
 // The time of a probe grows with the number of nodes that it asks. So beyond manyNodes it first asks only a bare
 // majority of each partition. It asks the rest once only one in stragglers of the partitions is undecided.
 const manyNodes, stragglers = 64, 8
@@ -52,7 +56,7 @@ type answer struct {
 }
 
 // Probe returns as soon as a majority has answered for each partition. If none does, it returns well within a second,
-// unless it lacks only a node that has just stalled. It fails only if ctx ends.
+// unless it lacks only a node that has just stalled or stopped. It fails only if ctx ends.
 func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Result, error) {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
@@ -88,7 +92,7 @@ func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool 
 	if deadline, ok := ctx.Deadline(); round >= int(stallLimit/retryInterval) || (ok && time.Until(deadline) < callTimeout) {
 		return false
 	}
-	dead := p.deadNodes()
+	absences := p.absences()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, g := range s.tracker.Missing() {
@@ -96,19 +100,21 @@ func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool 
 		if voters == nil {
 			voters = s.replicas(model.Partition(g))
 		}
-		heard, awaited, busy := 0, 0, 0
+		heard, busy := 0, 0
+		owing := map[absence]int{}
 		for _, node := range voters {
 			if s.tracker.Heard(node, g) {
 				heard++
-			} else if !dead[node] && !s.hasAnswered(node) {
-				awaited++
-				if p.isBusy(node) {
+			} else if !s.hasAnswered(node) {
+				owing[absences[node]]++
+				if absences[node] == stalled && p.isBusy(node) {
 					busy++
 				}
 			}
 		}
+		oneMayCome := owing[stalled] == 1 || (owing[longSilent] > 0 && owing[justStopped] > 0)
 		// Nodes that were answering slowly just before are busy, and not cut off.
-		if heard+busy <= len(voters)/2 && (awaited != 1 || heard < len(voters)/2) {
+		if heard+busy <= len(voters)/2 && (!oneMayCome || heard < len(voters)/2) {
 			return false
 		}
 	}
