@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-If a bug halts all of a partition's replicas, their nodes cannot trim the write-ahead log, and refuse other partitions' writes too once it reaches 4 GiB. Nothing is lost. Act on `TidemarkReplicaHalted` before then.
+If a bug halts all replicas of a partition that has logged over 128 MiB since its last snapshot, their nodes cannot trim the write-ahead log, and refuse other partitions' writes too once it reaches 4 GiB. So it is if a node's halted partitions have over 1 GiB between them. Nothing is lost. Act on `TidemarkReplicaHalted` before then.
 
 ## How it showed
 
@@ -30,18 +30,21 @@ A shard and a tenant's index now release their locks by `defer`. Otherwise the h
 
 The first try had that second mistake in one place: a snapshot whose opening panicked was erased, and rebuilt from the log. The test showed it.
 
+All of a node's partitions share one write-ahead log, which is trimmed from its start. So a halted replica's entries are *carried forward* (`multiraft/core/carry.go`): read back, and written again to the newest segment.
+They are ordinary records, which the last release reads too. Each replaces the log from its first entry on, so all go into one group commit, which is on disk whole or not at all.
+
 ## What is left
 
-All of a node's partitions share one write-ahead log, which is trimmed from its start. To go on past the limit would only fill the disk, and leave no room for the cure.
-The fix is to move a halted replica's entries into a file of their own. That is a new format, which recovery and followers that catch up must read, and it is not built.
+That group commit passes through memory, so one replica may carry a 32nd of the log's limit, and all together a quarter. An even share of 512 partitions is far less, but one very busy partition can have more.
+The fix for those is a file of their own. That is a new format, which recovery and followers that catch up must read, and it is not built.
 
 A kill for memory still sets aside only seals and merges. The log cannot be set aside, since what it holds is acknowledged.
 
 ## What it costs
 
-A deferred call for each entry, and for each hold of a shard's lock, which we did not measure. No format changes.
+A deferred call for each entry, and for each hold of a shard's lock, which we did not measure. A halted replica's entries are written once more each time the log turns over. No format changes.
 
 ## The tests
 
 `TestAPanicInAMachineHaltsOnlyItsGroupAndLosesNothing` and `TestAReplicaThatAlonePanicsDoesNotDrift` in `multiraft`, and `TestAShardCanBeClosedAfterAnAppendHasPanicked` in `shard`.
-`TestOtherGroupsGoOnWritingHoweverLongOneIsHalted` is marked as expected to fail.
+`TestOtherGroupsGoOnWritingHoweverLongOneIsHalted` cuts the power around the carrying, and then reads every entry with the bug gone. `TestOtherGroupsGoOnWritingBesideAHaltedOneWithALargeLog` is marked as expected to fail.

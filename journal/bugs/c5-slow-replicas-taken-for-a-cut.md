@@ -51,3 +51,14 @@ By reading, replicas that go from prompt to over 700 ms at once are still taken 
 This is still open. `TestReplicasThatAllTurnSlowAtOnceAreStillAMajority` shows that with replicas that take 900 ms, and is marked as expected to fail.
 
 A second reader stopped two real nodes of three for 1.2 s at a time, over 40 s. The old program marked 120 of 238 answers, and this one 4 of 125. Every answer had the right count.
+
+## Two histories
+
+Three nodes answer promptly. Two are then stopped at the same moment, and a read begins at the third.
+
+1. They go on after 1.2 s. Promise Q1 wants a complete answer, so the read must wait.
+2. They stay stopped. The manual and three fault tests want a marked answer within a second.
+
+Until the second is up, the third node sees the same in both: open connections, whose packets the kernels acknowledge, and no answer. So no fix meets both. No second reader has judged this yet.
+
+Promise Q2 allows four seconds when a majority has only just been lost. If that is meant to cover replicas that fall silent together, the three tests demand more than is promised, and commit 15aeb8b1 is the fix.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.** Nothing has been built for it. The release of cluster version 7 has it too.
-
-## Known issue
-
-For a second or two after a node has been cut off for 4 s or more, reads that need it for their majority can be marked incomplete, though the network has been mended. That takes a second replica that is down, as when another node fails just then. Ask again.
-
 ## How it showed
 
 In [the check at version 8](../promise-check-at-version-8.md#the-final-check), in `upgrade --new-machines --seconds 90 --faults wipe,old-disk,kill,isolate` with seed 810096. One node of three was cut off for 4 s. As the cut ended, a second was killed.
@@ -35,15 +29,17 @@ A story that is not in the repository cuts a node off for 4 s, kills a second as
 So it is not new. It showed more often on the newer server, in 5 rounds of 10 against 2, but so few rounds cannot tell that from chance, and the reads of one round fail together. Between the two commits, `query/probe` only had a function split off, and the transport in `rpc` did not change.
 The node that had been cut off marked its own answers too, for reads that began up to 2.1 s after the cut. The judge excuses that.
 
-## The test
+## The fix
 
-`TestAReplicaWhoseCutHasJustEndedCountsThoughAnotherStops` in `query/probe` is marked as expected to fail. On a fake clock, one replica is silent and then answers in 900 ms, just as another stops. After a silence of 2 s the read has its majority, and after 5 s it has none.
-The late answer stands in for TCP's pause, so the test cannot tell an old connection from a new one.
+**The rule:** a read gives up a majority early only once it has been lost for a while. For 3 s after a replica is found to have stopped, a probe also waits for one that has long been silent.
+If the second replica has been down for longer, the partition really had no majority until the cut ended, and answers are whole again once TCP has retransmitted.
 
-## What a fix would cost
+Asking on a new connection was the other way. It costs repeated dials to each silent node, needs a handshake within the read's 0.7 s, and must then replace the old connections, which fails the calls on them. We did not build it.
 
-It was found too late for a fix to be attacked. We know of two ways, and have tried neither.
+## What it costs
 
-- **Wait for longer.** Until its answer comes, the replica looks like one that is still cut off. So every read that lacks such a replica would wait, and promise Q2 wants those marked within a second. Waiting only just after another replica has stopped would slow only the first answers of a real outage, and would not help if that one has been down for long.
-  A longer wait was built for [C5](c5-slow-replicas-taken-for-a-cut.md#what-failed), where several replicas fall silent together, and failed three fault tests. That was not an attempt at this bug.
-- **Ask on a new connection,** which has no pause to sit out. If the cause is as we infer, that tells a mended cut from one that goes on. It costs repeated dials to each silent node while reads lack a majority, and a handshake within the read's 0.7 s. The old connections must then be replaced too, which fails the calls that are on them. The test would have to model connections.
+If one replica is still cut off when a second stops, the marked answers of the first 3 s take until then, and not 0.7 s. They already took 4 s if the second fell silent instead.
+
+## The tests
+
+`TestAReplicaWhoseCutHasJustEndedCountsThoughAnotherStops` in `query/probe` failed without the fix. Its late answer stands in for TCP's pause. `TestACutThatGoesOnIsWaitedForOnlyJustAfterAnotherReplicaStops` guards the other side. The story above was not played again.

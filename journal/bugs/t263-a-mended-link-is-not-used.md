@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-For ten seconds after a link is mended, one paused node marks every answer. It takes a rare combination: two ordinary faults, one soon after the other. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3. The checker in checkers/record3 met it once by chance.
@@ -20,18 +14,22 @@ The other two can reach each other. Yet for 2.9 s both mark their answers incomp
 
 N23 is alike, but it is about a node that was cut off, and lasts only a second or two from the mending.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `watchPaths` in internal/rpc/path.go tries a relayed peer directly only every `returnAfter`, which is 10 s. So the two still talk through the third when it stops.
+A relayed peer was tried directly only every 10 s, so the two still talked through the third when it stopped. **The rule:** a fault's effects end when it does.
 
-`findPath` then waits for a ping through the relay, and looks for another relay, before it tries the direct way. A read gives up after 0.7 s.
+## The fix
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+A relayed peer is tried directly every second. That runs beside the check of the relay, and not before it, or a link that is still cut would put off the search for another relay by a second.
 
-By reading, writes and heartbeats between the two stall for as long.
+Each change of path fails the calls under way. So a link that fails again within 10 s of a return is left alone for 10 s, as before.
 
-Try a relayed peer directly every second, and first of all when its relay falls silent. A read that used its 10 s before it marks an answer would end this, C5 and N23 together.
+Trying the direct way first once the relay falls silent would not have helped: silence takes a second to notice, and a read gives up after 0.7 s.
 
-## What has been tried
+## What it costs
 
-No fix has been tried yet.
+One dial a second for each cut link. A relay that stalls within about a second of the mending, or within 10 s on a link that flaps, still counts as a second fault at the same time.
+
+## The tests
+
+`TestAMendedLinkIsUsedBeforeItsRelayStalls` in `rpc`. `TestALinkThatFlapsIsNotReturnedToEachTime` guards the other side.

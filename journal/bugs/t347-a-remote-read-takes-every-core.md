@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-Streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still. It takes a rare combination for minutes (but any tenant can do it at will, with valid data). Ordinary sketches are slow for the same reason. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control, which asks for samples and not for chunks, passed 3 of 3.
@@ -25,16 +19,28 @@ Milder data, one run each:
 | The same with 160 buckets (`--small`) | The neighbour's queries failed for 29 s |
 | 65 minutes of a Datadog distribution from 100 hosts, with 100 log-normal values in each sketch | 17 s as chunks, and 0.4 s as samples |
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `seriesFrames` in internal/api/remoteread/remoteread.go gives a whole series to Prometheus's chunk encoder. That encodes its chunk anew whenever a histogram has a bucket that the chunk lacks, and fills every histogram up to all the chunk's buckets.
+A whole series went to Prometheus's chunk encoder. That encodes its chunk anew whenever a histogram has a bucket that the chunk lacks, and fills every histogram up to all the chunk's buckets.
+The context was asked only every 4,096 points of one series, and that call is also what gives up the core. So a shorter series never yielded, and was never stopped.
 
-`laterPoints.Next` calls `ctx.Err` only every 4,096 points of one series. That call is also what gives up the core. So a shorter series never yields, and is never stopped.
+**The rule** is that of [T350](t350-reading-back-deltas-burns-the-cores.md): work stops when its caller has gone, and yields by its cost.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Call `ctx.Err` after every histogram. Begin a new chunk when the buckets would grow by much, or answer such a read with samples if the client accepts them.
+The context is asked for each histogram, and its error ends the response at once.
 
-## What has been tried
+`model/promchunks` counts the buckets that the encoder will write, and begins a new chunk before those are 16 times the histograms' own. `tidemark export` had the same encoder, and uses it too.
 
-No fix has been tried yet.
+| Option | Why not |
+|---|---|
+| A new chunk at each change of buckets | A chunk's first histogram is not compressed. Responses for counters whose buckets come and go would grow, and could pass the limit on memory. |
+| Answer with samples | Some clients accept only chunks. |
+
+## What it costs
+
+Each histogram is decoded twice. One that is read from a chunk may have fewer empty buckets than before. No format changes.
+
+## The tests
+
+`TestAReadStopsAtTheNextHistogramOnceItsCallerHasGone` in `remoteread`, and `TestChunksHaveEveryPointAndFewBucketsBesides` in `promchunks`, which also checks that ordinary series get no more chunks. The tester's script passes.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-Two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop. It takes a rare combination (but any tenant that may write can do it at will, in 270 kB). No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control, whose deltas share their buckets, passed 3 of 3. The neighbour was harmed in 2 of the 3.
@@ -24,22 +18,29 @@ The second should get 400, as it does in the control. It gets 503 each time, and
 | All cores of all nodes are busy. Another tenant's watermark is over 140 s old, held by `intake_lost` and `partition_unavailable`. In one run its write also got 503. | 2 |
 | Both cores of two nodes are busy. The other tenant is well. | 1 |
 
-In another run, one query of that point took 11 s. The write needs that sum 500 times, so I expect an hour and a half. I did not wait for it.
+In another run, one query of that point took 11 s. The write needs that sum 500 times, so the tester expected an hour and a half, and did not wait for it.
 
 The fixes that T340 proposes would not end this: nothing panics, and no index is out of range.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading. `comparison.compare` in internal/shard/conflicts.go calls `standsFor` for each point that was sent. That adds up the stored tally each time, and the loop never looks at its context.
+Reading back added up the stored tally once for each point that was sent, and never asked its context, so its timeout did nothing.
+One sum took seconds, because Prometheus's `Add` and `Compact` move all later buckets for each one that they insert or remove.
 
-`sumHistograms` in internal/model/tally uses `FloatHistogram.Add`, which I take to insert new buckets one by one. The intake then tries other leaders, so the work spreads. A tenant may have two read-backs at a node, or one for every two cores if that is more.
+**The rule:** work stops when its caller has gone, and yields by its cost, not by a count of points.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-`SumTallies` cannot stop or yield within one tally either.
+- A number and a histogram differ without any sum. A tally that must be added up is so once, and the context is asked for each point.
+- `model.AddHistogram` and `model.CompactHistogram` give Prometheus's results in one pass. The first lays out the sum's buckets and its zero bucket beforehand, and leaves the arithmetic to Prometheus.
+- `tally.Sum` asks its context after every 4,096 buckets. So a query yields within one tally, and sealing, which compares in the same way, can be stopped.
 
-Compare kinds before adding anything up, sum a tally once, and check the context for each point. Merge buckets in one pass, and bound those of a tally's sum.
+We did not bound the buckets of a sum, as the tester proposed. That would refuse deltas that the last release stored, and a tally's 256 KiB bounds them already.
 
-## What has been tried
+## What it costs
 
-No fix has been tried yet.
+One call of `Err` for each point that is read back, which we did not measure. Histograms of up to 512 buckets take the old path. No format changes.
+
+## The tests
+
+`TestManyPointsForOneWideTallyCostOneSumAndCanBeStopped` in `shard`. `TestWideHistogramsAddUpAndCompactAsInPrometheus` in `model` has Prometheus as its oracle, with mixed schemas and zero thresholds. The tester's script passes.

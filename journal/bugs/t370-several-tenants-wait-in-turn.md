@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-Without a majority, a read of several tenants waits for each in turn, and takes 46 seconds. It takes an ordinary fault. No test shows it yet.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control, which reads one tenant, passed 3 of 3.
@@ -21,16 +15,27 @@ The answer is marked, but it comes after a dashboard's usual timeout of 30 s. Th
 
 With one node paused or killed, the same read took about 0.1 s.
 
-## The cause, as the tester gave it
+## The cause
 
-By reading, and it fits the times. `fetchAcrossTenants` in internal/query/tenants.go makes one whole read after another. Each probes its partitions afresh, and waits 0.7 s for the same silent nodes.
+Each tenant had a whole read of its own, one after another, and each waited 0.7 s for the same silent nodes. **The rule:** one request waits for one outage once.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Any wait in a read is multiplied in the same way. By reading, that includes `lookUp` for a tenant that does not exist, and `unservedLimit`.
+The tenants' reads share a `sharedWaits` (`query/tenants_waits.go`), for each of the four waits in a read:
 
-Probe the partitions of all the tenants once, and give that view to each tenant's read. Or run the reads side by side.
+| Wait | Now |
+|---|---|
+| The probe, 0.7 s | One probe covers all tenants' partitions. It is made again only if a read finds that a majority has been lost since. |
+| The catalog, for a tenant that the node does not know, 0.7 s | The request has asked it once already. |
+| The catalog, for a retention | It is not asked again after a failure. |
+| A partition that has a majority and that no replica serves, 10 s | Later tenants try each of its replicas once. |
 
-## What has been tried
+Reading side by side would also have done, but 64 reads would then take their places and their memory at once.
 
-No fix has been tried yet.
+## What it costs
+
+Nothing that we know of. Every tenant's answer still has all that was acknowledged before the request began.
+
+## The test
+
+`TestAReadOfSeveralTenantsWaitsForAnOutageOnlyOnce` in `query` has all four waits.

@@ -31,7 +31,7 @@ A tenant with more partitions spreads its load further, and waits for more parti
 
 ## When a link is cut
 
-is refused. `tidemark status` names the three nodes, and the direct link is tried again every 10 s. The relay carries all of the pair's traffic, so mend the link.
+is refused. `tidemark status` names the three nodes, and the direct link is tried again every second, or after 10 s if it flaps. The relay carries all of the pair's traffic, so mend the link.
 A path has one relay at most. A node that reaches a majority of no partition, even so, fails `/-/ready`.
 
 If a node can't reach an Alertmanager and another can, that one posts its alerts. The first page is about 11 s late if packets are dropped, and under a second if
