@@ -24,7 +24,7 @@ A route that cannot honour one of the three answers 400, as those of alerts and 
 
 ## How far an answer can be trusted
 
-  If one replica is dead and a second has only just fallen silent, queries wait for the second until it has been silent for four seconds, since it has probably only stalled. They wait as long for replicas that have just been answering slowly, since those are probably only busy.
+  If one replica is dead and a second has only just fallen silent, queries wait for the second until it has been silent for four seconds, since it has probably only stalled. They wait as long for replicas that have just been answering slowly, since those are probably only busy. If one has long been silent and a second has only just stopped, they wait up to three seconds for the first, whose cut may just have ended.
 - An answer is incomplete in three rarer cases too. A majority may answer while none of them can serve the read, which takes ten seconds to find out. A partition's only replica may meet a damaged file.
   Or the node may not know the tenant, and be unable to ask the cluster; then no partitions are named.
 - After `tidemark recover`, answers that reach back to it are [marked](../../docs/backup.md#what-a-recovery-marks) until an administrator accepts the loss.
