@@ -11,7 +11,7 @@ const (
 	repairPatienceTicks ticks = 30
 	// It then serves for at least firstRepairRetryTicks, and twice as long after each further failure.
 	firstRepairRetryTicks ticks = 100
-	maxRepairDoublings          = 7
+	maxRepairDoublings    int   = 7
 )
 
 // A flaw is damage that has been found in an open machine, and not yet repaired.
