@@ -37,7 +37,7 @@ func TestARateKeepsTheFractionOfItsInterval(t *testing.T) {
 		body := `{"series": [{"metric": "n", "type": "rate", "interval": ` + interval + `, "points": [[1, 4]]}]}`
 		require.NoError(t, b.Decode(DatadogJSON, []byte(body), Rules{MaxT: 9000}))
 		require.Len(t, b.Series[0].Histograms, 1, interval)
-		count, _, err := tally.Sum(b.Series[0].Histograms[0].Data)
+		count, _, err := tally.Sum(t.Context(), b.Series[0].Histograms[0].Data)
 		require.NoError(t, err)
 		require.Equal(t, want, count, interval)
 	}
