@@ -10,7 +10,7 @@ import (
 
 // This file finds the senders that have fallen behind. The age of a point does not show that, since a wrong clock, an
 // import and a slow exporter all give old points. So the intake follows a sample of the targets that it has seen on
-// time, and compares each with itself.
+// time, and compares each with itself. Only after an outage, which explains old points, does it take those for a backlog.
 
 const (
 	// followedTargets is the size of each tenant's sample.
@@ -18,6 +18,8 @@ const (
 	// writerMemory is how long a silent tenant or target is remembered. Behind a load balancer, a target returns to
 	// one intake only now and then.
 	writerMemory = 20 * minute
+	// longestBacklog is the age beyond which a target's first points are taken for an import, even after an outage.
+	longestBacklog = 120 * minute
 )
 
 // A writer is a tenant that has lately written through this intake.
@@ -29,6 +31,8 @@ type writer struct {
 	// lateAt is when a request of any target, followed or not, last came over a lateness late. lateFrom stands for its address.
 	lateAt   int64
 	lateFrom uint32
+	// setBackAt is when the clock of one of its targets last seemed to have been set back.
+	setBackAt int64
 	// heldUntil is the end of its last hold for a queue.
 	heldUntil int64
 }
@@ -41,6 +45,10 @@ type followedTarget struct {
 	newest, heardAt int64
 	// usualAge is over the lateness only if the target's clock seems to have gone wrong.
 	usualAge int64
+	// wasOnTime is false for one that has been late ever since an outage.
+	wasOnTime bool
+	// presumed says that only an outage makes it count as behind. It may have a slow clock instead.
+	presumed bool
 }
 
 func (t *followedTarget) age() int64 { return t.heardAt - t.newest }
@@ -92,10 +100,18 @@ type punctuality struct {
 	behind map[*writer]struct{}
 	// settledAt is when the delay of many targets last proved to be their habit.
 	settledAt int64
+	// storedAt is when the intake last stored a request. resumedAt is when it first did after its start, or after a time without any.
+	storedAt, resumedAt int64
+	// slowClocks counts the presumed laggards that have proved to have one, since the last that gained.
+	slowClocks int
 }
 
 // note takes a request that has been stored. slow says that the intake is.
 func (p *punctuality) note(f *activeRequest, slow bool) straggle {
+	if f.began > p.storedAt+sightingMemory {
+		p.resumedAt = f.began
+	}
+	p.storedAt = max(p.storedAt, f.began)
 	w := p.writers[f.terms.Tenant]
 	if w == nil {
 		w = &writer{}
@@ -105,15 +121,18 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	if f.began-f.newest > f.terms.Lateness {
 		w.lateAt, w.lateFrom = f.began, uint32(hostKey(f.sender))
 	}
+	afterOutage := max(p.settledAt, w.setBackAt) < p.resumedAt && f.began < p.resumedAt+watermark.MostHorizons*f.terms.Horizon
 	i := slices.IndexFunc(w.targets, func(t followedTarget) bool { return t.hash == f.firstTarget })
 	if i < 0 {
-		w.follow(f)
+		if w.follow(f, afterOutage); afterOutage {
+			p.behind[w] = struct{}{}
+		}
 		return straggle{}
 	}
 	t, before, lateness := &w.targets[i], w.targets[i], f.terms.Lateness
 	if f.newest <= t.newest || f.newest > f.began+lateness {
 		if !t.isBehind(f.terms) && f.began-f.newest > lateness { // Its clock may have been set back.
-			w.targets = slices.Delete(w.targets, i, i+1)
+			w.targets, w.setBackAt = slices.Delete(w.targets, i, i+1), f.began
 		}
 		return straggle{}
 	}
@@ -121,6 +140,10 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	// A leap that nothing explains may be a clock's, so it counts only once the age has grown further.
 	hasLeapt := !slow && before.age() <= lateness && t.age() > f.terms.Horizon
 	switch {
+	case hasLeapt && afterOutage && before.heardAt < p.resumedAt:
+		t.presumed = true
+	case t.presumed:
+		p.checkGain(t, &before, f.terms)
 	case t.isBehind(f.terms) && (hasLeapt || before.heardAt <= p.settledAt):
 		t.usualAge = t.age()
 	case t.usualAge > lateness:
@@ -129,18 +152,49 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	if t.isBehind(f.terms) {
 		t.address, p.behind[w] = uint32(hostKey(f.sender)), struct{}{}
 	}
-	if min(before.age(), t.age()) < lateness {
+	t.wasOnTime = t.wasOnTime || t.age() <= lateness
+	if !t.wasOnTime || min(before.age(), t.age()) < lateness {
 		return straggle{}
 	}
 	return straggle{gap: t.heardAt - before.heardAt, losesGround: t.age() > before.age()+lateness/3}
 }
 
-// follow adds a request's target to the sample, if it is on time. The least hashes stay, so that a target which writes
-// seldom has the same chance as any.
-func (w *writer) follow(f *activeRequest) {
-	age := f.began - f.newest
-	if abs(age) > f.terms.Lateness {
+// checkGain tells a backlog, which gains, from a slow clock, which keeps its age. Most targets come to one intake only
+// now and then, so a few slow clocks in a row speak for all that are presumed to be behind.
+func (p *punctuality) checkGain(t, before *followedTarget, terms watermark.Terms) {
+	const leastGain = 50 // It gains one part in so many of the time that passes.
+	if t.presumed = t.isBehind(terms); !t.presumed {
 		return
+	}
+	if leastGain*(before.age()-t.age()) > t.heardAt-before.heardAt || t.age() > before.age()+terms.Lateness/3 {
+		p.slowClocks = 0
+		return
+	}
+	t.usualAge, t.presumed = t.age(), false
+	if p.slowClocks++; p.slowClocks < leastCrowd {
+		return
+	}
+	p.slowClocks, p.resumedAt = 0, 0
+	for w := range p.behind {
+		for i := range w.targets {
+			if other := &w.targets[i]; other.presumed {
+				other.usualAge, other.presumed = other.age(), false
+			}
+		}
+	}
+}
+
+// follow adds a request's target to the sample, if it is on time or an outage explains why not. The least hashes stay, so
+// that a target which writes seldom has the same chance as any.
+func (w *writer) follow(f *activeRequest, afterOutage bool) {
+	t := followedTarget{hash: f.firstTarget, newest: f.newest, heardAt: f.began}
+	switch age := t.age(); {
+	case abs(age) <= f.terms.Lateness:
+		t.usualAge, t.wasOnTime = age, true
+	case !afterOutage || age < 0 || age > longestBacklog:
+		return
+	default:
+		t.presumed = true
 	}
 	if len(w.targets) == followedTargets {
 		if f.firstTarget > w.targets[followedTargets-1].hash {
@@ -148,9 +202,8 @@ func (w *writer) follow(f *activeRequest) {
 		}
 		w.targets = w.targets[:followedTargets-1]
 	}
-	w.targets = append(w.targets, followedTarget{
-		hash: f.firstTarget, address: uint32(hostKey(f.sender)), newest: f.newest, heardAt: f.began, usualAge: age,
-	})
+	t.address = uint32(hostKey(f.sender))
+	w.targets = append(w.targets, t)
 	slices.SortFunc(w.targets, func(a, b followedTarget) int { return cmp.Compare(a.hash, b.hash) })
 }
 
