@@ -74,8 +74,9 @@ func (s Settings) withOwnLimits() (Settings, error) {
 }
 
 // OwnChanges turns the changes that a team asks for into changes of its overrides, or says which it may not make.
-// present are all the overrides that apply to the tenant, the template's included.
-func OwnChanges(present, asked Overrides) (Overrides, error) {
+// present are all the overrides that apply to the tenant, the template's included. keepEqual has a limit or a block kept
+// though the operator has the same, so that it outlasts theirs. Entries from before cluster version 10 lack it.
+func OwnChanges(present, asked Overrides, keepEqual bool) (Overrides, error) {
 	null := json.RawMessage("null")
 	ceilings, err := Defaults().With(present.Merge(Overrides{"own_limits": null}))
 	if err != nil {
@@ -89,6 +90,7 @@ func OwnChanges(present, asked Overrides) (Overrides, error) {
 	_ = json.Unmarshal(present["own_limits"], &limits) // They are absent, or have been checked.
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
 		isWait := name == "lateness_seconds" || name == "retry_horizon_seconds"
+		kept := keepEqual && !bytes.Equal(asked[name], null)
 		switch {
 		case !MayChange(name):
 			return nil, fmt.Errorf("only an administrator may change %s", name)
@@ -98,12 +100,16 @@ func OwnChanges(present, asked Overrides) (Overrides, error) {
 			changes[name] = asked[name]
 		case name == "blocked_queries":
 			delete(limits, name)
-			if own := wanted.BlockedQueries.without(ceilings.BlockedQueries); len(own) > 0 {
+			own := wanted.BlockedQueries
+			if !kept {
+				own = own.without(ceilings.BlockedQueries)
+			}
+			if len(own) > 0 {
 				limits[name], _ = json.Marshal(own) // They came as JSON.
 			}
 		case ceilings.isStricter(name, &wanted):
 			return nil, fmt.Errorf("%s must be above 0 and at most %v; only an administrator may raise that", name, ceilings.field(name))
-		case wanted.isStricter(name, &ceilings):
+		case wanted.isStricter(name, &ceilings), kept && wanted.number(name) > 0:
 			limits[name] = asked[name]
 		default:
 			delete(limits, name)

@@ -17,7 +17,7 @@ func TestATeamsLimitIsNeverLooserThanTheOperators(t *testing.T) {
 		limit := 10 * random.IntN(6)
 		text, _ := json.Marshal(limit)
 		asked := Overrides{"max_series": text}
-		changes, err := OwnChanges(overrides, asked)
+		changes, err := OwnChanges(overrides, asked, true)
 		switch {
 		case random.IntN(3) == 0:
 			overrides, operators = overrides.Merge(asked), limit
@@ -26,9 +26,6 @@ func TestATeamsLimitIsNeverLooserThanTheOperators(t *testing.T) {
 		default:
 			require.NoError(t, err)
 			overrides, teams = overrides.Merge(changes), limit
-			if limit == operators {
-				teams = 0
-			}
 		}
 		want := max(operators, teams)
 		if operators > 0 && teams > 0 {
@@ -45,13 +42,13 @@ func TestWhatATeamMayNotChangeIsNamed(t *testing.T) {
 		"own_limits": `{}`, "partitions": `64`, "retention_days": `null`, "receivers_may_be_private": `true`, "max_rules": `0`,
 		"alertmanager_urls": `[]`, "lateness_seconds": `3601`, "max_query_seconds": `"long"`, "max_series": `-1`, "max_serie": `1`,
 	} {
-		_, err := OwnChanges(nil, Overrides{name: json.RawMessage(value)})
+		_, err := OwnChanges(nil, Overrides{name: json.RawMessage(value)}, true)
 		require.ErrorContains(t, err, name)
 	}
 }
 
 func TestATinyTimeLimitIsStillALimit(t *testing.T) {
-	changes, err := OwnChanges(nil, Overrides{"max_query_seconds": json.RawMessage("1e-10")})
+	changes, err := OwnChanges(nil, Overrides{"max_query_seconds": json.RawMessage("1e-10")}, true)
 	require.NoError(t, err)
 	s, err := Defaults().With(changes)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -58,7 +59,11 @@ func (s server) configureOwn(w http.ResponseWriter, r *http.Request, id string) 
 			return
 		}
 	}
-	if !s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: asked, ByTenant: true, At: s.date.Now().UnixMilli()}}) {
+	change := catalog.Configure{
+		Tenant: id, Overrides: present.TeamsEdits(asked), ByTenant: true, At: s.date.Now().UnixMilli(),
+		KeepEqual: !s.catalog.Versions().Current.WritesV9(),
+	}
+	if !s.change(w, r, catalog.Change{Configure: &change}) {
 		return
 	}
 	if err := s.bind(r.Context(), id, asked); err != nil {
@@ -72,4 +77,31 @@ func (s server) configureOwn(w http.ResponseWriter, r *http.Request, id string) 
 		return
 	}
 	rest.JSON(w, http.StatusOK, answer)
+}
+
+// operatorsEdits returns the settings that a PUT for a tenant means to change, or answers with the reason why it can't.
+// What GET has added is left out, so that its answer can be edited and sent back.
+func (s server) operatorsEdits(w http.ResponseWriter, r *http.Request, body tenant.Overrides) (tenant.Overrides, bool) {
+	var of, uid string
+	var overridden []string
+	// Only an answer of GET has these.
+	_, _, _ = json.Unmarshal(body["id"], &of), json.Unmarshal(body["uid"], &uid), json.Unmarshal(body["overridden"], &overridden)
+	for _, name := range []string{"id", "uid", "overridden", "partition_ids", "usage"} {
+		delete(body, name)
+	}
+	if of != r.PathValue("id") || rest.IsVerbatim(r) {
+		return body, true
+	}
+	if !s.current(w, r) {
+		return nil, false
+	}
+	t, exists := s.catalog.Tenant(of)
+	if !exists || (uid != "" && uid != s.uidOf(t)) {
+		return body, true // It is a copy from another cluster, or of a deleted tenant.
+	}
+	edits, err := t.OperatorsEdits(body, s.catalog.Template(), slices.Contains(overridden, "own_limits"))
+	if err != nil {
+		rest.Fail(w, http.StatusConflict, "%v", err)
+	}
+	return edits, err == nil
 }

@@ -187,6 +187,8 @@ type Configure struct {
 	Restored bool `json:"restored,omitempty"`
 	// ByTenant says that the team itself asks for the change. See tenant.OwnChanges.
 	ByTenant bool `json:"by_tenant,omitempty"`
+	// KeepEqual, from cluster version 10, keeps a team's limit that equals the operator's.
+	KeepEqual bool `json:"keep_equal,omitempty"`
 	// At is when the change was asked for. Without it no tenant.Renaming or FormerRule is noted, as before cluster version 10.
 	At int64 `json:"at,omitempty"`
 }

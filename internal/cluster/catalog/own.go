@@ -45,7 +45,7 @@ func (s *state) ownGrowth(c *Configure) (bytes int) {
 
 // configureOwn is configure within the operator's ceilings, as they are when the change is applied.
 func (s *state) configureOwn(c Configure) (err error) {
-	c.Overrides, err = tenant.OwnChanges(s.Template.Merge(s.Tenants[c.Tenant].Overrides), c.Overrides)
+	c.Overrides, err = tenant.OwnChanges(s.Template.Merge(s.Tenants[c.Tenant].Overrides), c.Overrides, c.KeepEqual)
 	if err != nil {
 		return invalid("%v", err)
 	}
