@@ -183,6 +183,12 @@ func (t *Tracker) finish(key uint64, q *running, answer *query.Answer, err error
 	}
 }
 
+// stringOrSpace matches a string of PromQL, as its first group, or else a space.
+var stringOrSpace = regexp.MustCompile(`("(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|\x60[^\x60]*\x60)|[\s\pZ]+`)
+
+// withoutSpaces keeps those within strings, where they select other series.
+func withoutSpaces(expr string) string { return stringOrSpace.ReplaceAllString(expr, "$1") }
+
 // checkBlocked returns an error if a query is one of its tenant's blocked_queries.
 func (t *Tracker) checkBlocked(id, expr string) error {
 	if tenant.IsSeveral(id) {
@@ -196,7 +202,6 @@ func (t *Tracker) checkBlocked(id, expr string) error {
 	if !ok || len(found.Settings.BlockedQueries) == 0 {
 		return nil
 	}
-	withoutSpaces := func(text string) string { return strings.Join(strings.Fields(text), "") }
 	compact, start := withoutSpaces(expr), expr[:min(len(expr), maxMatchedBytes)]
 	for i, b := range found.Settings.BlockedQueries {
 		if (b.Regex && t.matches(b.Pattern, start)) || (!b.Regex && withoutSpaces(b.Pattern) == compact) {
