@@ -80,6 +80,13 @@ func (w *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Ca
 	best := w.explanations(ctx, questionAbout(t))
 	// This node may not have heard that the tenant is deleted. What holds a later one of the name is not for it to see.
 	maps.DeleteFunc(best, func(_ model.Partition, a explanation) bool { return a.DeletedAt > t.Generation })
+	// Likewise, a replica that has stopped before a deletion names the senders of an earlier tenant.
+	for p, a := range best {
+		if a.DeletedAt < t.Generation && w.cfg.Clock.Now().UnixMilli()-a.Reading.Tick > stalled {
+			a.Causes = nil
+			best[p] = a
+		}
+	}
 	mark, causes := w.summarize(t, best)
 	return w.raise(anyTerms(t), mark), causes
 }

@@ -165,15 +165,20 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.pagers.DeleteTenant(e.Tenant)
 		r.dashboards.DeleteTenant(e.Tenant)
 		r.exemplars.DeleteTenant(e.Tenant)
+		r.appliedDeletions.note(e.Tenant, e.CatalogVersion)
 	}
 	return nil
 }
 
 // DeletedAt returns the version of the catalog that last deleted a tenant of this name, or 0 if the replica knows of none.
-func (r *Replica) DeletedAt(id string) uint64 {
-	r.knownDeletions.mu.RLock()
-	defer r.knownDeletions.mu.RUnlock()
-	return r.knownDeletions.versions[id]
+// The deletion may only have been proposed.
+func (r *Replica) DeletedAt(id string) uint64 { return r.knownDeletions.of(id) }
+
+// MayHoldPredecessor reports whether the replica has not applied the deletion that came before a generation of a name. A read
+// that does not wait for the replica to catch up must ask this first, or it could show the deleted tenant's data to the later one.
+// Any other read must not: a partition that the name was given later, or that was reset, never gets that deletion.
+func (r *Replica) MayHoldPredecessor(id string, generation uint64) bool {
+	return r.appliedDeletions.of(id) < generation
 }
 
 // DeletedAt is Replica.DeletedAt. It is false if the partition has no open replica here.
@@ -185,10 +190,16 @@ func (s *Set) DeletedAt(p model.Partition, id string) (version uint64, open bool
 	return r.DeletedAt(id), true
 }
 
-// knownDeletions has the catalog version of each name's latest deletion, whether it is applied or only proposed.
+// knownDeletions has the catalog version of each name's latest deletion.
 type knownDeletions struct {
 	mu       sync.RWMutex
 	versions map[string]uint64
+}
+
+func (d *knownDeletions) of(id string) uint64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.versions[id]
 }
 
 func (d *knownDeletions) note(id string, version uint64) {

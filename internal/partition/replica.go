@@ -74,6 +74,7 @@ type Replica struct {
 	// fencedAtDeletion has what FencedShardSize was at that deletion, for a recovery.
 	fencedAtDeletion map[string]int
 	knownDeletions   knownDeletions
+	appliedDeletions knownDeletions
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
@@ -377,6 +378,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)
 		r.knownDeletions.note(d.Tenant, d.CatalogVersion)
+		r.appliedDeletions.note(d.Tenant, d.CatalogVersion)
 	}
 	if err := r.usage.Restore(snapshot.Usage); err != nil {
 		return nil, err

@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-**This bug is open.**
-
-## Known issue
-
-A later tenant of a name reads the deleted tenant's points, while a partition has no majority. It takes a rare combination: a name is used again, and then a partition is left with only a replica that is behind the deletion.
-
 ## How it showed
 
 An outside test of the core under faults found it. Shown: 3 of 3 runs on real processes; the control passed 2 of 2. The checker first met it by chance, on three nodes without roles, in the seconds after a wipe and a power cut.
@@ -20,20 +12,21 @@ An outside test of the core under faults found it. Shown: 3 of 3 runs on real pr
 
 The answers are marked incomplete. docs/deleting.md allows such an answer to show a tenant's own deleted *series*. It makes no such exception for another tenant's.
 
-## The cause, as the tester gave it
+## The cause
 
 `Server.read` in internal/query/scan/server.go checks only one direction: `r.DeletedAt(q.Tenant) > *q.Generation` keeps an old tenant from a newer replica. Nothing keeps a new tenant from an older replica. With a majority the read index does that. Without one, `read.job` sends no read index, and the replica serves what it has under that name.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+## The fix
 
-Other reads that take any replica's word are worth a look, such as the watermark's explanation, which names senders. They were not tried.
+The rule: **a read that does not wait for its replica to catch up must first ask whether that has applied the name's last deletion.** Requests already carry that version. A replica that has not applied it refuses, and the answer is incomplete.
+Dashboards, which are also read from one replica in an outage, had the same leak. The watermark's explanation now leaves out the senders that such a replica names, once its log has stalled.
 
-Send the version of the name's last deletion with each request, and have a replica that has not applied it answer with nothing. The catalog keeps the name and its partitions.
+The replica's `DeletedAt` would not do. It also counts a deletion that was only offered to the replica.
 
-## What has been tried
+## The cost
 
-No fix has been tried yet.
+A partition that the later tenant was given by resharding, or that was reset, never gets the deletion. While it has no majority, that tenant's incomplete answers lack its points.
 
 ## The test
 
-`TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind` in `test/cluster` shows it.
+`TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind`, in `test/cluster`, asks for series and dashboards. No test covers the explanation.

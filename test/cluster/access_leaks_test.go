@@ -50,14 +50,12 @@ func TestARefusalOfAnInfluxDB1WriteNamesNoNode(t *testing.T) {
 // One replica misses a tenant's deletion, and is later the only one that a query node can reach.
 func TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T600", "the later tenant reads the deleted one's series") {
-		return
-	}
 	c := clustertest.Start(t, localcluster.Config{Nodes: 4, Partitions: 4, Args: func(i int) []string {
 		return map[int][]string{3: {"--roles", "query"}}[i]
 	}})
 	behind, writer, reader := c.Nodes[0], team{t, c.Nodes[1].URL, "a"}, team{t, c.Nodes[3].URL, "a"}
 	writer.must("POST", "/api/v2/write", "revenue,customer=former eur=1")
+	writer.must("PUT", "/api/v1/dashboards/d", `{"title": "former"}`)
 	require.Contains(t, team{t, behind.URL, "a"}.instant("revenue_eur"), "former")
 	time.Sleep(time.Second) // The replica stores that the write is committed.
 	behind.Kill()
@@ -75,5 +73,6 @@ func TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind(t *test
 	require.NoError(t, behind.Start())
 	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(250 * time.Millisecond) {
 		require.NotContains(t, reader.call("GET", query, "").body, `"former"`, "the later tenant reads the deleted one's series")
+		require.NotContains(t, reader.call("GET", "/api/v1/dashboards", "").body, `"former"`, "it reads the deleted one's dashboards")
 	}
 }

@@ -35,6 +35,7 @@ var (
 // Replica is a partition on this node.
 type Replica interface {
 	Dashboards() *Store
+	MayHoldPredecessor(tenant string, generation uint64) bool
 	// ProposeDashboard proposes an entry, and waits until it is applied.
 	ProposeDashboard(ctx context.Context, tenant string, entry []byte) (dashboardpb.Outcome, error)
 }
@@ -161,6 +162,9 @@ func (s *Service) serveRead(ctx context.Context, request *dashboardpb.ReadReques
 	}
 	if err != nil {
 		return nil, err
+	}
+	if c := tenant.CallerOf(ctx); request.Stale && c != nil && r.MayHoldPredecessor(c.Tenant, c.Generation) {
+		return nil, errors.New("this replica is behind the deletion of an earlier tenant of the name")
 	}
 	var response dashboardpb.ReadResponse
 	for _, d := range r.Dashboards().All(request.Tenant) {

@@ -247,6 +247,8 @@ func (c cache) BoundRetention(_ context.Context, id string, voters []rpc.NodeID)
 	return c.cluster.tenants[id].Settings.Retention(), len(voters) > 0
 }
 
+func (r *replica) MayHoldPredecessor(string, uint64) bool { return false }
+
 func (r *replica) DeletedAt(id string) uint64 {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()

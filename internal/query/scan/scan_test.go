@@ -192,4 +192,6 @@ func TestABugFailsItsQueryAndIsLogged(t *testing.T) {
 	}
 }
 
+func (r *replica) MayHoldPredecessor(string, uint64) bool { return false }
+
 func (r *replica) DeletedAt(string) uint64 { return 0 }

@@ -37,6 +37,8 @@ type Replica interface {
 	ChangesSince(tenant string, since int64) shard.Changes
 	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
 	DeletedAt(tenant string) uint64
+	// MayHoldPredecessor reports whether it may still have the data of an earlier tenant of the name.
+	MayHoldPredecessor(tenant string, generation uint64) bool
 	// RecoveredAt is the time of the partition's latest recovery, or 0.
 	RecoveredAt() int64
 	// Stale reports whether points up to maxT may lie outside the assumed shard size.
@@ -237,6 +239,14 @@ func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Par
 	return results, err
 }
 
+// hasCaughtUp waits for a source's read index. Without one, any replica will do that has nothing of an earlier tenant of the name.
+func (s *Server) hasCaughtUp(ctx context.Context, q *Request, source Source, r Replica) bool {
+	if source.ReadIndex == (quorum.ReadIndex{}) {
+		return q.Generation == nil || !r.MayHoldPredecessor(q.Tenant, *q.Generation)
+	}
+	return s.cfg.WaitApplied(ctx, source.Partition, source.ReadIndex) == nil
+}
+
 // await returns the partitions whose replicas have caught up in time, and refuses the others.
 func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.Partition, []Replica) {
 	ctx, cancel := context.WithTimeout(ctx, q.CatchUpTimeout)
@@ -245,7 +255,7 @@ func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.P
 	replicas := slices.Grow([]Replica(nil), len(q.Sources))
 	for _, source := range q.Sources {
 		r, ok := s.cfg.Replica(source.Partition)
-		if ok && (source.ReadIndex == quorum.ReadIndex{} || s.cfg.WaitApplied(ctx, source.Partition, source.ReadIndex) == nil) {
+		if ok && s.hasCaughtUp(ctx, q, source, r) {
 			partitions = append(partitions, source.Partition)
 			replicas = append(replicas, r)
 		} else {
