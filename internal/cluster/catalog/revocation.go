@@ -102,3 +102,11 @@ func (c *Catalog) allKeepers() (partitions []model.Partition, placements map[mod
 	}
 	return partitions, placements
 }
+
+// BindAnyRevocations is BindRevocations, but asks nobody in a cluster that has never revoked a token.
+func (c *Catalog) BindAnyRevocations(ctx context.Context) error {
+	if read(c, func(s *state) bool { return len(s.Revoked) == 0 }) {
+		return nil
+	}
+	return c.BindRevocations(ctx)
+}
