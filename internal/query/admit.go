@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -107,14 +108,26 @@ func (e *Engine) AdmitRules(ctx context.Context, tenant string, class scheduler.
 	return e.cfg.Scheduler.AdmitRules(ctx, tenant, class)
 }
 
+// choosePermit says whose max_concurrent_queries the read counts towards. One of several tenants counts throughout for the
+// strictest, and for each other while it fetches. All reads rank tenants alike, so no two wait for each other's permits.
+func (r *read) choosePermit(settings tenant.Settings) {
+	r.permitOf, r.maxConcurrent = r.id, settings.MaxConcurrentQueries
+	if !tenant.IsSeveral(r.id) {
+		return
+	}
+	if t := tenant.FewestQueries(r.id, r.cfg.Catalog.Tenant); t != nil {
+		r.permitOf, r.maxConcurrent = t.ID, t.Settings.MaxConcurrentQueries
+	}
+}
+
 // acquirePermit takes a permit to run, unless the read has one.
 func (r *read) acquirePermit(ctx context.Context) (err error) {
-	if r.returnPermit != nil {
+	if r.returnPermit != nil || r.options.hasPermit {
 		return nil
 	}
 	r.returnPermit, err = r.wait(ctx, r.queues.running, scheduler.Claim{
 		Limit: int64(r.maxConcurrent), MaxWaiting: waitingPerPermit * r.maxConcurrent, MaxWait: maxPermitWait,
-		BeforeWaiting: r.leaveAdmission,
+		Flow: scheduler.Flow{Tenant: r.permitOf}, BeforeWaiting: r.leaveAdmission,
 	})
 	if errors.Is(err, scheduler.ErrAtLimit) {
 		return budget.Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node, and more are waiting; try again, with fewer at once", r.maxConcurrent)
@@ -129,11 +142,11 @@ func (r *read) releasePermit() {
 	}
 }
 
-// wait makes a claim in the name of the read's tenant, and returns a function that releases it and may be called
+// wait makes a claim by default in the name of the read's tenant, and returns a function that releases it and may be called
 // again. A rule is never refused.
 func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler.Claim) (release func(), err error) {
 	defer r.timed(&r.stats.Queue)()
-	claim.Tenant = r.id
+	claim.Tenant = cmp.Or(claim.Tenant, r.id)
 	claim.Background = r.options.Background
 	claim.MaxWait = r.cfg.Scheduler.QueryWait(claim.MaxWait)
 	if claim.Background {

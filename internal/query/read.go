@@ -103,6 +103,8 @@ type read struct {
 	panics  panics
 	// outOfMemory is the refusal of a node that other work has filled. It fails the read if no other replica serves.
 	outOfMemory error
+	// permitOf is the tenant as whose query the read counts.
+	permitOf string
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -139,7 +141,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		r.maxSeries = int64(settings.MaxQuerySeries)
 	}
 	r.maxPoints = settings.MaxQueryPoints
-	r.maxConcurrent = settings.MaxConcurrentQueries
+	r.choosePermit(settings)
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
 	defer func() {

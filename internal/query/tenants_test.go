@@ -2,13 +2,17 @@ package query_test
 
 import (
 	"math"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -68,5 +72,29 @@ func TestAReadOfSeveralTenantsKeepsEachOnesWarnings(t *testing.T) {
 			require.NotNil(w, a.ByTenant[id].Rejection)
 		}
 		require.Equal(w, w.held, a.Watermark)
+	})
+}
+
+// The reads are held up in their fetch of the tenant a, and so have asked nothing of t yet.
+func TestAReadOfSeveralTenantsCountsThroughoutTowardsTheStrictestConcurrencyLimit(t *testing.T) {
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 1 }, func(w world) {
+		w.AddTenant("a", func(*tenant.Settings) {})
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		ask := func(id string) error {
+			_, err := w.Nodes[0].Instant(w.Context(), id, "sum(up)", time.UnixMilli(epoch), query.Options{})
+			return err
+		}
+		var queries sync.WaitGroup
+		for range 5 {
+			queries.Go(func() { assert.NoError(w, ask("a|t")) })
+		}
+		synctest.Wait()
+		assert.ErrorContains(w, ask("a|nobody|t"), "max_concurrent_queries")
+		for _, n := range w.Nodes {
+			n.Set(querytest.Healthy)
+		}
+		queries.Wait()
 	})
 }

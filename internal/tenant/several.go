@@ -45,3 +45,14 @@ func SettingsAcross(id string, lookUp func(id string) (*Tenant, bool)) Settings 
 	}
 	return s
 }
+
+// FewestQueries returns the one of several tenants with the strictest max_concurrent_queries, or nil if none exists.
+// Of equals it returns the first by name.
+func FewestQueries(id string, lookUp func(id string) (*Tenant, bool)) (strictest *Tenant) {
+	for _, name := range Split(id) {
+		if t, ok := lookUp(name); ok && (strictest == nil || t.Settings.isStricter("max_concurrent_queries", &strictest.Settings)) {
+			strictest = t
+		}
+	}
+	return strictest
+}

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-`max_concurrent_queries` does not count the evaluation of a read of several tenants. No test shows it yet.
-
 ## How it showed
 
 Three ways, each tried on three local nodes. None was in a release.
@@ -30,4 +24,11 @@ A time limit is at least a nanosecond, and a read of several tenants has the lea
 A first version carried a debt over whole, which a much lower rate would have taken hours to repay. Now the debt keeps its length in time, and the rest is set aside until a raise.
 Refilling only on a raise was considered, but a team can raise its rate in any number of small steps. The price is that a rate which is lowered and raised again takes up to ten seconds to have its whole burst.
 
-`max_concurrent_queries` still counts only the fetches of a read of several tenants, and not its evaluation.
+## A fourth way
+
+A review of the documents found that `max_concurrent_queries` counted only the fetches of a read of several tenants. Its evaluation had a limit of 64 for each way to combine names.
+
+Such a read now holds a permit of the tenant with the strictest limit from start to end, and its fetch of that tenant uses the same one. For the others it counts while it fetches.
+Holding a permit of every tenant was rejected: three reads of 64 tenants would fill a node's 192 places.
+
+The cost is that such reads take turns with that tenant's own. `TestAReadOfSeveralTenantsCountsThroughoutTowardsTheStrictestConcurrencyLimit`, in `internal/query`, shows it.
