@@ -8,13 +8,24 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 // Two of five nodes fall silent. The catalog keeps its majority, and so do the partitions of most tenants.
 func TestATenantsDeletionIsNotDoneWhileAnyPartitionMayTakeItsTokens(t *testing.T) {
 	t.Parallel()
 	c := startGuarded(t, 5)
-	base := c.Nodes[0].URL
+	voters := savedCatalog(t, c.Nodes[0]).Placements[0].Voters
+	var silent []*localcluster.Node
+	var base string
+	for _, node := range c.Nodes {
+		if id := node.ID(); id == voters[0].String() || id == voters[1].String() {
+			silent = append(silent, node)
+		} else {
+			base = node.URL
+		}
+	}
 	var paths []string
 	for i := range 8 {
 		paths = append(paths, fmt.Sprint(base, "/admin/tenants/t", i))
@@ -23,8 +34,8 @@ func TestATenantsDeletionIsNotDoneWhileAnyPartitionMayTakeItsTokens(t *testing.T
 		})
 		issue(t, base, fmt.Sprint("t", i), "read")
 	}
-	c.Nodes[3].Pause()
-	c.Nodes[4].Pause()
+	silent[0].Pause()
+	silent[1].Pause()
 	var deletions sync.WaitGroup
 	for _, path := range paths {
 		deletions.Go(func() {
@@ -32,8 +43,8 @@ func TestATenantsDeletionIsNotDoneWhileAnyPartitionMayTakeItsTokens(t *testing.T
 		})
 	}
 	deletions.Wait()
-	c.Nodes[3].Resume()
-	c.Nodes[4].Resume()
+	silent[0].Resume()
+	silent[1].Resume()
 	for _, path := range paths {
 		eventually(t, func(t *assert.CollectT) {
 			require.Equal(t, http.StatusNoContent, call("DELETE", path, "", bearer(adminToken)...).status)
