@@ -23,6 +23,9 @@ Having each `GET` give only its caller's values is cleaner, but changes what exi
 
 `configure` has a new field from cluster version 10, and an equal limit is kept only from then.
 An administrator's document gets 409 if it lists other `own_limits` than the team has, since it may be either old or edited. One from which `id` was removed is taken as written.
+A team that names a list of blocks with the administrator's among them, as the UI's form does, has made those its own too, and must lift them itself.
+
+The UI raised a limit by setting it as the administrator and then as the team, which would now have pinned it. It gives up the team's value instead.
 
 ## The tests
 

@@ -63,7 +63,12 @@ function Settings() {
         request(path, { method: "PUT", body: JSON.stringify(Object.fromEntries(pairs)) }, tenant);
       const raised = changes.filter(([name]) => refusal.split(" ").includes(name));
       if (raised.length > 0) await put(`/admin/tenants/${encodeURIComponent(tenant || "default")}`, raised);
-      await put("/api/v1/settings", changes);
+      // A raised limit is the administrator's. One of the team's, even an equal one, would outlast the next raise.
+      const givenUp = raised.filter(([name]) => name in (live.value!.own_limits as object));
+      await put("/api/v1/settings", [
+        ...changes.filter((change) => !raised.includes(change)),
+        ...givenUp.map(([name]): [string, unknown] => [name, null]),
+      ]);
       setTyped({});
     });
   };
