@@ -4,7 +4,13 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkUnreachable
-        expr: absent(tidemark_memory_limit_bytes)
+        # The second part is for one cluster among several. Nodes that reach no majority refuse the scrape's token.
+        expr: >-
+          absent(tidemark_memory_limit_bytes)
+          or (
+            (group by (job) (up) and group by (job) (last_over_time(tidemark_memory_limit_bytes[1d])))
+            unless group by (job) (tidemark_memory_limit_bytes)
+          ) and on () tidemark_memory_limit_bytes
         for: 2m
         labels: {severity: critical}
         annotations: {summary: No Tidemark node can be scraped.}

@@ -11,7 +11,6 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Late data | `influence.safe` takes a shared `instance` for one sender | Read |
 | Late data | A health check that only shakes hands by TLS, in a pause of 2 s, may freeze all watermarks | Read |
 | Late data | A retention rule in a cut may end the wait for the site, as a deletion did | Read |
-| Tokens | Without a majority, `/metrics` refuses a token, so `TidemarkPartitionsDown` may resolve in the outage | Read; a cost of A50's fix |
 | Queries | `changes` counts a native histogram's empty buckets: 9, where Prometheus gives 0 | Once |
 | Writes | A quoted number or a null tag from Datadog gets 400, and the valid series beside it are not stored | Once |
 | Writes | An Influx string that is not UTF-8 has its whole line refused | Once |

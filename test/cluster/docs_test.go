@@ -94,7 +94,7 @@ func TestEveryAlertHasItsMetricsAndItsRunbookEntry(t *testing.T) {
 		expr, err := parser.NewParser(parser.Options{}).ParseExpr(rule.Expr)
 		require.NoError(t, err, rule.Alert)
 		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-			if selector, ok := node.(*parser.VectorSelector); ok {
+			if selector, ok := node.(*parser.VectorSelector); ok && selector.Name != "up" { // Prometheus makes that itself.
 				named[selector.Name] = true
 			}
 			return nil
