@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-While most nodes are down, a cluster without `--alertmanager` tells nobody. A tenant's pager is mute while its partition lacks a majority. No test shows it yet.
+While most nodes are down, a cluster without `--alertmanager` tells nobody. A tenant's pager is mute while its partition lacks a majority.
 
 ## How it showed
 
@@ -16,6 +16,18 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: route the operator's alert from memory.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+One node of three hears nothing from the other two for ten minutes, and reaches the tenants' receivers. There is no `--alertmanager`.
+
+1. The other two are down. No rule is evaluated, and somebody must be paged.
+2. The node is cut off, and the others evaluate and page on time. No tenant may be paged.
+
+The node sees the same in both. Only the operator is to be told in both, and without `--alertmanager` the cluster knows no receiver of theirs.
+Using the pager of the tenant `default` was weighed, but in a shared cluster that is just another team. A flag that names the operator's tenant would be an option, as `--alertmanager` is.
+
+Likewise a pager without a majority cannot tell whether the others have sent a due notification, or have taken a silence for it.
+
+## The marked test
+
+`TestSomebodyIsToldOfAnOutageWithoutAnAlertmanagerOfTheOperators`, in `internal/ruler`. `TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime` is the second history.

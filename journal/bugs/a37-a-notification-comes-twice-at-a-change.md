@@ -6,7 +6,7 @@ Area: Rules and the pager
 
 ## Known issue
 
-A notification comes twice at a change of leader. Tidemark's own alerts resolve and fire again. No test shows it yet.
+A notification comes twice at a change of leader. Tidemark's own alerts resolve and fire again.
 
 ## How it showed
 
@@ -14,6 +14,17 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: No fix for the first.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+A leader records that a notification is due, begins to send it, and dies.
+
+1. The request never left the machine. The next leader must send it, or the page is lost.
+2. The receiver took it, and the leader died before it could record the answer. The next leader must not send it.
+
+The log is the same in both, and a webhook or a mail server cannot be asked what it has had. We choose the page that comes twice.
+
+That argument is only for the repeated notification. None has been made for Tidemark's own alerts, and no run has shown that half.
+
+## The marked test
+
+`TestANotificationThatArrivedAsItsLeaderDiedIsNotRepeated`, in `test/cluster`.

@@ -16,9 +16,16 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: revoke descendants.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a fix, or two histories that leave the same evidence.
+A `manage` token makes a `write` token and another `manage` token. Then the first is revoked.
+
+1. The team has rotated its token, or its holder has left. The `write` token is in a thousand agents, which drop what gets 401. It must go on working, as `docs/teams.md` of 1a1dfa2e promises.
+2. The first token had leaked, and the thief made the other two. They must end.
+
+The cluster sees the same requests in both, and so it does when the maker is a sign-in. Revoking descendants by default would lose the first team's data and lock it out. Only a person can tell which tokens are wanted, from their list and the audit log.
+
+A sign-in is an ID token that a node checks by its signature. Whether or not the provider has since disabled the person, the node sees the same token and the same keys. A list of revoked people would tell them apart, but is a new feature.
 
 ## The test
 

@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-Without an admin token, `X-Tidemark-Verbatim` passes limits, and `--insecure` is open to DNS rebinding. No test shows it yet.
+Without an admin token, `X-Tidemark-Verbatim` passes limits, and `--insecure` is open to DNS rebinding.
 
 ## How it showed
 
@@ -16,6 +16,14 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: By design.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Both faults need a node that has no credential to go by.
+
+For the header: a restore sends `X-Tidemark-Verbatim`, and must pass the tenant's limits, or stored data does not come back. A tenant sends the same bytes to pass its limits, and should be refused. Without a token nothing tells who sent them, and that tenant could as well raise its limits at `/admin`.
+
+For rebinding: a browser calls a node `metrics.example.org`, of which the node was never told. In one history the operator gave it that name, as a load balancer or a Kubernetes service does, and the UI must work. In the other a stranger's page pointed its own name at the node. The requests are the same. Refusing unknown names would break the clusters of the first kind, for which `--insecure` exists.
+
+## The marked test
+
+`TestAnInsecureNodeRefusesAPageThatHasPointedItsNameAtIt`, in `test/cluster`. It has the rebinding, and not the header.

@@ -14,6 +14,17 @@ Alertmanager's API has no way to say "judge this as of then". Tidemark can only 
 
 A page that is over before it is sent could be left out, by the silences that the dispatcher now reads. That is not built: every late page would have to wait for those, and a mistake in reading them would lose it. An alert whose end is awaited could be kept quiet only by resolving it without knowing, or by writing a silence into somebody else's Alertmanager.
 
+## Two histories
+
+These are for an alert whose end is awaited. It fires within a silence that ends at second 200, and its site is cut off from 60 to 300.
+
+1. The breach ended at 100. Nobody may be paged, so the alert must be resolved before 200.
+2. The breach goes on, and the site never returns. The page is due at 200, so the alert must be left firing.
+
+At 200 Tidemark has the same points in both, and Alertmanager knows only firing and resolved. Resolving it in doubt would also tell every route that has heard of it that it is over.
+
+They do not cover a page that is over before it is sent. That part could be fixed, as said above.
+
 ## The test
 
 `TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted` in `internal/ruler` is marked as expected to fail.

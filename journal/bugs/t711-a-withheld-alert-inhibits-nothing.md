@@ -14,6 +14,15 @@ The pager knows nothing of an alert that has yet to fire. To be sure, it would h
 
 A narrower wait needs to know, from the labels in `equal`, whether an awaited series could give a source for one alert. That is not built.
 
+## Two histories
+
+A site is cut off from second 60. A warning whose own data is whole fires at 200. A critical alert on that site's data would inhibit it.
+
+1. The site's late points show a critical breach from 100 on. The warning must not page.
+2. They show none, or never come. The warning must page at 200, since an alert waits only for its own data.
+
+At 200 Tidemark has the same points in both. A narrower wait would only make the second history rarer.
+
 ## The test
 
 `TestAnAlertDoesNotPageWhileWhatInhibitsItIsLate` in `internal/ruler` is marked as expected to fail.

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-At an outside Alertmanager, a late page that arrives in a later mute can be lost to the muted routes, if another route is not muted or the alert is a source of inhibition. A tenant's own pager does not have this fault.
+At an outside Alertmanager, a late page that arrives in a later mute can be lost to the muted routes, if another route is not muted or the alert is a source of inhibition. It can also be lost if a mute begins just before its group's next flush, if the leader changes as an inhibition ends, or if Alertmanager's status fails for 15 minutes of a time interval or an inhibition. A tenant's own pager does not have this fault.
 
 To see it, let such an alert come and go during a cut, and begin a long silence or time interval between its end and the cut's.
 
@@ -17,6 +17,19 @@ To see it, let such an alert come and go during a cut, and begin a long silence 
 Alertmanager has one alert for all routes, which inhibits for as long as it fires. Leaving it firing costs punctual pages, which is worse.
 
 Sending it again after the mute would page the other routes twice, for something long over. It could serve a source that no route has heard, but that would inhibit punctual alerts for a turn, and needs a new operation in the log. That is not built.
+
+## Two histories
+
+A late page is over, and arrives while the route to b is muted and the route to a is not. Both would have heard of it on time.
+
+1. The alert stays quiet. For b to hear of it, it must be firing when b's mute ends.
+2. The alert fires again during that mute. For a to be paged on time, it must have been resolved before then.
+
+When a has had its turn, Tidemark has the same points in both. If it resolves the page then and sends it again after the mute, a is paged for nothing, since a post cannot name a route.
+
+For a silenced source, let another program's warning be due at the flush after the silence in the second history only. The source must fire then in the first, and must not in the second, and Tidemark decides before that warning exists.
+
+They do not cover the guesses of [T920](t920-a-fault-loses-a-page-kept-for-a-silence.md#the-cost) and [T921](t921-a-page-silenced-at-once-comes-again.md#the-cost), which more state or more questions could narrow.
 
 ## The test
 

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless an option is set. Of a long flapping alert only 5 to 10 min are replayed. No test shows it yet.
+A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless an option is set. Of a long flapping alert only 5 to 10 min are replayed.
 
 ## As it was closed
 
@@ -80,3 +80,18 @@ In the other it has the default intervals, and a silence that covered the whole 
 Tidemark gets the same answers in both. Only a person can tell them apart, which is what the setting is for. `TestALatePageOutlastsALongGroupIntervalIfItsStatusHasAnsweredOnce` asserts the limit.
 
 Second reading: agreed. The two Alertmanagers give the same answers and need opposite things. It takes both a hidden status and a longer interval than the default, and the setting covers that.
+
+## Two histories
+
+A breach of 20 minutes is sent late, through a proxy that passes only `POST /api/v2/alerts`.
+
+1. The Alertmanager has `group_interval: 15m`, and the alert's group has just been flushed. The alert must be left firing for 15 minutes, or its page is lost.
+2. It has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. The alert must be resolved within 10 minutes, or it pages only because data was late.
+
+Each post gets 200 in both, and each question is refused.
+
+This does not cover the flapping alert. Its replay is cut short by choice, since each spell needs a turn and the alert's next punctual page would wait behind them all.
+
+## The marked test
+
+`TestALatePageOutlastsALongGroupIntervalThatIsHidden`, in `internal/ruler/notify`.

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-A resolution that timed out can end a later page for 5 s. No test shows it yet.
+A resolution that timed out can end a later page for 5 s.
 
 ## As it was closed
 
@@ -98,3 +98,16 @@ No fix is possible for that. In one history the request was lost, and the succes
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
 
 Second reading: agreed that the false resolution cannot be prevented. But it lasted for up to 80 s after a change of leader, which was no limit, and [is mended](../mending-a-late-resolution.md#how-it-was-attacked). Until an upgrade is finalized, it still does if the rule has moved to another partition.
+
+## Two histories
+
+A resolution is posted, and no answer comes. Later the alert fires again.
+
+1. The request was lost. The new page must be sent, and cannot wait for a request that will never arrive.
+2. The request is in a proxy's queue, and arrives just after the new page, however long that has waited. The page should have waited longer.
+
+Tidemark sees no answer in both. Alertmanager's API has no way to make a post conditional, or to take it back.
+
+## The marked test
+
+`TestAResolutionThatArrivesLateEndsNoLaterPage`, in `internal/ruler`.
