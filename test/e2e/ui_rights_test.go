@@ -40,6 +40,7 @@ func TestSettingsSaveWhatWasTyped(t *testing.T) {
 	require.Equal(t, "/manage", eval[string](b, "location.pathname"))
 	b.click(".raise")
 	awaitLimit("900000000")
+	require.Contains(t, callAs(t, "shop", "GET", b.node+"/api/v1/settings", ""), `"own_limits":{}`, "the raise is the team's")
 }
 
 func TestATeamsTokenIsToldWhatItMayNotDoAndKeepsItsDraft(t *testing.T) {
