@@ -195,7 +195,7 @@ func TestALongHoldIsAnnouncedWithItsRemedy(t *testing.T) {
 		require.NotContains(t, h.runTo(1900), "resolved")
 		h.heardMu.Lock()
 		defer h.heardMu.Unlock()
-		require.Contains(t, h.remedy, "Raise the limit")
+		require.Contains(t, h.remedy, "Wait for the named sender to retry")
 	})
 }
 
