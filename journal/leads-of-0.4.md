@@ -6,7 +6,8 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 |---|---|---|
 | Rules | A burst of five seconds over `max_query_series` holds a recorder's readers until someone acts, with notices. 1a1dfa2e left a hole and went on | Run; a cost of T293's fix |
 | Rules | Posting `rules/skip` ten times a second keeps a group from its next window | Once |
-| Rules | The ruler's test world runs versions 8 and 10, and never 9 | Read |
+| Rules | A new aggregate is [passed over](rules-against-prometheus.md#where-the-two-differ) until a recorder that was added up to 16 s after it has begun | 5 seeds of 24 |
+| Late data | A sender that uses another node's URL in a failover of 15 s leaves a silent source, which withholds true pages | Once, also in 1a1dfa2e |
 | Late data | One write straight to a node holds its tenant, with no timer, while that node is cut off | Twice |
 | Late data | `influence.safe` takes a shared `instance` for one sender | Read |
 | Late data | A health check that only shakes hands by TLS, in a pause of 2 s, may freeze all watermarks | Read |

@@ -231,6 +231,13 @@ func TestFaultsOfRecordersOnlyDelayPages(t *testing.T) {
 	}
 }
 
+func TestFaultsOfRecordersOnlyDelayPagesBeforeAnUpgradeIsFinalized(t *testing.T) {
+	assert.NotEmpty(t, checkFaultsOnlyDelay(t, func(p *play) {
+		p.unfinalized.Store(true)
+		(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(0, 3)), faults: recorderFaults}).run()
+	}))
+}
+
 // While the sender of one host is held, the other hosts are evaluated early, in every lane.
 func TestFaultsOfRecordersBesideAHeldSenderOnlyDelayPages(t *testing.T) {
 	faults := slices.Concat(recorderFaults, []string{"sender", "sender", "sender"})

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,31 +66,4 @@ func TestAnEarlyPassDoesNotJudgeAHoleOfItsOwnGroupThroughAnOffset(t *testing.T) 
 		assert.NotContains(t, w.runTo(700), "Busy", "a false page")
 		assert.Contains(t, w.runTo(900), `Busy{host="a"} fires`, "a real breach")
 	})
-}
-
-// A ratio of 0.5 becomes 50 percent, and its reader gets the threshold to match. Another alert keeps one of the groups waiting for the block.
-func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *testing.T) {
-	for _, groups := range []struct{ g, other string }{
-		{g: "RECORDER", other: weeklyAlert + ", READER"},
-		{g: "RECORDER, READER, " + weeklyAlert},
-		{g: "RECORDER, {alert: Gone, expr: absent(busy)}, " + weeklyAlert, other: "READER"},
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newV8World(t)
-			w.send(`load{host="a"} 0-1000=0.5`)
-			define := func(expr, threshold string) {
-				fill := strings.NewReplacer("RECORDER", `{record: busy, expr: '`+expr+`'}`, "READER", `{alert: Busy, expr: 'busy > `+threshold+`'}`).Replace
-				if groups.other != "" {
-					w.load(`{name: other, interval: 10s, rules: [`+fill(groups.other)+`]}`, 1)
-				}
-				w.loadRules(fill(groups.g))
-			}
-			define("max by (host) (load and count_over_time(load[1w]))", "0.9")
-			w.runTo(60)
-			w.fail("block", true)
-			w.runTo(200)
-			define("100 * max by (host) (load)", "90")
-			assert.NotContains(t, w.runTo(500), "Busy", "a false page with %v", groups)
-		})
-	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -136,4 +138,17 @@ func TestASnapshotHasEachSeriesAsItWasAtTheCapture(t *testing.T) {
 		}
 		require.True(t, slices.Equal(want, got), name)
 	}
+}
+
+func TestSealedBlocksAreCompact(t *testing.T) {
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	write(sh, "a", "up", 0, 10, start)
+	sh.Cut(1)
+	settleBlocks(t, sh, start)
+	snapshotNow(t, sh)
+	data, err := vfs.ReadFile(dir, sh.served.Blocks[0].Name)
+	require.NoError(t, err)
+	trailer := len(data) - 12
+	require.EqualValues(t, 2, data[trailer-int(binary.LittleEndian.Uint32(data[trailer:]))], "the version in the footer")
 }

@@ -169,12 +169,14 @@ func TestATenantIsReshardedAndRetriesAreStillStoredOnce(t *testing.T) {
 		IDs   []int `json:"partition_ids"`
 		Usage struct{ Series int }
 	}
+	held := int(ownMetric(c.Nodes[0], "tidemark_shard_series"))
 	during(t, f, c.Nodes[1], func() {
 		require.Equal(t, http.StatusOK, call("PUT", settings, `{"partitions": 16}`).status)
 		eventually(t, func(t *assert.CollectT) {
 			now := decode[tenant](t, call("GET", settings, ""))
 			require.Len(t, now.IDs, 16)
-			require.Greater(t, now.Usage.Series, feedSeries, "series have begun anew in other partitions")
+			require.Greater(t, int(ownMetric(c.Nodes[0], "tidemark_shard_series")), max(held, feedSeries)+feedSeries/2, "series have begun anew in other partitions")
+			require.Equal(t, feedSeries, now.Usage.Series)
 		})
 	})
 	for _, at := range slices.Clone(f.acked) {

@@ -1,9 +1,9 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	promrules "github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/util/teststorage"
@@ -24,17 +25,24 @@ type ruleManager struct {
 	storage *teststorage.TestStorage
 	engine  *promql.Engine
 	// spells has, by an alert's labels, the times in which one of its rules had it firing.
-	spells map[string][]firingSpell
+	spells map[string][]timeSpan
+	// reloads reach from the last window of a text to the first of the next.
+	reloads []timeSpan
 }
 
-// A firingSpell lasts from the first window in which an alert fired to the last.
-type firingSpell struct{ first, last time.Time }
+type timeSpan struct{ first, last time.Time }
+
+func isDuring(spans []timeSpan, at time.Time) bool {
+	return slices.ContainsFunc(spans, func(s timeSpan) bool { return !at.Before(s.first) && !at.After(s.last) })
+}
 
 type sentPoint struct {
 	labels labels.Labels
 	at     time.Time
 	value  float64
 }
+
+func (p sentPoint) compare(other sentPoint) int { return p.at.Compare(other.at) }
 
 // A ruleWindow is a time at which a group was evaluated, and the text that it had.
 type ruleWindow struct {
@@ -43,10 +51,10 @@ type ruleWindow struct {
 }
 
 func newRuleManager(t *testing.T, points []sentPoint) *ruleManager {
-	m := &ruleManager{t: t, storage: teststorage.New(t), spells: map[string][]firingSpell{}}
+	m := &ruleManager{t: t, storage: teststorage.New(t), spells: map[string][]timeSpan{}}
 	m.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e7, Timeout: waitLimit})
 	appender := m.storage.Appender(t.Context())
-	for _, p := range points {
+	for _, p := range slices.SortedFunc(slices.Values(points), sentPoint.compare) {
 		_, err := appender.Append(0, p.labels, p.at.UnixMilli(), p.value)
 		require.NoError(t, err)
 	}
@@ -57,21 +65,44 @@ func newRuleManager(t *testing.T, points []sentPoint) *ruleManager {
 // evaluate takes windows of one time in the order given. A group whose text has changed is reloaded, as on SIGHUP.
 func (m *ruleManager) evaluate(windows []ruleWindow) {
 	slices.SortStableFunc(windows, func(a, b ruleWindow) int { return a.at.Compare(b.at) })
-	groups, texts := map[string]*promrules.Group{}, map[string]string{}
+	groups, last := map[string]*promrules.Group{}, map[string]ruleWindow{}
 	for _, w := range windows {
-		if old := groups[w.group]; texts[w.group] != w.text {
-			groups[w.group], texts[w.group] = m.load(w.text), w.text
-			groups[w.group].CopyState(cmp.Or(old, m.load(w.text)))
+		if old := groups[w.group]; last[w.group].text != w.text {
+			if groups[w.group] = m.load(w.text); old != nil {
+				groups[w.group].CopyState(old)
+				m.endRemovedSeries(old, groups[w.group], last[w.group].at, w.at)
+				m.reloads = append(m.reloads, timeSpan{last[w.group].at.Add(time.Millisecond), w.at.Add(-time.Millisecond)})
+			}
 		}
+		last[w.group] = w
 		groups[w.group].Eval(m.t.Context(), w.at)
 		for _, r := range groups[w.group].AlertingRules() {
 			for _, a := range r.ActiveAlerts() {
 				if a.State == promrules.StateFiring {
-					m.spells[a.Labels.String()] = append(m.spells[a.Labels.String()], firingSpell{a.FiredAt, w.at})
+					m.spells[a.Labels.String()] = append(m.spells[a.Labels.String()], timeSpan{a.FiredAt, w.at})
 				}
 			}
 		}
 	}
+}
+
+// endRemovedSeries does before a window what Prometheus does only after it. There, the rest of the group sees a removed
+// rule's series once more, beside their successors.
+func (m *ruleManager) endRemovedSeries(old, next *promrules.Group, last, at time.Time) {
+	appender := m.storage.Appender(m.t.Context())
+	for _, r := range old.Rules() {
+		isKept := func(n promrules.Rule) bool { return n.Name() == r.Name() && labels.Equal(n.Labels(), r.Labels()) }
+		if _, records := r.(*promrules.RecordingRule); !records || slices.ContainsFunc(next.Rules(), isKept) {
+			continue
+		}
+		vector, err := r.Eval(m.t.Context(), 0, last, promrules.EngineQueryFunc(m.engine, m.storage), nil, 0)
+		require.NoError(m.t, err)
+		for _, s := range vector {
+			_, err := appender.Append(0, s.Metric, at.UnixMilli(), math.Float64frombits(value.StaleNaN))
+			require.NoError(m.t, err)
+		}
+	}
+	require.NoError(m.t, appender.Commit())
 }
 
 func (m *ruleManager) load(group string) *promrules.Group {

@@ -61,3 +61,13 @@ func TestTheFormerGapsThatLeftFirstAreForgottenFirst(t *testing.T) {
 		require.EqualValues(t, 11, forgottenAt)
 	}
 }
+
+func TestPacesAndResultsOfVersion8AreAppliedAndOutlastASnapshot(t *testing.T) {
+	paced, results := define, Results{From: 40, To: 70, Again: 100}
+	paced.Paces = Paces{{After: 70, First: 100, Interval: 30}}
+	s := stateAfter(t, paced, Advance{Group: 5, Revision: 5, Window: 100, Next: 130, Changes: []Change{{Rule: 2, Results: results}}})
+	s, err := Restore(s.Snapshot())
+	require.NoError(t, err)
+	require.Equal(t, paced.Paces, s.Group(5).Paces)
+	require.Equal(t, results, s.Group(5).Rule(2).Results)
+}
