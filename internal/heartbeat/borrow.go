@@ -25,6 +25,8 @@ type toldTime struct {
 	Recorded timeline.Timeline `json:"recorded,omitzero"`
 	// Unvouched says that no senders agree with Now.
 	Unvouched bool `json:"unvouched,omitempty"`
+	// Trailed says that senders have not made the leap that led to Now.
+	Trailed bool `json:"trailed,omitempty"`
 	// WallAhead is how far the machine's clock is ahead of Now.
 	WallAhead int64 `json:"wall_ahead,omitempty"`
 	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
@@ -37,7 +39,7 @@ type toldTime struct {
 func (t *NodeTime) tell() toldTime {
 	now, mono := t.Now().UnixMilli(), t.mono()
 	told := toldTime{Now: now, Recorded: t.timelineOfReplicas(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
-	told.Unvouched = !t.vouched.Load()
+	told.Unvouched, told.Trailed = !t.vouched.Load(), t.trailed.Load()
 	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
 	if at := t.steppedAt.Load(); at != 0 {
 		told.Tried = mono - at
@@ -80,6 +82,7 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	p.toldAt = p.mono()
 	if len(p.voices) == 0 {
 		t.vouched.Store(!told.Unvouched)
+		t.trailed.Store(told.Trailed)
 	}
 	if !hasReplicas && told.Recorded.Now != 0 {
 		t.record(told.Recorded)

@@ -216,7 +216,7 @@ func (n *node) start() {
 	n.draining = false
 	n.time = heartbeat.NewNodeTime(n)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
+		Replicas: n, Intakes: n.intakes, Members: n.members, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
 	})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{

@@ -45,6 +45,7 @@ func (s *Sender) followClock(mono int64) (jumped bool) {
 		s.time = steadyClock{offset: kept.offset, followed: mono, step: wall - mono - kept.offset, steppedAt: kept.steppedAt, trialAt: mono}
 		return true
 	}
+	s.time.steppedAt = max(s.time.steppedAt, s.cfg.Time.upheldAt.Load())
 	jumped = s.time.follow(wall, mono, s.skew != 0 || s.isSeconded(mono))
 	// One that has come to believe a step waits for the others to follow. If it went back to them, they would take turns for ever.
 	s.believesStep = s.time.step == 0 && (s.believesStep || (jumped && s.skew == 0))
@@ -72,6 +73,9 @@ func (t *NodeTime) mayBeOvertaken() bool {
 // CheckPresent returns why a query at the node's time may miss points that have been acknowledged. It asks other nodes only while
 // the machine's clock is far ahead of that time, and only until one shows that their clocks are not.
 func (p *Proposer) CheckPresent(ctx context.Context) error {
+	if p.cfg.Time.trailed.Load() {
+		return errTrailed
+	}
 	if p.cfg.Time.wallAhead() <= tolerance {
 		return nil
 	}

@@ -17,6 +17,7 @@ var (
 	errDisputed      = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
 	errSetBack       = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
 	errWasLater      = errors.New("this node's clock was set back within the last hour, so it may be the wrong one; check it and the sender's")
+	errTrailed       = errors.New("the nodes' clocks have leapt ahead of their senders'; set the wrong ones right")
 	errBeforeRelease = errors.New("this node's clock shows a date from before Tidemark was released; set it right")
 )
 
@@ -36,12 +37,14 @@ type NodeTime struct {
 	// replicas are the node's, once it has a Proposer.
 	replicas atomic.Pointer[Replicas]
 	doubt    atomic.Pointer[error]
-	// vouched says that senders agree with the cluster's time.
-	vouched atomic.Bool
+	// vouched says that senders agree with the cluster's time, and trailed that more of them have not made its last leap.
+	vouched, trailed atomic.Bool
 	// hasIntake says that a Sender keeps own. Otherwise the Proposer does.
 	hasIntake atomic.Bool
 	// steppedAt is that of the intake's clock while a step is on trial, and otherwise zero.
 	steppedAt atomic.Int64
+	// upheldAt is when another intake's senders were last known to keep to own, against such a step, in monotonic time.
+	upheldAt atomic.Int64
 	// overtaken is the newest timestamp that the intake has taken by a step forwards which it did not believe.
 	overtaken atomic.Int64
 	// furthest is the latest time that the partitions have shown in this run, and furthestAt when they last did, in monotonic time.
@@ -144,15 +147,15 @@ func (t *NodeTime) Latest() time.Time {
 	return t.Now()
 }
 
-// Checked returns the machine's clock, except that it gives Now while it is far from that. Now follows a small correction
-// only slowly, and a query by it would miss the points that have just been written.
+// Checked returns the clock for queries: the later of Now and the machine's, unless the machine's is far off. Now follows a
+// small correction only slowly. Meanwhile senders date points by the one and the intake by the other, and a query must find both.
 func (t *NodeTime) Checked() clock.Clock { return checkedClock{t} }
 
 type checkedClock struct{ *NodeTime }
 
 func (c checkedClock) Now() time.Time {
 	now := c.NodeTime.Now()
-	if wall := c.machine.Now(); abs(wall.Sub(now).Milliseconds()) <= tolerance {
+	if wall := c.machine.Now(); wall.After(now) && wall.Sub(now).Milliseconds() <= tolerance {
 		return wall
 	}
 	return now

@@ -72,13 +72,16 @@ type Proposer struct {
 	census   census
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
 
-	voices    []voice // of the intakes, in the last round
-	agreement agreement
-	own       steadyClock // the node's, unless it has an intake
-	compared  bool        // another node's clock has had a say in the time, or there is none
-	ledRounds int         // in which it led any partition
-	asked     int         // how often it has asked for the time
-	toldAt    int64       // monotonic, when it was last told the time, by an answer or a heartbeat
+	voices     []voice // of the intakes, in the last round
+	agreement  agreement
+	canvass    canvass
+	unheard    []rpc.NodeID // the bystanders, as of this round
+	challenged bool         // most voices of the last round had left the running time
+	own        steadyClock  // the node's, unless it has an intake
+	compared   bool         // another node's clock has had a say in the time, or there is none
+	ledRounds  int          // in which it led any partition
+	asked      int          // how often it has asked for the time
+	toldAt     int64        // monotonic, when it was last told the time, by an answer or a heartbeat
 }
 
 // A clockOffset is an intake's time less this node's monotonic time. Within an epoch
@@ -155,7 +158,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	if m.senders != noTestimony {
 		answer.disputedSkew = p.disputes[from]
 	}
-	if m.senders == sendersSilent {
+	if m.senders == sendersSilent || m.senders == sendersBehind {
 		answer.confirmedAhead = confirmedOther(p.voices, a.sentAt()+next.began-a.received)
 	}
 	p.mu.Unlock()
@@ -192,10 +195,12 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.cfg.Time.record(recorded)
 	}
 	p.borrowTime(ctx, len(replicas) > 0)
+	p.unheard = p.bystanders(members)
 	p.mu.Lock()
 	result := p.next
 	result.began = p.mono()
 	round := p.beginRound(members, result.began, recorded)
+	p.askAround(ctx, members, result.began)
 	if p.cfg.Tenants != nil {
 		round.horizons = horizonsOf(p.cfg.Tenants)
 	}
@@ -366,13 +371,17 @@ func (p *Proposer) findTime(mono int64, recorded timeline.Timeline) verdict {
 	p.compared = p.compared || t.answered.Load() || slices.ContainsFunc(p.voices, func(v voice) bool { return v.node != p.cfg.Network.Self() })
 	objection := t.objection.Load()
 	voices := p.allVoices(mono, objection)
-	v := p.agreement.decide(voices, mono, recorded)
+	if at := t.steppedAt.Load(); at != 0 {
+		p.agreement.steppedAt, p.agreement.triedAt = at, mono
+	}
+	v := p.agreement.decide(append(voices, p.defenders(voices, mono)...), mono, recorded)
 	if len(p.arrivals) > 0 {
 		p.offset = v.now - mono
 	}
 	if len(p.voices) > 0 { // Otherwise that is borrowed with the time.
-		hasSenders := func(v voice) bool { return v.senders == sendersAgree }
-		t.vouched.Store(slices.ContainsFunc(near(p.voices, v.now), hasSenders))
+		sharing := near(p.voices, v.now)
+		t.vouched.Store(testifying(sharing, sendersAgree) > 0)
+		t.trailed.Store(testifying(sharing, sendersBehind) > testifying(sharing, sendersAgree))
 	}
 	t.cluster.Store(v.now - mono)
 
@@ -409,6 +418,9 @@ func (p *Proposer) allVoices(mono int64, o *objection) []voice {
 	}
 	if len(near(voices, mono+o.offset)) == 0 {
 		voices = append(voices, voice{time: mono + o.offset, senders: sendersSilent})
+	}
+	for i, v := range voices {
+		voices[i].upheld = abs(v.time-mono-o.offset) <= tolerance
 	}
 	return voices
 }

@@ -98,6 +98,7 @@ type Sender struct {
 
 	mu                 sync.Mutex
 	time               steadyClock
+	leap               leapTrial
 	tracker            *tracker
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
 	resumes            int64 // the epoch before, if only a short pause has ended it
@@ -386,7 +387,8 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		}
 	}
 	beyondReach := s.beyondReach()
-	senders := s.time.testimony()
+	senders, trailing := s.weighSenders(hb.At)
+	holds = append(holds, trailing...)
 	s.mu.Unlock()
 	hb.Split = mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	messages := splitByNode(hb, holds, leads, s.cfg.Partitions, s.cfg.Placement)
@@ -462,6 +464,7 @@ func (s *Sender) startEpoch(why string) {
 func (s *Sender) forgetOldTime() {
 	active := s.tracker.active
 	s.tracker = newTracker(s.cfg.Partitions)
+	s.leap = leapTrial{}
 	s.last = 0
 	s.lastSent = 0
 	s.repeated = 0

@@ -1,0 +1,233 @@
+package heartbeat_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+func (c *cluster) members() (ids []rpc.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+// offer has a sender with the true time write to a node, which refuses unless it is ready.
+func (n *node) offer() {
+	at := time.Now().UnixMilli()
+	r := n.sender.Begin(n.tenant("acme", nil), "10.0.0.7")
+	r.Covers(batchOf("", at, at), at, at)
+	if n.sender.Ready() {
+		r.Accepted()
+	} else {
+		r.Refused("unavailable", "")
+	}
+}
+
+func (c *cluster) markOfAcme() time.Time {
+	return time.UnixMilli(rollCall.mark(c, c.tenant("acme", nil)))
+}
+
+// keepTrueTime has senders write to some nodes at an interval. No watermark may pass the true time, since rules would page.
+func (c *cluster) keepTrueTime(t *testing.T, busy []*node, every, d time.Duration, check func()) {
+	for ; d > 0; d -= every {
+		for _, n := range busy {
+			n.offer()
+		}
+		c.run(every)
+		require.False(t, c.markOfAcme().After(time.Now()), "the watermark is %v ahead, with %v to go", time.Until(c.markOfAcme()), d)
+		check()
+	}
+}
+
+// The oracle is the true time, which every sender keeps. Any number of nodes get one wrong clock, by a step or by restarts in turn.
+// Each node must go by the true time or mark its answers, and by the true time if a right clock has run throughout.
+func TestNoClocksOutvoteTheSenders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24 * *seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1))) })
+		})
+	}
+}
+
+func tellVoteStory(t *testing.T, random *rand.Rand) {
+	nodes := 3 + random.IntN(3)
+	intakes := 1 + random.IntN(nodes)
+	c := newCluster(t, nodes, 4, withRoles(intakes), func(c *cluster) {
+		if random.IntN(2) == 0 {
+			for _, p := range c.partitions {
+				p.replicas = c.nodes[nodes-3:]
+			}
+		}
+	})
+	busy, wrong := c.nodes[:1+random.IntN(intakes)], random.Perm(nodes)[:2+random.IntN(nodes-1)]
+	ahead := []time.Duration{3 * time.Minute, time.Hour, 400 * 24 * time.Hour, -time.Hour}[random.IntN(4)]
+	every, stepped := []time.Duration{5 * sec, time.Minute}[random.IntN(2)], random.IntN(2) == 0
+	t.Logf("%d nodes, %d intakes, %d with senders every %v; %v are %v ahead; stepped: %t", nodes, intakes, len(busy), every, wrong, ahead, stepped)
+	setClocks := func(to time.Duration) {
+		for _, i := range wrong {
+			if c.nodes[i].skew.Store(int64(to)); !stepped {
+				c.nodes[i].restart(to)
+				c.run(10 * sec)
+			}
+		}
+	}
+	c.run(10 * sec)
+	c.keepTrueTime(t, busy, every, time.Minute, func() {})
+	setClocks(ahead)
+	c.keepTrueTime(t, busy, every, 2*time.Minute, func() {})
+	c.keepTrueTime(t, busy, every, 21*time.Minute, func() {
+		for _, n := range c.nodes {
+			if stepped || (n.time.Doubt() == nil && n.checkPresent() == nil) {
+				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+			}
+		}
+	})
+	setClocks(0)
+	c.keepTrueTime(t, busy, every, 5*time.Minute, func() {})
+	require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec+every)
+	for _, n := range c.nodes {
+		require.Equal(t, n.intake, n.sender.Ready(), "node %d", n.index)
+		require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+		require.NoError(t, n.checkPresent(), "node %d", n.index)
+	}
+}
+
+func TestTwoIntakesDoNotOutvoteThreeStorageNodes(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{40 * sec, time.Hour, -time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 5, 4, withRoles(2), func(c *cluster) {
+				for _, p := range c.partitions {
+					p.replicas = c.nodes[2:]
+				}
+			})
+			for _, n := range c.nodes[:2] {
+				c.run(15 * sec)
+				n.restart(ahead)
+			}
+			c.run(11 * time.Minute)
+			for _, n := range c.nodes {
+				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d, %v", n.index, ahead)
+				require.False(t, n.sender.Ready())
+			}
+		})
+	}
+}
+
+// All clocks were an hour slow. Two of three are set right, by a step or at a restart.
+func TestACorrectionOfMostClocksIsFollowed(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		for name, pass := range map[string]func(*node){
+			"senders":    func(n *node) { n.send(time.Hour, 45*sec) },
+			"no senders": func(n *node) { n.run(11 * time.Minute) },
+		} {
+			bubble.Test(t, func(t *testing.T) {
+				c := newCluster(t, 3, 4)
+				c.run(15 * sec)
+				for _, n := range c.nodes[:2] {
+					if n.skew.Store(int64(time.Hour)); restarted {
+						n.restart(time.Hour)
+						c.run(10 * sec)
+					}
+				}
+				pass(c.nodes[0])
+				for _, n := range c.nodes {
+					require.WithinDuration(t, time.Now().Add(time.Hour), n.time.Now(), sec, "node %d, %s, restarted: %t", n.index, name, restarted)
+				}
+			})
+		}
+	}
+}
+
+// stopAll has the whole cluster stand still, and start with its clocks so far ahead.
+func (c *cluster) stopAll(d, ahead time.Duration) {
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	c.run(d)
+	for _, n := range c.nodes {
+		n.restart(ahead)
+	}
+	c.run(10 * sec)
+}
+
+func TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, nodes, 4)
+			c.sendToAll(c.nodes, 30*sec)
+			for range 2 {
+				c.stopAll(5*sec, time.Hour)
+				c.keepTrueTime(t, c.nodes[:1], time.Minute, 3*time.Minute, func() {})
+				c.keepTrueTime(t, c.nodes[:1], time.Minute, 12*time.Minute, func() {
+					require.WithinDuration(t, time.Now(), c.markOfAcme(), 80*sec, "true pages are held")
+					require.ErrorContains(t, c.nodes[nodes-1].checkPresent(), "ahead of their senders'")
+				})
+			}
+		})
+	}
+}
+
+func TestABacklogAfterATrueStopPutsTheDateInNoDoubt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(20*time.Minute, 0)
+		for behind := 20 * time.Minute; behind > 0; behind -= 10 * sec {
+			c.nodes[behind/(10*sec)%3].send(-behind, sec)
+			require.NoError(t, c.nodes[0].checkPresent())
+		}
+		c.sendToAll(c.nodes, 15*sec)
+		require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec)
+	})
+}
+
+// After a true stop, the first node to start is one whose clock has stood still.
+func TestAClockThatStoodStillDoesNotHoldBackTheOthersAfterAStop(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 4)
+		c.run(15 * sec)
+		for _, n := range c.nodes {
+			n.kill()
+		}
+		c.run(5 * time.Minute)
+		c.nodes[0].skew.Store(int64(-5 * time.Minute))
+		for _, n := range c.nodes {
+			n.start()
+			c.run(15 * sec)
+		}
+		for _, n := range c.nodes {
+			require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+		}
+	})
+}
+
+func TestAQueryIsNotDatedBeforeALineAfterASmallStep(t *testing.T) {
+	for _, by := range []time.Duration{-4 * sec, 4 * sec} {
+		bubble.Test(t, func(t *testing.T) {
+			n := newCluster(t, 1, 1).nodes[0]
+			n.run(10 * sec)
+			n.skew.Store(int64(by))
+			for range 50 {
+				asked := n.time.Checked().Now()
+				require.False(t, asked.Before(n.sender.Now()), "it misses a line that the intake has dated")
+				require.False(t, asked.Before(n.Now()), "it misses a point that a sender has dated")
+				n.run(10 * sec)
+			}
+		})
+	}
+}
