@@ -2,8 +2,11 @@ package intake
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/intake/ahead"
 	"github.com/harborlight/tidemark/internal/intake/decode"
@@ -26,15 +29,31 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 	}
 	now, mono := in.now(), in.clock.Mono()
 	if b.IsDated() {
-		in.date.judge.Witness(time.UnixMilli(b.Oldest).Sub(now), time.UnixMilli(b.Newest).Sub(now), mono)
+		oldest, newest := time.UnixMilli(b.Oldest).Sub(now), time.UnixMilli(b.Newest).Sub(now)
+		in.date.judge.Witness(oldest, newest, mono)
+		in.date.judge.CountFor(r.queue(), oldest, newest, mono)
 	}
-	if b.Future() == 0 || !in.date.judge.MustWait(in.date.askOthers(), in.clock.Mono()) {
+	if b.Future() == 0 {
+		return nil
+	}
+	others := in.date.askOthers()
+	isShared := in.date.judge.CountAgainst(r.queue(), time.UnixMilli(b.Future()).Sub(now), others, in.clock.Mono())
+	if !in.date.judge.MustWait(others, in.clock.Mono()) && !isShared {
 		return nil
 	}
 	return limits.Refuse(limits.ClockAhead, 10*time.Second,
 		"its points are too far in the future, by up to %s, and other senders do not confirm this node's time of %s; "+
 			"check the sender's clock and the node's",
 		time.UnixMilli(b.Future()).Sub(now).Round(time.Second), now.UTC().Format(time.RFC3339))
+}
+
+// queue tells senders apart by their tenant and address. Their series would not do, since a relay has many agents in one queue.
+func (r *request) queue() ahead.Sender {
+	address := r.Sender
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		address = host
+	}
+	return ahead.Sender(xxh3.HashStringSeed(address, xxh3.HashString(r.Tenant)))
 }
 
 // dateWitnesses shares what senders say of the date among the intakes, since a load balancer may give each only a part

@@ -4,8 +4,8 @@
 // good point. If it is that of one agent behind a relay, a 503 stops the queue that the others share. The point cannot
 // settle that, so the cluster's other requests do: each one that can be stored is a witness for the date or against it.
 //
-// The invariant: the intakes' joint Testimony decides for every point, whoever sent it. A point that it does not reject
-// waits, for LongestWait at most.
+// The invariant: the intakes' joint Testimony decides for every point. It rejects none whose time most senders share. A
+// point that it does not reject waits, for LongestWait at most.
 package ahead
 
 import (
@@ -44,6 +44,7 @@ type Judge struct {
 	waiting, unheard streak
 	// After any intake's glance that has found it no witness, it waits for nextGlance.
 	nextGlance time.Duration
+	senders    counter
 }
 
 // A streak is a run of events without a gap of longestGap.
@@ -97,7 +98,9 @@ func minuteOf(lead time.Duration) int { return min(int((lead-tolerance)/time.Min
 func (j *Judge) Testimony() Testimony {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.seen
+	seen := j.seen
+	seen.Senders = j.senders.shift(0)
+	return seen
 }
 
 // MustWait reports whether a request is to be sent again for its points from the future. others is the joint Testimony
@@ -105,6 +108,7 @@ func (j *Judge) Testimony() Testimony {
 func (j *Judge) MustWait(others Testimony, now time.Duration) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	others.Senders = Count{} // They are CountAgainst's, and need not be copied.
 	seen := j.seen.Join(others)
 	word := seen.word(now)
 	j.requests.extend(now)

@@ -42,14 +42,15 @@ func (c *cluster) restart() {
 }
 
 // mustWait asks one intake.
-func (c *cluster) mustWait(j *Judge) bool {
-	var others Testimony
+func (c *cluster) mustWait(j *Judge) bool { return j.MustWait(c.othersThan(j), c.tick()) }
+
+func (c *cluster) othersThan(j *Judge) (others Testimony) {
 	for _, other := range c.nodes {
 		if other != j {
 			others = others.Join(other.Testimony())
 		}
 	}
-	return j.MustWait(others, c.tick())
+	return others
 }
 
 // tick returns the time of a request, which is later than that of the one before.
@@ -75,6 +76,7 @@ type queue struct {
 	awayUntil time.Duration
 	unsent    []request
 	rejected  int
+	id        Sender // zero in stories that do not depend on counting senders, which is slow
 }
 
 type request struct{ timestamp time.Duration }
@@ -97,14 +99,18 @@ func (c *cluster) run(d time.Duration, queues ...*queue) {
 
 func (c *cluster) send(q *queue) (done bool) {
 	j, ahead := c.nodes[c.random.IntN(len(c.nodes))], q.unsent[0].timestamp-(c.now-c.slowBy)
-	switch {
-	case ahead <= maxAhead:
+	if ahead <= maxAhead {
 		j.Witness(ahead, ahead, c.tick())
-	case c.mustWait(j):
-		return false
-	default:
-		q.rejected++
+		if q.id != 0 {
+			j.CountFor(q.id, ahead, ahead, c.tick())
+		}
+		return true
 	}
+	others := c.othersThan(j)
+	if outnumbered := q.id != 0 && j.CountAgainst(q.id, ahead, others, c.tick()); j.MustWait(others, c.tick()) || outnumbered {
+		return false
+	}
+	q.rejected++
 	return true
 }
 

@@ -18,6 +18,8 @@ type Testimony struct {
 	Swept time.Duration
 	// Glance is the end of the last glance.
 	Glance time.Duration
+	// Senders says whose requests those were.
+	Senders Count
 }
 
 // Join returns the testimony of both, which must be by one clock.
@@ -28,6 +30,7 @@ func (t Testimony) Join(other Testimony) Testimony {
 	return Testimony{
 		Current: max(t.Current, other.Current), KeptPace: max(t.KeptPace, other.KeptPace), Ahead: t.Ahead,
 		NotAhead: max(t.NotAhead, other.NotAhead), Swept: max(t.Swept, other.Swept), Glance: max(t.Glance, other.Glance),
+		Senders: t.Senders.join(other.Senders),
 	}
 }
 
@@ -36,7 +39,7 @@ func (t Testimony) Shift(by time.Duration) Testimony {
 	for m := range t.Ahead {
 		t.Ahead[m] += by
 	}
-	return Testimony{t.Current + by, t.KeptPace + by, t.Ahead, t.NotAhead + by, t.Swept + by, t.Glance + by}
+	return Testimony{t.Current + by, t.KeptPace + by, t.Ahead, t.NotAhead + by, t.Swept + by, t.Glance + by, t.Senders.shift(by)}
 }
 
 // A word sums up a Testimony.
