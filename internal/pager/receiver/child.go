@@ -212,6 +212,7 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 		alerts = alerts[:min(uint64(len(alerts)), cmp.Or(webhook.MaxAlerts, uint64(len(alerts))))]
 	}
 	data := templates.Data(c.Receiver, c.GroupLabels, c.RouteLabels, c.Reason.String(), alerts...)
+	c.restoreEnds(data)
 	keep := func(text string, err error) string {
 		if err != nil {
 			e.Error = cmp.Or(e.Error, err.Error())

@@ -111,17 +111,15 @@ func (m Message) content() content {
 	for _, a := range m.Firing {
 		add(a, time.Time{})
 	}
-	// The integrations tell a resolved alert by this machine's own clock.
-	now := time.Now().UnixMilli()
 	for _, a := range m.Resolved {
-		add(a, time.UnixMilli(min(a.EndsAt, now)).UTC())
+		add(a, time.UnixMilli(a.EndsAt).UTC())
 	}
 	return c
 }
 
 func (c content) alerts() (alerts []*alert.Alert) {
 	for _, a := range c.Alerts {
-		converted := model.Alert{Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.StartsAt, EndsAt: a.EndsAt, GeneratorURL: a.GeneratorURL}
+		converted := model.Alert{Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.StartsAt, EndsAt: reachedEnd(a.EndsAt), GeneratorURL: a.GeneratorURL}
 		alerts = append(alerts, alert.New(converted, a.StartsAt, false))
 	}
 	return alerts
@@ -246,7 +244,9 @@ func run(
 	ctx = notify.WithGroupLabels(ctx, c.GroupLabels)
 	ctx = notify.WithRouteLabels(ctx, e.RouteLabels)
 	ctx = notify.WithNotificationReason(ctx, c.Reason)
-	return integration.Notify(ctx, c.alerts()...).Err()
+	alerts := c.alerts()
+	c.restoreEndsInRequests(integration, alerts)
+	return integration.Notify(ctx, alerts...).Err()
 }
 
 func build(settings config.Receiver, externalURL string, e expansion, dial httpconfig.DialContextFunc) (*notify.Integration, error) {
