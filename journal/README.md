@@ -37,6 +37,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Which of the watermark's cases are needed?](watermark-cases.md) | All, and they are now in tables | Removing the twelve that no test missed |
 | [Which clock to believe?](clocks.md) | Monotonic time, from the intake on | A speed limit at each partition |
 | [Is a point from the future the sender's fault?](judging-the-date.md) | All intakes' requests witness the date | A verdict for each sender; storing the point |
+| [Who votes on the date?](who-votes-on-the-date.md) | Every clock, but no leap is made against the senders | Outvoting the majority; new fields in the ack |
 | [What of requests that a node has not read?](unread-requests.md) | Ask the kernel before each heartbeat | A fixed sleep; estimates; a canary |
 | [Whose connection is closed?](connections.md) | Charge each to its client, and evict only what cannot hide a write | Ceasing to accept; a limit for each address; freezing at each eviction |
 | [How are late pages caught?](measuring-page-delay.md) | Time real pages, classed by what happened to their points | A rule that fires for every window; the server's own account |

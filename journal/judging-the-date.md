@@ -72,7 +72,7 @@ In the twin a 503 stops a relay's good points, and holds true pages back for as 
 
 | A current point gets 400 if | The twin | Test |
 |---|---|---|
-| Another sender shares the slow clock, or all did until two minutes ago | One right sender, and a relay with a fast agent | `TestASenderThatSharesASlowClockIsBelieved` |
+| [As many senders](who-votes-on-the-date.md) share the slow clock as do not, or all did until two minutes ago | One right sender, and a relay with a fast agent | `TestASenderThatSharesASlowClockIsBelieved` |
 | No request could be stored for a minute. That costs about two minutes' points | The only sender is a relay, and the fast batch heads its queue | `TestASlowClusterWithoutWitnessesRejectsOnceAndThenWaitsForAnHour` |
 | It has waited for an hour | That relay has more fast batches than a glance reveals. No correction of a clock takes them out of its queue | The same |
 | A backlog shows no sweep to nodes that were suspended, because it is one wide request, or others that agree in passing come between | A few requests of an agent that is some minutes fast, and then another's | `TestAFastAgentDoesNotStopTheQueueThatItShares` has the wide request |

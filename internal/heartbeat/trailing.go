@@ -19,6 +19,11 @@ const (
 	maxFollowed = 16384
 	// paceTolerance is how much the lag of a sender that keeps pace may vary.
 	paceTolerance = 10 * second
+	// usualLag is how far behind a sender may be for its batching alone. The watermark follows such a one as it is.
+	usualLag = 90 * second
+	// hidingLag is the lag from which a sender that writes each minute drops out of an instant query. Queries are marked for
+	// no less, since a sender that has always been so slow trails a true stop just the same.
+	hidingLag = 4 * minute
 )
 
 // A leapTrial follows an intake's senders after a leap, until they have confirmed the date. Its zero value knows of no leap.
@@ -60,7 +65,7 @@ func (l *leapTrial) review(line timeline.Timeline, startedAt, now int64) {
 
 // note takes a request whose sender has dated its points.
 func (l *leapTrial) note(r *activeRequest, now int64) {
-	lag, punctual := now-r.newest, r.terms.Lateness+senderTolerance
+	lag, punctual := now-r.newest, max(r.terms.Lateness+senderTolerance, usualLag)
 	if l.reach == 0 || lag > l.reach+punctual {
 		return // The leap does not explain its age.
 	}
@@ -91,7 +96,7 @@ func (l *leapTrial) contradicts() bool {
 	for _, f := range l.senders {
 		if !f.trails {
 			lead--
-		} else if f.seen-f.since >= stepTrial {
+		} else if f.seen-f.since >= stepTrial && f.lag > hidingLag {
 			lead++
 		}
 	}

@@ -50,7 +50,7 @@ func (c *cluster) keepTrueTime(t *testing.T, busy []*node, every, d time.Duratio
 }
 
 // The oracle is the true time, which every sender keeps. Any number of nodes get one wrong clock, by a step or by restarts in turn.
-// Each node must go by the true time or mark its answers, and by the true time if a right clock has run throughout.
+// Each node must go by the true time after a step. After restarts it must do so or mark its answers, if they would lack the senders.
 func TestNoClocksOutvoteTheSenders(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24 * *seeds) {
@@ -89,7 +89,7 @@ func tellVoteStory(t *testing.T, random *rand.Rand) {
 	c.keepTrueTime(t, busy, every, 2*time.Minute, func() {})
 	c.keepTrueTime(t, busy, every, 21*time.Minute, func() {
 		for _, n := range c.nodes {
-			if stepped || (n.time.Doubt() == nil && n.checkPresent() == nil) {
+			if stepped || (ahead.Abs() > 4*time.Minute && n.time.Doubt() == nil && n.checkPresent() == nil) {
 				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
 			}
 		}

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-What rules recorded under a wrong future date stays, in place of the true values when that date comes. The time between is never evaluated. No test shows it yet.
+What rules recorded under a wrong future date stays, in place of the true values when that date comes. The time between is never evaluated.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: delete the rules' future points at the correcti
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestWhatWasRecordedUnderAFutureDateGivesWayToTheTrueValues` shows it, and is marked.
+
+It has become rarer, since the watermark [no longer follows a date that the senders contradict](../who-votes-on-the-date.md). It now takes senders that share the wrong date, or what is left of [A33](a33-a-cluster-that-starts-with-its-clocks.md).
+
+Deleting the rules' later points at a `Rewind` was considered, and not built. A group is also rewound when it is the earlier date that is wrong, and the deletion would then destroy true records. `LeaptOver` tells the two apart only by likelihood. A selector for a rule's name can also match a sender's series. A safe fix lets a rule's new value replace its own old one, which needs a new kind of log entry, since the first value of a point wins today.

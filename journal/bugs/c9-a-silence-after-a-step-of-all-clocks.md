@@ -8,7 +8,12 @@ Harm: Lost pages
 
 ## Known issue
 
-After a step of the clocks, amtool's silence begins early or late. No test shows it yet.
+After a step of the clocks, amtool's silence begins early or late.
+
+## Two histories
+
+The nodes' machines have stepped an hour ahead, which the nodes do not believe. A silence arrives that begins 6 s before what the machines show. In the first history the client shares the step, means the present, and its request took 6 s: it must mute at once. In the second the client's clock is right, and it plans a silence for 59 min 54 s from now: it must not. The request says nothing of the client's clock, so the two are alike byte for byte.
+[Two more pairs](#what-is-left) are below, with their second reading. `TestASilenceThatNamesTheSteppedPresentBeginsAtOnce` is the marked test.
 
 ## As it was closed
 

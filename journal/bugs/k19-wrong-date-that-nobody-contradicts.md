@@ -8,7 +8,14 @@ Harm: Lost data
 
 ## Known issue
 
-Clocks stepped forwards expire points up to 15 min early. A partition reset under a wrong date believes it, and its node hides other partitions' points. No test shows it yet.
+Clocks stepped forwards expire points up to 15 min early. A partition reset under a wrong date believes it, and its node hides other partitions' points.
+
+## Two histories
+
+A node starts with a date 14 minutes after its logs', and its senders share that date. In the first history all were off for that long, and promise D8 demands that the points which have expired meanwhile be hidden. In the second they were off for a second, and those points must stay. `timeline.Grace` chooses the first for up to 15 minutes. Without it no point would go early, but D8 would have to allow for every short stop.
+`TestAStepForwardsExpiresNoPointEarly` is the marked test. This pair has yet to have a second reader.
+
+The reset has no twin, since other partitions know of the leap. It has not been run. A fix would have the reset partition begin with their leaps, which changes what `recover` writes.
 
 ## As it was closed
 
