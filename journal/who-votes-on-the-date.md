@@ -33,6 +33,9 @@ restarts. Its oracle is the true time, which the senders keep.
 A step of all clocks in an idle cluster had two trials in a row, as a step and then as a leap, and so took 20 minutes. The
 leap's trial now counts from the step's.
 
+Seeds 35, 56 and 79 restart the last right clock during a dispute. The leap then came with no freeze, since the restarts'
+own freezes were dated by the old time, and expired in it. A leader now begins one in the tick that leaps.
+
 ## What is left
 
 - A leap of under a minute still goes by the clocks alone, as does a split in which no time has a majority.

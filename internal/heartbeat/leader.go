@@ -128,7 +128,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 
 	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
-	live := l.checkIntakes(r, intakes, tick)
+	live := l.checkIntakes(r, intakes, state.LastTick(), tick)
 	for _, id := range r.absent {
 		if _, known := intakeOf(id); returning && !known && state.Clock() != 0 {
 			tick.Lost = append(tick.Lost, id)
@@ -203,6 +203,12 @@ func (r *round) dateFor(state *watermark.State) int64 {
 	return r.now
 }
 
+// leapsTo reports whether a dispute has just ended with a leap to the time of an intake that was ahead. All that was awaited
+// by the old time expires in the leap. So the intake is taken for lost, and the freeze that follows stands in for it.
+func (r *round) leapsTo(in watermark.Intake, lastTick int64) bool {
+	return in.At-lastTick > watermark.MaxClockLead && r.now >= in.At-tolerance
+}
+
 // shifted returns the holds of an intake whose clock is so far ahead, in the cluster's time. Nobody could outvote
 // that intake, and by its own date they would begin too late and last too long.
 func shifted(holds []*watermark.Hold, ahead int64) []*watermark.Hold {
@@ -226,7 +232,7 @@ func shifted(holds []*watermark.Hold, ahead int64) []*watermark.Hold {
 }
 
 // checkIntakes sets the tick's All, Lost and Removed.
-func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *watermark.Tick) map[rpc.NodeID]liveness {
+func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, lastTick int64, tick *watermark.Tick) map[rpc.NodeID]liveness {
 	live := make(map[rpc.NodeID]liveness, len(intakes))
 	everyone := true
 	for _, in := range intakes {
@@ -248,7 +254,7 @@ func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *w
 			record.misses += 2
 		}
 		live[in.ID] = record
-		if record.misses >= maxMisses {
+		if record.misses >= maxMisses || r.leapsTo(in, lastTick) {
 			tick.Lost = append(tick.Lost, in.ID)
 		}
 		switch {

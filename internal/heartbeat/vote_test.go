@@ -152,6 +152,29 @@ func TestACorrectionOfMostClocksIsFollowed(t *testing.T) {
 	}
 }
 
+// The leap is on trial until the last right clock is restarted, or until a sender confirms it.
+func TestALeapThatEndsADisputeWaitsForTheSenders(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*cluster){
+		"restart": func(c *cluster) { c.nodes[2].restart(time.Hour) },
+		"sender":  func(c *cluster) { c.nodes[0].accept(time.Hour) },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 4, withRoles(2))
+			for _, n := range c.nodes[:2] {
+				c.run(15 * sec)
+				n.restart(time.Hour)
+			}
+			c.run(30 * sec)
+			end(c)
+			c.run(time.Minute)
+			require.False(t, c.markOfAcme().After(time.Now()), name)
+			c.run(time.Minute)
+			require.WithinDuration(t, time.Now().Add(time.Hour), c.markOfAcme(), 20*sec, name)
+		})
+	}
+}
+
 // stopAll has the whole cluster stand still, and start with its clocks so far ahead.
 func (c *cluster) stopAll(d, ahead time.Duration) {
 	for _, n := range c.nodes {
