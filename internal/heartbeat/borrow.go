@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // This file gives the cluster's time to a node that gets no heartbeats. That is one without replicas, and in a large cluster
@@ -82,7 +83,9 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	p.toldAt = p.mono()
 	if len(p.voices) == 0 {
 		t.vouched.Store(!told.Unvouched)
-		t.trailed.Store(told.Trailed)
+		// A lender that resists a leap may be too few of this intake's peers to make it go by the earlier time.
+		resists := hasIntake && t.answered.Load() && t.objection.Load() == nil && t.Now().UnixMilli()-told.Now > watermark.MaxClockLead
+		t.trailed.Store(told.Trailed || resists)
 	}
 	if !hasReplicas && told.Recorded.Now != 0 {
 		t.record(told.Recorded)

@@ -49,3 +49,17 @@ func TestASilenceThatNamesTheSteppedPresentBeginsAtOnce(t *testing.T) {
 		require.True(t, c.nodes[0].time.SteppedTo(startsAt), "the silence begins late")
 	})
 }
+
+func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
+	if knownbug.Open(t, "T1050", "the intake trusts the old date") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1, func(c *cluster) { c.partitions[0].replicas = c.nodes[1:] })
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*sec, -time.Hour)
+		c.sendToAll(c.nodes, time.Minute)
+		require.Error(t, c.nodes[1].time.Doubt())
+		require.Error(t, c.nodes[0].time.Doubt(), "the intake trusts the old date")
+	})
+}

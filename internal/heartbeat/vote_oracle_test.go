@@ -1,0 +1,69 @@
+//go:build slow
+
+package heartbeat_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+// The oracle is the true time, which every sender keeps. Any number of nodes get one wrong clock, by a step or by restarts in turn.
+// Each node must go by the true time after a step. After restarts it must do so or mark its answers, if they would lack the senders.
+func TestNoClocksOutvoteTheSenders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24 * *seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1))) })
+		})
+	}
+}
+
+func tellVoteStory(t *testing.T, random *rand.Rand) {
+	nodes := 3 + random.IntN(3)
+	intakes := 1 + random.IntN(nodes)
+	c := newCluster(t, nodes, 4, withRoles(intakes), func(c *cluster) {
+		if random.IntN(2) == 0 {
+			for _, p := range c.partitions {
+				p.replicas = c.nodes[nodes-3:]
+			}
+		}
+	})
+	busy, wrong := c.nodes[:1+random.IntN(intakes)], random.Perm(nodes)[:2+random.IntN(nodes-1)]
+	ahead := []time.Duration{3 * time.Minute, time.Hour, 400 * 24 * time.Hour, -time.Hour}[random.IntN(4)]
+	every, stepped := []time.Duration{5 * sec, time.Minute}[random.IntN(2)], random.IntN(2) == 0
+	t.Logf("%d nodes, %d intakes, %d with senders every %v; %v are %v ahead; stepped: %t", nodes, intakes, len(busy), every, wrong, ahead, stepped)
+	setClocks := func(to time.Duration) {
+		for _, i := range wrong {
+			if c.nodes[i].skew.Store(int64(to)); !stepped {
+				c.nodes[i].restart(to)
+				c.run(10 * sec)
+			}
+		}
+	}
+	c.run(10 * sec)
+	c.keepTrueTime(t, busy, every, time.Minute, func() {})
+	setClocks(ahead)
+	c.keepTrueTime(t, busy, every, 2*time.Minute, func() {})
+	c.keepTrueTime(t, busy, every, 21*time.Minute, func() {
+		for _, n := range c.nodes {
+			if stepped || (ahead.Abs() > 4*time.Minute && n.time.Doubt() == nil && n.checkPresent() == nil) {
+				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+			}
+		}
+	})
+	setClocks(0)
+	c.keepTrueTime(t, busy, every, 5*time.Minute, func() {})
+	require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec+every)
+	for _, n := range c.nodes {
+		require.Equal(t, n.intake, n.sender.Ready(), "node %d", n.index)
+		require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+		require.NoError(t, n.checkPresent(), "node %d", n.index)
+	}
+}
