@@ -197,14 +197,17 @@ func askAbout[Answer any](n rpc.Caller, method rpc.Method, q question) func(cont
 	}
 }
 
-// each calls f for every replica here that the questions name.
-func (w *Watermarks) each(body []byte, f func(Replica, question)) error {
+// each calls f for every replica here that the questions name, until ctx ends.
+func (w *Watermarks) each(ctx context.Context, body []byte, f func(Replica, question)) error {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return err
 	}
 	for _, q := range questions {
 		for _, p := range q.Partitions {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			if replica, ok := w.cfg.Replicas.Get(p); ok {
 				f(replica, q)
 			}
@@ -213,9 +216,16 @@ func (w *Watermarks) each(body []byte, f func(Replica, question)) error {
 	return nil
 }
 
-func (w *Watermarks) serveExplain(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+// serveExplain costs most when the cluster is in trouble, which is also when it is called most. So its calls take turns,
+// a partition at a time, and together get no more of the processors than the heartbeats do that would end the trouble.
+func (w *Watermarks) serveExplain(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	var explanations []explanation
-	if err := w.each(body, func(r Replica, q question) { explanations = append(explanations, explanationOf(r, q.Terms)) }); err != nil {
+	err := w.each(ctx, body, func(r Replica, q question) {
+		w.explaining <- struct{}{}
+		defer func() { <-w.explaining }()
+		explanations = append(explanations, explanationOf(r, q.Terms))
+	})
+	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(explanations)
@@ -282,7 +292,7 @@ func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
 	defer cancel()
 	outcomes := map[model.Partition]chan error{}
-	err := w.each(body, func(r Replica, q question) {
+	err := w.each(ctx, body, func(r Replica, q question) {
 		if r.Status().Leading {
 			outcome := make(chan error, 1)
 			outcomes[r.ID()] = outcome
