@@ -26,6 +26,7 @@ const (
 type arrival struct {
 	heartbeat  watermark.Heartbeat // without its holds
 	complete   partitionSet
+	deferred   partitionSet
 	holds      map[model.Partition][]*watermark.Hold
 	everywhere []*watermark.Hold
 	received   int64 // monotonic
@@ -37,6 +38,7 @@ type arrival struct {
 
 func newArrival(m *message, mono int64) *arrival {
 	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]*watermark.Hold{}, received: mono, age: m.age, senders: m.senders}
+	a.deferred = m.deferred
 	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
 	for i := range m.Holds {
 		h := &m.Holds[i]
@@ -117,7 +119,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 	unawaited := slices.ContainsFunc(r.senders, func(id rpc.NodeID) bool {
 		in, _ := intakeOf(id)
-		return in.Away && !r.arrivals[id].complete.has(l.partition)
+		return in.Away && !r.arrivals[id].complete.has(l.partition) && !r.arrivals[id].defers(l.partition, in)
 	})
 	if l.waited < graceRounds && (unawaited || (returning && len(r.absent) > 0)) {
 		l.waited++
@@ -137,13 +139,16 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	blankets := map[blanket]*watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
+		in, _ := intakeOf(id)
+		if a.defers(l.partition, in) && (in.Away || in.Epoch != a.heartbeat.Epoch) && !slices.Contains(tick.Lost, id) {
+			tick.Heartbeats = append(tick.Heartbeats, a.standIn(in))
+		}
 		if !a.complete.has(l.partition) || slices.Contains(tick.Lost, id) {
 			continue
 		}
 		hb := a.heartbeat
 		hb.Holds = needed(state, blankets, shifted(a.holds[l.partition], a.sentAt()-r.now), shifted(a.everywhere, a.sentAt()-r.now))
 		hb.Stored = awaited(state, hb.Stored)
-		in, _ := intakeOf(id)
 		if in.Name == hb.Name {
 			hb.Name = ""
 		}
@@ -246,7 +251,7 @@ func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, lastTic
 		record := l.liveness[in.ID]
 		complete := a != nil && a.complete.has(l.partition)
 		switch {
-		case complete && a.sentAt() != record.at:
+		case (complete || (a != nil && a.deferred.has(l.partition))) && a.sentAt() != record.at:
 			record = liveness{at: a.sentAt()}
 		case a != nil && !complete:
 			record.misses++

@@ -69,7 +69,9 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	Network rpc.Caller
+	// Overloaded reports whether the node is short of processor time. Nil means never.
+	Overloaded func() bool
+	Network    rpc.Caller
 	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
 	NotBefore time.Time
 	// Clock is the machine's. Time is the node's, which the Sender helps to keep, or nil if nobody else reads it.
@@ -114,6 +116,8 @@ type Sender struct {
 	refusing           map[rpc.NodeID]refuser
 	waitedFor          []bool // by partition
 	skew               int64  // how far most nodes say this clock is ahead, or zero
+	// These are monotonic times, for a heartbeat that is sent in stages.
+	overloadedUntil, splitUntil int64
 	// kept is a time to take up with the next heartbeat. believesStep says that the last step has passed its trial here.
 	kept         *keptTime
 	believesStep bool
@@ -139,6 +143,9 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
+	}
+	if cfg.Overloaded == nil {
+		cfg.Overloaded = func() bool { return false }
 	}
 	if cfg.WritesV9 == nil {
 		cfg.WritesV9 = func() bool { return false }
@@ -370,12 +377,11 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	s.lastSent, s.pausedSince = hb.At, 0
 	probes := s.countProbes()
 	s.tracker.queues.update(hb.At, probes.bypassed && s.probes.answeredAt != 0)
-	holds := s.tracker.holds(hb.At)
-	hb.Stored = s.tracker.retries.stored(hb.At)
 	for f := range s.tracker.active {
 		s.hear(f, hb.At)
 	}
-	reports := s.tracker.heard.due(hb.At, s.tracker.committed)
+	senders, trailing := s.weighSenders(hb.At)
+	due := s.takeDue(hb, trailing)
 	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
 	for id, node := range s.peers {
 		leads[id] = node.leads
@@ -387,18 +393,18 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		}
 	}
 	beyondReach := s.beyondReach()
-	senders, trailing := s.weighSenders(hb.At)
-	holds = append(holds, trailing...)
 	s.mu.Unlock()
-	hb.Split = mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement)
-	messages := splitByNode(hb, holds, leads, s.cfg.Partitions, s.cfg.Placement)
+	hb = due.heartbeat
+	hb.Split = s.saysSplit(mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement))
+	messages := splitByNode(hb, due.holds, leads, s.cfg.Partitions, s.cfg.Placement)
 	if len(messages) > manyPeers && !hb.Goodbye {
 		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	}
 	s.testify(messages, senders)
-	addReports(messages, reports, s.cfg.Placement)
+	addReports(messages, due.reports, s.cfg.Placement)
 	for _, m := range messages {
 		m.probes = &probes
+		m.setDeferred(due.deferred)
 	}
 	return messages
 }
@@ -538,7 +544,7 @@ func (s *Sender) applyAck(reply *ack, m *message) *peer {
 		node.leads.add(p.partition)
 		// A deposed leader that has not noticed knows only of older heartbeats.
 		if committed := &s.tracker.committed[p.partition]; p.at != 0 && p.at >= *committed {
-			progress = progress || p.at > *committed || (m.age > 0 && p.awaited && p.at == m.At)
+			progress = progress || p.at > *committed || (m.age > 0 && p.awaited && (p.at == m.At || m.deferred.has(p.partition)))
 			*committed = p.at
 			s.waitedFor[p.partition] = p.awaited
 		}

@@ -95,6 +95,12 @@ type pendingHold struct {
 	place int
 }
 
+// isSpent reports whether no partition can need the hold any more. One that has expired during the stages of a heartbeat
+// is still sent, since another intake's stages may keep a partition's clock before its end.
+func (p *pendingHold) isSpent(now int64) bool {
+	return p.first != 0 && max(p.Until, p.first) < now-keepExpired
+}
+
 type refusal struct {
 	pendingHold
 	last, described int64
@@ -180,6 +186,7 @@ type tracker struct {
 	rejections   rejections
 	queues       queues
 	channels     channelNews
+	staged       *staged // nil unless a heartbeat is being sent in stages
 }
 
 func newTracker(partitions int) *tracker {
@@ -362,7 +369,7 @@ func (tr *tracker) holds(now int64) []pendingHold {
 	}
 	tr.unidentified = 0
 	for id, r := range tr.refusals {
-		if r.Until < now-keepExpired {
+		if r.isSpent(now) {
 			delete(tr.refusals, id)
 			continue
 		}
@@ -380,7 +387,7 @@ func (tr *tracker) holds(now int64) []pendingHold {
 	}
 	clear(tr.late)
 	tr.backlog = append(tr.backlog, slices.DeleteFunc(tr.queues.holds(now), tr.coveredByRefusal)...)
-	tr.backlog = slices.DeleteFunc(tr.backlog, func(p *pendingHold) bool { return p.Until < now-keepExpired || post(p) })
+	tr.backlog = slices.DeleteFunc(tr.backlog, func(p *pendingHold) bool { return p.isSpent(now) || post(p) })
 	for _, p := range tr.inFlight(now) {
 		if !tr.coveredByRefusal(p) {
 			due = append(due, *p)

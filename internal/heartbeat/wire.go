@@ -40,6 +40,8 @@ type message struct {
 	age int64
 	// complete are the partitions for which no hold has been left out.
 	complete partitionSet
+	// deferred are those whose turn for this heartbeat has not come, or is over.
+	deferred partitionSet
 	// targets are the partitions of each hold. None means all.
 	targets [][]model.Partition
 	senders testimony
@@ -61,7 +63,7 @@ func (m *message) encode() []byte {
 	})
 	encoded := &heartbeatpb.Message{
 		Heartbeat: m.ToProto(), Age: uint32(m.age), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
-		Reports: watermark.AppendReports(nil, m.reports, m.At), ReportTargets: m.reportTargets,
+		Reports: watermark.AppendReports(nil, m.reports, m.At), ReportTargets: m.reportTargets, Deferred: m.deferred,
 	}
 	if c := m.probes; c != nil {
 		encoded.Probes = &heartbeatpb.Probes{
@@ -105,7 +107,7 @@ func decodeMessage(body []byte) (*message, error) {
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
 	decoded := &message{
 		Heartbeat: hb, age: int64(m.Age), complete: m.Complete, targets: targets, senders: testimony(m.Senders),
-		reports: reports, reportTargets: m.ReportTargets,
+		reports: reports, reportTargets: m.ReportTargets, deferred: m.Deferred,
 	}
 	if c := m.Probes; c != nil {
 		decoded.probes = &probeCount{

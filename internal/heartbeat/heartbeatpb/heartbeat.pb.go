@@ -39,7 +39,9 @@ type Message struct {
 	// For each report, how many of the node's partitions it is for, and then those.
 	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
 	// How long after its time the heartbeat was sent, if that is a second or more. An intake that is slow to read its requests repeats its last.
-	Age           uint32 `protobuf:"varint,14,opt,name=age,proto3" json:"age,omitempty"`
+	Age uint32 `protobuf:"varint,14,opt,name=age,proto3" json:"age,omitempty"`
+	// From cluster version 10 on, a bitmap of the partitions whose turn it is not, while a heartbeat is sent in stages.
+	Deferred      []byte `protobuf:"bytes,8,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Message) GetAge() uint32 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *Message) GetDeferred() []byte {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
 }
 
 // Probes are an intake's of --external-url, in the last 5 s.
@@ -627,7 +636,7 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xc0\x02\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xdc\x02\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
@@ -636,7 +645,8 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06probes\x18\x04 \x01(\v2\x1a.tidemark.heartbeat.ProbesR\x06probes\x12\x18\n" +
 	"\areports\x18\a \x01(\fR\areports\x12%\n" +
 	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\x12\x10\n" +
-	"\x03age\x18\x0e \x01(\rR\x03ageJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
+	"\x03age\x18\x0e \x01(\rR\x03age\x12\x1a\n" +
+	"\bdeferred\x18\b \x01(\fR\bdeferredJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
