@@ -17,6 +17,7 @@
 //     then has been read.
 //   - A heartbeat counts for a partition only if it is complete: it carries every hold that the partition is not known
 //     to have committed. Any heartbeat may therefore be lost.
+//   - An overloaded intake sends a large heartbeat in stages (stages.go). A partition's clock stands still until its turn.
 //   - Whenever an intake may have missed senders without a record, its next heartbeat belongs to a new epoch, which
 //     partitions treat as a loss.
 //   - A heartbeat that cannot reach a node goes through another, so an intake that is cut off from only some leaders

@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-After a minute without the load balancer, 30,000 tenants at 72% busy had not recovered in 130 s, and the backlog still grew: holds and ticks take 40% of a node and feed themselves. No test shows it yet.
+After a minute without the load balancer, 30,000 tenants at 72% busy had not recovered in 130 s. Holds have been bounded since, but that load has not been run again. No test shows it yet.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ The reviewer's opinion: Fixable: bound what a heartbeat carries, as that page pr
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Its cause is that of [T295](t295-no-recovery-after-a-minutes-outage.md), and large heartbeats are now [sent in stages](../heartbeats-in-stages.md). That was measured only with 7,500 tenants on one core, where a part of the overload came back.

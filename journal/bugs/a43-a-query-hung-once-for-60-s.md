@@ -16,4 +16,5 @@ The reviewer's opinion: Loop it with a dump of goroutines.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+We ran the test 260 times, with `GOMAXPROCS=2` on one core that compilers and other tests shared, and with `-test.timeout 58s` so that a hang would dump its goroutines. All passed, the slowest in 3 s.
+Those runs were without the race detector, which CI uses. That is the next thing to try.

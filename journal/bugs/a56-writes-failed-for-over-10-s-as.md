@@ -2,11 +2,11 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-In `verify --scenario fan-out`, writes failed for over 10 s as a mute node came back to 512 partitions. No test shows it yet.
+On nodes that are short of processor time, frequent calls of `/api/v1/watermark` for a held tenant on hundreds of partitions can stall writes for over 10 s, as in `verify --scenario fan-out` on one core. No test shows it yet.
 
 ## How it showed
 
@@ -16,4 +16,25 @@ The reviewer's opinion: The brief's own case; trace it.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+One run of each, with the three nodes and the checker on the same cores:
+
+| Code | Cores | Seed | Result |
+|---|---|---|---|
+| Before | 2 | 962019 | Passed. The slowest write with a majority took 2.8 s. |
+| Before | 1 | 962031 | Writes stalled. No point at all was stored in the second minute, after which we stopped it. |
+| After | 1, shared with other work from the second minute | 962031 | Writes still stalled, but 38,000 to 65,000 points were stored in each of six minutes. |
+
+## The cause
+
+The checker asks `/api/v1/watermark` before many of its reads. Each call has every replica explain each of the tenant's 512 partitions, and an explanation costs more with every trouble.
+In the stalled run, giving explanations took 48% of a node. The calls waited in no queue, and went on after their callers had given up. So they starved the heartbeats, which made more troubles.
+
+**The rule:** work stops when its caller has gone.
+
+## The fix
+
+`serveExplain` asks its context for each partition, and its calls take turns. So explanations use at most one core of a node. `TestAnExplanationStopsWhenItsCallerHasGone` in `heartbeat` fails without it.
+
+## What is left
+
+The route still took over half of a starved node: 24% in explanations, 22% in the outlook that the asked node works out for itself, and the rest in decoding. It should wait in the scheduler as a dashboard does, or callers for one tenant should share one answer.

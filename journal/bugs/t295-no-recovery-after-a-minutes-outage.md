@@ -2,11 +2,11 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-11,000 tenants on one core do not recover from a minute without the load balancer. It takes an ordinary fault, on a cluster that is nearly full (87% busy in the run that measured it). No test shows it yet.
+A nearly full cluster with thousands of tenants for each core can stay overloaded after a minute without the load balancer: its senders catch up, but its alerts do not, and writes then fall behind again. No test shows it yet.
 
 ## How it showed
 
@@ -23,14 +23,21 @@ These loads did recover on one core, in one run each: 6,000 tenants with 60,000 
 
 The script needs `tidemark-lab` beside `$TIDEMARK_BIN`, three cores, 8 GiB and eight minutes. Set `CORE` to one that nothing else uses.
 
-## The cause, as the tester gave it
+## The cause
 
-I took no profile. journal/thirty-thousand-tenants.md blames the holds, ticks and outlooks of each tenant. The cost of the outage itself fits that. The benchmark's 3,000 connections were all in use, as in that page's run.
+Every late tenant has holds, which each intake sent to each of its partitions, and again every second until they were committed. They took half of each node, and got the intakes taken for lost.
 
-## The same mistake elsewhere, and a fix that would end its whole kind
+**The rule:** an overload ends when its cause does, so holding must cost less than the writes that it waits for.
 
-As that page proposes: when most tenants are held, keep one hold for all of them. Holding must cost a node less than the writes that it is waiting for.
+## The fix
 
-## What has been tried
+An overloaded intake sends a large heartbeat [in stages](../heartbeats-in-stages.md). That page has the options, the numbers and the cost. With 7,500 tenants the senders then caught up in 75 s, and without it not in 270 s.
 
-No fix has been tried yet.
+`TestAnOverloadedIntakeSpreadsACrowdsHoldsAndLosesNone` in `heartbeat` fails without it. `TestAnIntakeThatIsLostDuringTheStagesIsAwaitedAgainAtOnce` and `TestOnlyALargeHeartbeatOfAnOverloadedIntakeIsSentInStages` guard the other sides.
+
+## What is left
+
+In that run, most tenants' alerts were still six minutes behind at the end. From 200 s after the outage writes fell behind again, by 73 s when the run ended.
+That began as the rulers' watchdogs started to report thousands of delayed tenants, so their work is the first suspect. But we took no profile of it, and other tests shared the load generator's core.
+
+The tester's script, with its 11,000 tenants, was not run again: on that day one core could not carry that load in health.
