@@ -23,6 +23,7 @@ One run of each, with the three nodes and the checker on the same cores:
 | Before | 2 | 962019 | Passed. The slowest write with a majority took 2.8 s. |
 | Before | 1 | 962031 | Writes stalled. No point at all was stored in the second minute, after which we stopped it. |
 | After | 1, shared with other work from the second minute | 962031 | Writes still stalled, but 38,000 to 65,000 points were stored in each of six minutes. |
+| After | 4 | 962031 | Passed. The slowest such write took 2.7 s. |
 
 ## The cause
 
