@@ -20,6 +20,8 @@ func TestOthersLagHoldsABystanderForAHorizonAtMost(t *testing.T) {
 	c.pass(10 * minute)
 	require.GreaterOrEqual(t, c.held["6"].From, c.now-mostForBystander)
 	require.GreaterOrEqual(t, c.held["7"].From, c.now-mostForBystander, "a tenant at a laggard's address")
+	require.LessOrEqual(t, c.held["6"].From, c.now-90*second, "for no less than a horizon")
+	require.LessOrEqual(t, c.held["7"].From, c.now-90*second, "for no less than a horizon")
 	require.Less(t, c.held["1"].From, c.now-c.age(0), "a laggard")
 }
 

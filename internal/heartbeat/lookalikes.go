@@ -105,6 +105,14 @@ func (l *lookalikes) mark(key uint64) bool { return l[key%uint64(len(l))].Swap(k
 
 func (l *lookalikes) isMarked(key uint64) bool { return l[key%uint64(len(l))].Load() == key }
 
+// get returns the value that replace has remembered for a key, or zero.
+func (l *lookalikes) get(key uint64) uint32 {
+	if slot := l[key%uint64(len(l))].Load(); slot>>32 == key>>32 {
+		return uint32(slot)
+	}
+	return 0
+}
+
 // replace remembers a value for a key, and returns the one before, or zero.
 func (l *lookalikes) replace(key uint64, value uint32) uint32 {
 	if last := l[key%uint64(len(l))].Swap(key>>32<<32 | uint64(value)); last>>32 == key>>32 {

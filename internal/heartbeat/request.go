@@ -165,7 +165,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	defer s.mu.Unlock()
 	f.source = source
 	f.identity, f.firstTarget, f.host, f.machine = identity, firstTarget, host, machine
-	f.upload.Key, f.firstPoint = key, key
+	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.
 	}
@@ -247,13 +247,13 @@ func (s *Sender) awaited(partitions []model.Partition) (changed <-chan struct{},
 }
 
 // Accepted reports that every point was acknowledged, and the sender is being told so.
-func (r Request) Accepted() { r.end(r.accept) }
-
-func (r Request) accept(tr *tracker, now int64) {
-	tr.accept(r.active, now)
-	if r.active.covered && r.active.upload.Key != 0 {
-		tr.retries.accept(watermark.Retry{Upload: r.active.upload, Identity: r.active.identity}, now)
-	}
+func (r Request) Accepted() {
+	r.end(func(tr *tracker, now int64) {
+		tr.accept(r.active, now)
+		if r.active.covered && r.active.upload.Key != 0 {
+			tr.retries.accept(watermark.Retry{Upload: r.active.upload, Identity: r.active.identity}, now)
+		}
+	})
 }
 
 // Superseded reports that the same write is now watched by another Request, since its tenant has been resharded.
@@ -305,17 +305,9 @@ func (r Request) spannedPause(now int64) bool {
 	return r.active.arrived < r.sender.woke || r.sender.wasPaused(now)
 }
 
-// Rejected reports a 4xx. The request should not come again, but if it had valid
-// points, more of their backlog may. One that does come again has failed, since its sender is stuck on it.
-func (r Request) Rejected() {
-	r.end(func(tr *tracker, now int64) {
-		if tr.rejections.isRepeat(r.active, now) {
-			tr.fail(r.active, "repeated", repeatedDetail, now)
-		} else {
-			r.accept(tr, now)
-		}
-	})
-}
+// Rejected reports a 4xx. The request will not come again, but if it had valid
+// points, more of their backlog may.
+func (r Request) Rejected() { r.Accepted() }
 
 func (r Request) end(outcome func(t *tracker, now int64)) {
 	s := r.sender

@@ -16,11 +16,11 @@ import (
 // This file finds the sites among the senders that do not name their source.
 //
 // A site is a sender of several machines' points: a scraper, a gateway, or the router of a network of agents. Its machines
-// are cut off together, so it must be a source of its own, or the other senders that write to the same address would
+// are cut off together, so it must be followed by itself too, or the other senders that write to the same address would
 // vouch for its silence. It is known by its origin: the address that it writes from, or else its site labels.
 //
-// Invariant: a sender stays in the common source unless it plainly has several machines. Its death pages there, and as a
-// site's it would not.
+// Invariant: a sender is no site unless it plainly has several machines of its own: see site_machines.go. Its death
+// pages, and a site's would not.
 
 // maxSites bounds those of one entrance, and leaves room for the tenant's other sources.
 const maxSites = watermark.MaxSources / 2
@@ -38,8 +38,12 @@ type site struct {
 	heardAt int64
 	// byLabels says that only the body of a request can show that it is the site's.
 	byLabels bool
-	// pooled says that its address is one of several that a sender takes in turn, so that its silence means nothing.
-	pooled bool
+	// witnesses are the machines that made it a site.
+	witnesses []machineID
+	// lost counts its machines that have come from elsewhere since it was last heard.
+	lost int
+	// address is the tag of its origin.
+	address uint16
 }
 
 // sites is safe for concurrent use, and its zero value is ready. Its times are monotonic.
@@ -54,7 +58,7 @@ type sites struct {
 
 // at returns the source of a request that has yet to be read.
 func (s *sites) at(e entrance, address string, now int64) string {
-	if known, ok := s.hear(e, address, now); ok && !known.pooled {
+	if known, ok := s.hear(e, address, now); ok {
 		return known.name
 	}
 	return e.source
@@ -73,37 +77,67 @@ func (s *sites) candidates(e entrance, address string, now int64) []string {
 	return names
 }
 
-// of returns the source of a request with these series. address is empty if the sender's is not known.
-func (s *sites) of(e entrance, address string, batch []model.Series, now int64) string {
+// of returns the source of a request with these series, and the sites that it shows to have ended. address is empty if
+// the sender's is not known.
+func (s *sites) of(e entrance, address string, batch []model.Series, now int64) (source string, left []string) {
 	var room [sampledSeries]model.Labels
 	sample, origin, isPlace := sampleOf(batch, &room), address, true
 	if len(sample) == 0 {
-		return s.at(e, address, now)
+		return s.at(e, address, now), nil
 	}
 	if origin == "" {
 		if origin, isPlace = s.siteLabelsOf(e, sample); origin == "" {
-			return e.source
+			return e.source, nil
 		}
 	}
+	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
+	v.read(sample, batch)
+	left = s.takeMachines(e, v.takenFrom)
 	known, ok := s.hear(e, origin, now)
-	if !ok {
-		key := e.hash(origin)
-		if !s.showsMachines(key, sample, batch, now) && !(isPlace && s.followsAnotherMachine(key, sample[0], now)) {
-			return e.source
+	if ok && !slices.ContainsFunc(known.witnesses, v.isShared) {
+		return known.name, left
+	}
+	if witnesses := v.witnesses(isPlace); witnesses != nil {
+		name := clip(model.SiteName(e.source, origin))
+		if s.put(e, origin, site{name: name, heardAt: now, byLabels: address == "", witnesses: witnesses, address: v.address()}) {
+			return name, left
 		}
-		known = site{name: clip(watermark.SiteName(e.source, origin)), heardAt: now, byLabels: address == ""}
-		if !s.put(e, origin, known) {
-			return e.source
+	}
+	if ok {
+		s.remove(e, origin)
+		left = append(left, known.name)
+	}
+	return e.source, left
+}
+
+// takeMachines takes one from the site at each address, and returns those that have thereby moved. One machine shows
+// nothing, since it may have a second link, or a name that many sites use.
+func (s *sites) takeMachines(e entrance, addresses []uint16) (left []string) {
+	const showsMove = 2
+	if len(addresses) == 0 {
+		return nil
+	}
+	taken := map[uint16]int{}
+	for _, address := range addresses {
+		taken[address]++
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, known := range s.known[e] {
+		if known.byLabels || known.lost >= showsMove {
+			continue
+		}
+		if known.lost += taken[known.address]; known.lost >= showsMove {
+			left = append(left, known.name)
 		}
 	}
-	if address != "" && s.returnsTo(e, address, sample[0]) && !known.pooled {
-		known.pooled = true
-		s.put(e, origin, known)
-	}
-	if known.pooled {
-		return e.source
-	}
-	return known.name
+	return left
+}
+
+func (s *sites) remove(e entrance, origin string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.known[e], origin)
 }
 
 func (s *sites) hear(e entrance, origin string, now int64) (site, bool) {
@@ -123,7 +157,7 @@ func (s *sites) hear(e entrance, origin string, now int64) (site, bool) {
 	if known == nil {
 		return site{}, false
 	}
-	known.heardAt = now
+	known.heardAt, known.lost = now, 0
 	return *known, true
 }
 
@@ -177,82 +211,4 @@ func (s *sites) siteLabelsOf(e entrance, sample []model.Labels) (origin string, 
 		}
 	}
 	return strings.Join(found, ","), isPlace
-}
-
-// showsMachines reports whether one request plainly has several. It reads all of an origin's series once a minute,
-// since a scraper may have a few of its hosts' among many of its own.
-func (s *sites) showsMachines(origin uint64, sample []model.Labels, batch []model.Series, now int64) bool {
-	firstOfJob := map[uint64]machineNames{}
-	isAnother := func(labels model.Labels) bool {
-		job, names := xxh3.Hash(labels.Get("job")), plainNamesOf(labels)
-		first, ok := firstOfJob[job]
-		if !ok && names.surest() != nil {
-			firstOfJob[job] = names
-		}
-		return first.isPlainlyNot(&names)
-	}
-	if s.hints.replace(origin, uint32(now/minute)+1) == uint32(now/minute)+1 {
-		return slices.ContainsFunc(sample, isAnother)
-	}
-	return slices.ContainsFunc(batch, func(series model.Series) bool { return isAnother(series.Labels) })
-}
-
-// followsAnotherMachine reports whether the address has sent the same job of another machine, in this minute or the last.
-// After longer, the address may have been given away.
-func (s *sites) followsAnotherMachine(origin uint64, labels model.Labels, now int64) bool {
-	names := plainNamesOf(labels)
-	name := names.surest()
-	if name == nil {
-		return false
-	}
-	key := xxh3.HashSeed(labels.Get("job"), origin)
-	for way := range names { // Only names of one kind can be compared.
-		if names[way] != nil {
-			key += 1 << way
-		}
-	}
-	machine, thisMinute := uint32(xxh3.Hash(name))>>8, uint8(now/minute)
-	last := s.hints.replace(key, machine<<8|uint32(thisMinute))
-	return last != 0 && last>>8 != machine && thisMinute-uint8(last) <= 1
-}
-
-// returnsTo reports whether a series came from this address before its last. A sender that has merely moved never returns.
-func (s *sites) returnsTo(e entrance, address string, series model.Labels) bool {
-	key, here := xxh3.HashSeed(series, e.hash("last address")), uint32(xxh3.HashString(address))
-	last := s.hints.replace(key, here)
-	return last != 0 && last != here && s.hints.replace(xxh3.HashStringSeed("and before", key), last) == here
-}
-
-// plainNamesOf leaves out an instance that is a probed URL, or the random ID of a process.
-func plainNamesOf(labels model.Labels) machineNames {
-	const uuidLength, uuidDashes = 36, 4
-	names := machineNamesOf(labels)
-	instance := names[byInstance]
-	if bytes.ContainsRune(instance, '/') || (len(instance) == uuidLength && bytes.Count(instance, []byte("-")) == uuidDashes) {
-		names[byInstance] = nil
-	}
-	return names
-}
-
-// surest returns the name that is least likely to be a pod's or a virtual host's, or nil.
-func (n *machineNames) surest() []byte {
-	for _, way := range [...]int{byNodeAttribute, byNode, byHostAttribute, byHostname, byInstance, byHost} {
-		if n[way] != nil {
-			return n[way]
-		}
-	}
-	return nil
-}
-
-// isPlainlyNot reports whether two series differ in some name of their machines, and agree in none.
-func (n *machineNames) isPlainlyNot(other *machineNames) (differ bool) {
-	for way, name := range n {
-		if name != nil && other[way] != nil {
-			if bytes.Equal(name, other[way]) {
-				return false
-			}
-			differ = true
-		}
-	}
-	return differ
 }

@@ -1,12 +1,15 @@
 package heartbeat
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -36,18 +39,41 @@ func newIntake(writesV9 bool) *Sender {
 	})
 }
 
+// each returns a request with a series for each name, which stands in the place of "%".
+func each(series, names string) string {
+	var all []string
+	for name := range strings.FieldsSeq(names) {
+		all = append(all, strings.ReplaceAll(series, "%", name))
+	}
+	return strings.Join(all, "; ")
+}
+
+// inTurn returns the same request from each address, which stands in the place of "@".
+func inTurn(addresses, request string) string {
+	var all []string
+	for address := range strings.FieldsSeq(addresses) {
+		all = append(all, address+"> "+strings.ReplaceAll(request, "@", address))
+	}
+	return strings.Join(all, "|")
+}
+
 func TestASenderOfSeveralMachinesIsASourceOfItsOwn(t *testing.T) {
 	own := strings.Repeat("go job=self instance=localhost:9090 site=eu;", 50)
+	three, labelled := each("up instance=%:9100", "a b c"), each("up instance=% site=eu", "a b c")
 	for requests, origin := range map[string]string{
-		"A> up instance=a:9100; up instance=b:9100":                                   "A",
-		"A> up instance=a:9100; up instance=b:9100 | A> go instance=localhost:9090":   "A",
-		"A> cpu host=a | B> cpu host=c | A> cpu host=b":                               "A",
-		"A> up host=a; up host=b | B> up host=a; up host=b | C> up host=a; up host=b": "C",
-		"up instance=a site=eu; up instance=b site=eu":                                "site=eu",
-		"up instance=a site=eu; up instance=b site=eu | up instance=c site=eu":        "site=eu",
-		"up instance=a site=eu zone=1; up instance=b site=eu zone=2":                  "site=eu",
-		"cpu host=a site=eu | cpu host=c site=us | cpu host=b site=eu":                "site=eu",
-		own + "up instance=a site=eu; up instance=b site=eu;" + own + "go site=eu":    "site=eu",
+		"A> " + three: "A",
+		"A> " + three + "| A> go instance=localhost:9090":               "A",
+		"A> cpu host=a | B> cpu host=d | A> cpu host=b | A> cpu host=c": "A",
+		"A> " + each("up instance=localhost:9100 host=%", "a b c"):      "A",
+		inTurn("A B C", three):                                         "C",
+		inTurn("A A B B A A", three):                                   "A", // A failover, and its return.
+		inTurn("A B A B A B", each("up instance=%", "pager @1 @2 @3")): "B",
+		inTurn("A B A B A B", each("up instance=% site=@", "a b c")):   "B",
+		labelled:                             "site=eu",
+		labelled + "| up instance=d site=eu": "site=eu",
+		each("up instance=% site=eu zone=%", "a b c"):                                       "site=eu",
+		"cpu host=a site=eu | cpu host=d site=us | cpu host=b site=eu | cpu host=c site=eu": "site=eu",
+		own + labelled + ";" + own + "go site=eu":                                           "site=eu",
 	} {
 		assert.Equal(t, "lb from "+origin, hearAll(newIntake(false), requests), requests)
 		assert.Equal(t, "lb", hearAll(newIntake(true), requests), "the last release knows no sites")
@@ -57,18 +83,44 @@ func TestASenderOfSeveralMachinesIsASourceOfItsOwn(t *testing.T) {
 func TestOneMachineStaysInTheCommonSource(t *testing.T) {
 	const id = "123e4567-e89b-12d3-a456-42661417400"
 	for name, requests := range map[string]string{
-		"each at its address":       "A> cpu host=a | B> cpu host=b",
-		"with two names":            "A> up job=node instance=a:9100; up job=pg instance=10.0.0.1:9187",
-		"with two agents":           "A> cpu host=a.example | A> up instance=a:9100",
-		"with virtual hosts":        "A> hits instance=a host=shop; hits instance=a host=blog | A> hits instance=a host=blog",
-		"with its pods":             "A> up instance=10.0.0.1:80 node=n; up instance=10.0.0.2:80 node=n | A> up instance=10.0.0.2:80 node=n",
-		"with several processes":    "A> calls instance=" + id + "1 | A> calls instance=" + id + "2",
-		"with probes":               "A> up instance=https://a/; up instance=https://b/",
-		"that shares only a label":  "cpu host=a zone=1 | cpu host=b zone=1",
-		"as does a central scraper": "up instance=a zone=1; up instance=c zone=2 | up instance=a zone=1; up instance=b zone=1",
-		"and a pool of addresses":   "A> up host=a; up host=b | B> up host=a; up host=b",
+		"each at its address":         inTurn("A B C", "cpu host=@"),
+		"with three names":            "A> " + each("up job=% instance=%:9100", "a a.example 10.0.0.1"),
+		"with three agents":           "A> cpu host=a.example | A> up instance=a:9100 | A> load hostname=A",
+		"with virtual hosts":          "A> " + each("hits instance=a host=%", "shop blog wiki"),
+		"with those on localhost":     "A> " + each("hits instance=localhost:80 host=%", "shop blog wiki"),
+		"with its pods":               "A> " + each("up instance=10.0.0.%:80 node=n", "1 2 3"),
+		"with several processes":      "A> " + each("calls instance="+id+"%", "1 2 3"),
+		"with probes":                 "A> " + each("up instance=https://%/", "a b c"),
+		"with pings":                  "A> " + each("up job=ping instance=%; probe_success job=ping instance=%", "a b c"),
+		"with two containers":         "A> " + each("up instance=app-%:8080", "1 2"),
+		"with its fleet's containers": inTurn("A B C", each("up instance=app-%:8080 server=@", "1 2 3 4 5")),
+		"that shares only a label":    "cpu host=a zone=1 | cpu host=b zone=1 | cpu host=c zone=1",
+		"as does a central scraper":   "up instance=a zone=1; up instance=d zone=2 |" + each("up instance=% zone=1", "a b c"),
+		"and a pool of two addresses": inTurn("A B", each("up host=%", "a b c")),
+		"and a pool of three":         inTurn("A B C", each("up host=%", "a b c")),
 	} {
 		assert.Equal(t, "lb", hearAll(newIntake(false), requests+"|"+requests), name)
+	}
+}
+
+func TestASiteHasLeftOnceTwoOfItsMachinesComeFromElsewhere(t *testing.T) {
+	for next, left := range map[string]bool{
+		"B> " + each("up host=%", "d e x y z"):   true,
+		"B> up host=a | B> up host=b":            true,
+		"B> up host=a":                           false,
+		"B> " + each("up host=%", "x y z"):       false,
+		"B> up host=a; up host=b | A> up host=c": false,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newIntake(false)
+			for request := range strings.SplitSeq("A> "+each("up host=%", "a b c d e")+"|"+next, "|") {
+				hearAll(s, request)
+				time.Sleep(time.Second)
+			}
+			assert.Equal(t, left, slices.ContainsFunc(s.tracker.heard["a"], func(r *pendingReport) bool {
+				return r.Name == "lb from A" && r.Target == watermark.HasLeft
+			}), next)
+		})
 	}
 }
 
@@ -87,7 +139,7 @@ func TestTheConnectionsAddressCountsOnlyIfTheSenderWasGivenThisNode(t *testing.T
 func TestAnExpiredTokenIsReportedForEverySourceThatCouldHaveIt(t *testing.T) {
 	for client, want := range map[string][]string{"A": {"lb from A"}, "B": {"lb"}, "": {"lb", "lb from site=eu"}} {
 		s := newIntake(false)
-		hearAll(s, "A> up host=a; up host=b | up host=c site=eu; up host=d site=eu")
+		hearAll(s, "A> "+each("up host=%", "a b c")+"|"+each("up host=% site=eu", "d e f"))
 		s.Expired(tenant.New("a", tenant.Defaults(), 0, 1), Addressing{Host: "lb", Client: client}, "7f")
 		var names []string
 		for _, r := range s.tracker.heard["a"] {
@@ -124,5 +176,5 @@ func TestSitesWithoutAnAddressOrASiteLabelAreToldApart(t *testing.T) {
 		return
 	}
 	s := newIntake(false)
-	assert.NotEqual(t, hearAll(s, "up host=a; up host=b"), hearAll(s, "up host=c; up host=d"), "they share a source")
+	assert.NotEqual(t, hearAll(s, each("up host=%", "a b c")), hearAll(s, each("up host=%", "d e f")), "they share a source")
 }

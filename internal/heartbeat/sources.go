@@ -66,17 +66,40 @@ func (s *Sender) addressOf(a Addressing) string {
 // senderOf returns the source and the machine of a request that has been read.
 func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
 	if source = f.source; f.entrance != "" {
-		source = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, batch, s.mono())
+		var left []string
+		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, batch, s.mono())
+		for _, name := range left {
+			s.reportLeft(f, name)
+		}
 	}
 	seed := xxh3.HashStringSeed(source, xxh3.HashString(f.terms.Tenant))
 	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
 	// A source without a name may be a node that its senders have merely left.
-	if machine != watermark.SeveralHosts && f.entrance == "" && f.source != "" && areShares(batch) {
+	if machine != watermark.SeveralHosts && f.entrance == "" && f.source != "" && areShares(batch) &&
+		s.lookalikes.hasShared(f.terms.Tenant, seed, batch) {
 		machine = watermark.OnlyShares
 	}
 	return source, machine
+}
+
+// reportLeft tells the partitions of a request's tenant that a site is no more.
+func (s *Sender) reportLeft(f *activeRequest, site string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tracker.heard.add(watermark.Source{Terms: f.terms, Name: site}, f.partitions, watermark.Heard{At: s.now(), Target: watermark.HasLeft})
+}
+
+// hasShared notes who has sent some deltas, and reports whether that source has ever sent one after another source did.
+func (l *lookalikes) hasShared(tenant string, source uint64, batch []model.Series) bool {
+	seed, shares := xxh3.HashString(tenant), xxh3.HashStringSeed("shares", source)
+	for i := range batch {
+		if last := l.replace(xxh3.HashSeed(batch[i].Labels, seed), uint32(source)); last != 0 && last != uint32(source) {
+			l.mark(shares)
+		}
+	}
+	return l.isMarked(shares)
 }
 
 // areShares reports whether a request has only deltas that name no target.

@@ -55,8 +55,6 @@ type activeRequest struct {
 
 	// upload identifies the request across its tries, as far as it has been read.
 	upload watermark.Upload
-	// firstPoint is as firstPointKey gives it.
-	firstPoint uint64
 	// identity is what it has shown of its sender.
 	identity watermark.Identity
 
@@ -183,7 +181,6 @@ type tracker struct {
 	heard        pendingReports
 	retries      retries
 	repeats      repeats
-	rejections   rejections
 	queues       queues
 	channels     channelNews
 	staged       *staged // nil unless a heartbeat is being sent in stages

@@ -102,6 +102,7 @@ func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known 
 
 // WrittenSeries are a tenant's series that were last written from From to To. Unless Via is zero, it has only those
 // that keep to that source. With model.AnySource it has those that may roam, and with model.SeveralSources the shared deltas.
+// With model.WithSites it has all that last came from a source or its sites, even if they roam.
 type WrittenSeries = struct {
 	Tenant   string
 	Via      uint32
@@ -141,6 +142,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		if wholes[rec.Tenant].AddRun(rec, n, false); rec.Running() {
 			count(rec, n, own, 0)
 			count(rec, n, own, max(rec.Via&^model.SourceMayDrop, 1))
+			count(rec, n, own, model.WithSites(rec.Via))
 			if rec.MayRoam() {
 				count(rec, n, own, model.AnySource)
 			}
@@ -153,7 +155,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	for number, own := range byTenant {
 		for _, i := range own {
 			switch selections[i].Via {
-			case 0, model.AnySource, model.SeveralSources:
+			case 0, model.AnySource, model.SeveralSources, model.WithSites(selections[i].Via):
 				running[i] = tallies[i].Through
 			default:
 				running[i] = tallies[i].StickyAmong(&wholes[number])

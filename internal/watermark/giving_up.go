@@ -38,13 +38,13 @@ func (s *State) giveUpUnnoticed(t *team, releasedAt int64) {
 	}
 }
 
-// giveUpSource ends the waits for a source. If that was silent, the tenant's silence as a whole is no longer awaited
-// either.
+// giveUpSource ends the waits for a source and its sites. If it was silent, the tenant's silence as a whole is no
+// longer awaited either.
 func (s *State) giveUpSource(t *team, name string) {
 	named := t.source(name, "")
 	wasSilent := named != nil && t.openDoubt(named) != nil
 	s.giveUp(t, func(d *doubt) bool {
-		return d.source != nil && (d.source.name == name || (wasSilent && d.source == t.whole()))
+		return d.source != nil && (d.source.name == name || d.source.common() == name || (wasSilent && d.source == t.whole()))
 	})
 }
 

@@ -17,7 +17,7 @@ const (
 type Heard struct {
 	// At is the time of the latest, and Age that of their oldest point on arrival, in whole seconds' milliseconds.
 	At, Age int64
-	// Target is NoHost, SeveralHosts, OnlyShares, or a number that stands for the one machine that they were about.
+	// Target is NoHost, SeveralHosts, OnlyShares, HasLeft, or a number for the one machine that they were about.
 	Target uint32
 	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load
 	// balancer.
@@ -31,6 +31,12 @@ func (id Identity) Host() uint32 {
 
 // With returns what stands for the requests of both. The zero value stands for none.
 func (h Heard) With(other Heard) Heard {
+	if h.Target == HasLeft || other.Target == HasLeft { // The later word counts.
+		if other.At > h.At {
+			return other
+		}
+		return h
+	}
 	if other.At > h.At {
 		h.At, h.Home = other.At, other.Home
 	}
@@ -114,10 +120,14 @@ func (s *State) applyReports(tick *Tick) {
 		if c == nil {
 			continue
 		}
-		if s.wake(c.team); c.token != "" {
+		switch s.wake(c.team); {
+		case c.token != "":
 			s.noteExpiredToken(c, r.Heard)
-		} else {
+		case r.Target == HasLeft:
+			s.noteLeft(c, r.At)
+		default:
 			s.noteHeard(c, r.Heard)
+			s.noteCommonHeard(c, r.Heard)
 			s.noteHeard(c.team.whole(), r.Heard)
 		}
 	}

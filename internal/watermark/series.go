@@ -55,7 +55,8 @@ type Evidence struct {
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
 	namesNoSource := t.Via == 0 || t.Via == model.AnySource || e.Via == 0 || e.Shared
-	return (namesNoSource || (model.SameSource(t.Via, e.Via) && !e.Roams)) && t.Identity.mayHaveSent(e)
+	keepsToIt := !e.Roams || t.Via == model.WithSites(e.Via) // It may roam among the sites.
+	return (namesNoSource || (model.SelectsSource(t.Via, e.Via) && keepsToIt)) && t.Identity.mayHaveSent(e)
 }
 
 // silencesSource reports whether nothing at all gets through from the trouble's source.
@@ -145,7 +146,7 @@ func (o *Outlook) firstNaming(e Evidence) int64 {
 func (o *Outlook) silencedUnlearned(e Evidence, spacing int64) int64 {
 	from, silent := int64(never), false
 	for _, t := range o.Troubles {
-		if t.Via != 0 && model.SameSource(t.Via, e.Via) && t.mayConcern(e) && !t.NoHoles {
+		if t.Via != 0 && model.SelectsSource(t.Via, e.Via) && t.mayConcern(e) && !t.NoHoles {
 			from, silent = min(from, t.From), silent || t.silencesSource()
 		}
 	}

@@ -3,7 +3,8 @@ package watermark
 import "slices"
 
 // A source that only adds to sums without a target shows no hosts, and no series keeps to it. But while other sources
-// go on adding, its silence makes those sums short. So it is awaited for as long as the tenant has any that are shared.
+// go on adding, its silence makes those sums short. So if an intake has seen it share one, it is awaited for as long
+// as the tenant has any that are shared.
 
 // OnlyShares is the Heard.Target of such a source. No machine has so high a number.
 const OnlyShares = 1 << 17

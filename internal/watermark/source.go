@@ -133,6 +133,9 @@ func (c *source) via() uint32 {
 	if c.name == "" {
 		return 0
 	}
+	if c.standsForSites() {
+		return model.WithSites(model.SourceID(c.name))
+	}
 	return model.SourceID(c.name)
 }
 
@@ -145,6 +148,9 @@ func (c *source) hear(h Heard) {
 	}
 	if c.hasSeveralHosts() { // The others may still be backing off from an outage.
 		c.severalAt += max(h.At-c.last-c.gap, 0)
+	}
+	if h.Target == OnlyShares && !c.isFollowed() { // Its first request could not show that it shares.
+		c.target = OnlyShares
 	}
 	if h.Target == SeveralHosts || (h.Target != NoHost && c.target != NoHost && h.Target != c.target) {
 		c.severalAt = h.At

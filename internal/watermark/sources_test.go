@@ -143,7 +143,7 @@ func (r *rig) CountRunning(selections []Selection) []int {
 	counts := make([]int, len(selections))
 	for i, s := range selections {
 		for _, h := range r.hosts {
-			if h.Tenant == s.Tenant && (s.Via == 0 || s.Via == h.via) && s.From <= h.written && h.written <= s.To {
+			if h.Tenant == s.Tenant && (s.Via == 0 || model.SelectsSource(s.Via, h.via)) && s.From <= h.written && h.written <= s.To {
 				counts[i]++
 			}
 		}

@@ -43,6 +43,7 @@ type Shard interface {
 
 // A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that
 // keep to that source. With model.AnySource it has those that may roam, and with model.SeveralSources the shared deltas.
+// With model.WithSites it has all that last came from a source or its sites, even if they roam.
 type Selection = struct {
 	Tenant   string
 	Via      uint32

@@ -15,7 +15,7 @@ func (c Cause) IsSilence() bool {
 // IsSilence reports whether one of the outlook's troubles is a Wait's.
 func (o *Outlook) IsSilence(t Trouble) bool {
 	return slices.ContainsFunc(o.Waits, func(w Wait) bool {
-		if t.Via == model.AnySource {
+		if t.Via == model.AnySource || model.WithSites(t.Via) == w.Trouble.Via {
 			w.Trouble.Via = t.Via
 		}
 		t.Span = w.Trouble.Span

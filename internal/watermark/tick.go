@@ -3,6 +3,8 @@ package watermark
 import (
 	"cmp"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // tick begins every wait before the clock moves, so that each takes its ceiling from where the watermark stood.
@@ -156,7 +158,8 @@ func (s *State) Expected() func(tenant string, via uint32, at int64) bool {
 			}
 		}
 		return slices.ContainsFunc(t.doubts, func(d *doubt) bool {
-			return (d.via() == 0 || d.via() == via) && at+History > d.quietFrom && at <= d.quietTo
+			awaited := d.via()
+			return (awaited == 0 || awaited == via || awaited == model.WithSites(via)) && at+History > d.quietFrom && at <= d.quietTo
 		})
 	}
 }

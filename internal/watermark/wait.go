@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // The reasons for which Tidemark cannot tell late senders from dead ones.
@@ -101,7 +103,7 @@ func sortedUnion(a, b []string) []string {
 
 // WithPatience completes the waits of an outlook that has been merged from all of a tenant's partitions.
 func (o Outlook) WithPatience(patience int64) Outlook {
-	o.Waits, o.GivenUp = withoutWhole(o.Waits), withoutWhole(o.GivenUp)
+	o.Waits, o.GivenUp = withoutSites(withoutWhole(o.Waits)), withoutSites(withoutWhole(o.GivenUp))
 	for i, w := range o.Waits {
 		if w.patientSince != 0 {
 			o.Waits[i].Until = w.patientSince + patience
@@ -115,6 +117,17 @@ func withoutWhole(waits []Wait) []Wait {
 	return slices.DeleteFunc(slices.Clone(waits), func(w Wait) bool {
 		explains := func(named Wait) bool { return named.Reason == w.Reason && named.Source != "" }
 		return w.Source == "" && slices.ContainsFunc(waits, explains)
+	})
+}
+
+// withoutSites returns a copy that leaves out the sites which fell silent with a common source that stands for them.
+func withoutSites(waits []Wait) []Wait {
+	return slices.DeleteFunc(slices.Clone(waits), func(w Wait) bool {
+		name := model.CommonSource(w.Source)
+		return name != w.Source && slices.ContainsFunc(waits, func(common Wait) bool {
+			return common.Source == name && common.Token == w.Token && common.Since < w.Since+Recent &&
+				common.Trouble.Via == model.WithSites(w.Trouble.Via)
+		})
 	})
 }
 

@@ -55,7 +55,10 @@ func TestOneOfTwoPrometheusServersBehindALoadBalancerIsAwaited(t *testing.T) {
 global: {scrape_interval: 1s, external_labels: {%[4]s: %[1]s}}
 scrape_configs:
 - job_name: shop
-  static_configs: [{targets: [%[2]q], labels: {instance: %[1]s1}}, {targets: [%[2]q], labels: {instance: %[1]s2}}]
+  static_configs:
+  - {targets: [%[2]q], labels: {instance: %[1]s1}}
+  - {targets: [%[2]q], labels: {instance: %[1]s2}}
+  - {targets: [%[2]q], labels: {instance: %[1]s3}}
 remote_write: [{url: "%[3]s/api/v1/write"}]
 `, name, target.Listener.Addr(), balancer.URL, told.label), "http://"+address+"/-/ready", program(t, "prometheus"),
 					"--web.listen-address", address, "--storage.tsdb.path", t.TempDir(), "--config.file")
@@ -63,7 +66,7 @@ remote_write: [{url: "%[3]s/api/v1/write"}]
 			startSite("us")
 			stopEU := startSite("eu")
 			await(t, "both sources to be followed", func() bool {
-				return len((&site{t: t, url: node}).query("count_over_time(load[5m]) > 30")) == 4
+				return len((&site{t: t, url: node}).query("count_over_time(load[5m]) > 30")) == 6
 			})
 			putRules(t, node, `{name: g, interval: 2s, rules: [{alert: Gone, expr: 'absent_over_time(load{instance="eu1"}[10s])'}]}`)
 

@@ -64,7 +64,10 @@ func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
 	if rec.ID.IsDelta() && rec.Via != 0 && !model.SameSource(via, rec.Via) {
-		rec.Share()
+		// One sender's series changes site when that is found, or moves. Only a habit shows two senders.
+		if rec.Roams() || model.WithSites(via) != model.WithSites(rec.Via) {
+			rec.Share()
+		}
 	}
 	roaming := max(rec.Habits.Roaming()-1, 0)
 	switch {
