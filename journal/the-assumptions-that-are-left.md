@@ -35,6 +35,7 @@ An unread request dies with its process. Without a bound, the second never pages
 2. It is gone, and nobody acts on the notice.
 
 Nothing arrives in either ([A30](bugs/a30-a-source-that-is-silent-for-over.md)). Where nodes were lost with the senders, Tidemark sees a cause that lasts, and chooses the other way: the dead hosts' pages wait for an operator ([A47](bugs/a47-series-that-fell-silent-with-a-dark.md)).
+Not settled: why the same pair should have a timer in one case and none in the other.
 
 ## 5. A source without a rhythm
 
@@ -42,7 +43,7 @@ Nothing arrives in either ([A30](bugs/a30-a-source-that-is-silent-for-over.md)).
 2. A job writes the same for 15 s, and ends.
 
 See [P650](bugs/p650-a-site-cut-in-the-first-seconds-after-finalizing.md). Likewise a cut after two restarts is, at first, a job's third rest ([A26](bugs/a26-a-source-with-uneven-pauses-is-missed.md)). And a cut shorter than the lateness, followed by a long backoff, is the pause that one dead host leaves among few.
-Not settled: a source that writes every hour has a rhythm, which is not learned.
+Not settled: a source that writes every hour has a rhythm, which is not learned. And a restart usually shows in a new start time or in reset counters.
 
 ## 6. A workload that moves to a silent source
 
@@ -58,7 +59,7 @@ Not settled: recorded counts, and lost zones ([A28](bugs/a28-a-pod-that-moves-to
 2. That host dies.
 
 Nobody has an address to probe, and no other sender's silence goes with this one.
-Not settled: its health checks stop too, if it makes any.
+Not settled: its health checks stop too, if it makes any. Nor does the pair cover a load balancer that loses some nodes, or is down at finalizing.
 
 ## 8. A series that looks whole
 
@@ -66,6 +67,7 @@ Not settled: its health checks stop too, if it makes any.
 2. It had only other hosts' points.
 
 What was stored is the same ([F15](bugs/f15-series-not-tied-to-their-sender.md)).
+Not settled: a failed request that was read, or whose headers name another sender.
 
 ## 9. Many things under one host's name
 
@@ -80,3 +82,12 @@ The requests are the same bytes from one address. So they are for machines behin
 2. Those two have slow senders of their own, and this tenant's host has died.
 
 See [T721](bugs/t721-a-queue-of-few-tenants-pages.md). With three that lag, the record stays the same until the tenant's own late request arrives, which in the second history is never. So that wait needs a bound ([T862](bugs/t862-three-lagging-tenants-hold-all-others.md)). And a delay that stays the same is also what clocks that were set back give.
+Not settled: laggards with addresses of their own, which show that they share no gateway.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Pairs 1 to 10 hold for the narrow cases that they state, with the limits above. Pair 2 omits found sites that page all the same (T1142, T1144, T1148), 4 uses one pair for opposite answers, 7 covers the one-host source but not a balancer that loses some nodes or is down at finalizing, and 5, 8 and 10 need a "Not settled" for restarts that show, requests that were read, and addresses.
+
+T1142, T1144 and T1148 have since been fixed, and the other points are under "Not settled".

@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open** for sites that show neither an address nor a site label.
+**This bug is open** for sites that are not found.
 
 ## Known issue
 
-One site's cut pages if the load balancer sets no `X-Forwarded-For`, and the sites differ in none of the usual labels, such as `site` or `cluster`. So does that of a site whose hosts each write from an address of their own. `X-Tidemark-Source` avoids both.
+One site's cut pages if the load balancer sets no `X-Forwarded-For`, and the sites differ in none of the usual labels, such as `site` or `cluster`. So does that of a site of two hosts, or of one whose hosts each write from an address of their own or keep changing address, as behind a pool or a pair of scrapers. `X-Tidemark-Source` avoids all of these.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A review of the documents of 1a1dfa2e found it. All of a tenant's senders behind
 
 ## The rule, and the fix
 
-Many hosts of one sender that stop together are not believed. From cluster version 10 on, a sender that plainly has several machines is a source of its own, such as `lb from 192.0.2.1` or `lb from cluster=eu`. [Finding sites](../finding-sites.md) has the design, the options and the costs.
+Many hosts of one sender that stop together are not believed. From cluster version 10 on, a sender that plainly has three machines of its own is also followed by itself, as `lb from 192.0.2.1` or `lb from cluster=eu`. [Finding sites](../finding-sites.md) has the design, the options and the costs.
 
 ## What is left
 

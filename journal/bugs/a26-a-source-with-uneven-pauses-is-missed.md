@@ -28,3 +28,9 @@ Until 40 s into the third silence, the requests are the same. To ask for three p
 ## The tests
 
 `TestKnownOutagesTeachASourceNoHabit` failed before. `TestTwoRestartsTeachASourceNoHabit` is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed in part: the evidence is the same for the first 40 s if the restarts leave no sign, but a real restart usually shows in a new start time or in reset counters. That the second history "must not wait" is a choice, since a wait of one rest is within the targets for missing data, and the pair does not cover sources that write less often than every 20 minutes.

@@ -24,3 +24,9 @@ The reviewer's opinion: Recorded counts and zones are fixable, as was done for a
 The successor has never been seen. That does not settle recorded counts and lost zones, which could wait as the counts in alerts do. That has not been tried. See also [the other assumptions](../the-assumptions-that-are-left.md).
 
 `TestAPodThatStartsInASilentSiteIsAwaitedByEveryAggregate` plays the first, and is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed for an aggregate that has no series in the silent site, after the first horizon. As the page says, it does not cover recorded counts or lost zones; nor does it cover the 64 silent sources (F531).

@@ -2,24 +2,28 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open.**
+
+## Known issue
+
+A sender that repeats a request that got 400, and holds back newer points, pages.
+
 ## How it showed
 
 A review of the documents of 1a1dfa2e found it. Some senders take no answer as final. One that got 400 for a bad point sent the same request again and again, with its newer points behind it.
 
 ## The cause
 
-A rejected request counted as a stored one. Its late points held for a horizon, and were then taken for those of an exporter whose timestamp has frozen.
+A rejected request counts as a stored one. Its late points hold for a horizon, and are then taken for those of an exporter whose timestamp has frozen.
 
-## The rule, and the fix
+## What has been tried
 
-A request that comes again explains its sender's silence. An intake knows a rejected one by its first point, its newest, its length and its first bytes. From the second time on it has failed, and is awaited as any failure is: for a horizon after its last try.
+Commit ba34effc took a rejected request that came again for a failure, and awaited it for a horizon after its last try. But a job that posts its last result again sends the same requests, and held its tenant without end ([T1146](t1146-a-job-with-one-bad-line-holds-its-tenant.md)). That was undone.
 
-Two kinds of repeat show nothing, and hold nothing. One has no valid point or no timestamps, as a job's may at every run. The other had old points the first time too.
-
-## The cost
-
-A sender that is stuck in this way holds its tenant's wide aggregates, [as any stuck sender does](a59-one-stuck-sender-holds-its-tenants-absent.md). No format has changed.
+Not tried: a sender that is stuck had each earlier request accepted, and sent none twice. That would tell it from most such jobs.
 
 ## The test
 
-`TestASenderIsAwaitedWhileItRepeatsARequestThatGot400`.
+`TestASenderIsAwaitedWhileItRepeatsARequestThatGot400` is marked.

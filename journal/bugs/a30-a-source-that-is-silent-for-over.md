@@ -24,3 +24,9 @@ The reviewer's opinion: No fix: some bound is needed, and a notice came.
 Nothing arrives in either. Whatever the patience, a longer cut fails the first. See also [the other assumptions](../the-assumptions-that-are-left.md).
 
 `TestASiteIsAwaitedThroughACutOfOverTwoHours` plays the first, and is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed, for the whole bug. Nothing arrives in either, and any patience fails a longer cut.

@@ -12,7 +12,7 @@ Series that fell silent with a dark zone, or with two nodes, are awaited with no
 
 A review of the documents, the journal and the marked tests of 1a1dfa2e found it.
 
-The reviewer's opinion: No fix; a notice comes.
+A notice comes. A timer has not been tried.
 
 ## Two histories
 
@@ -22,3 +22,9 @@ The reviewer's opinion: No fix; a notice comes.
 The other nodes hear nothing from the zone in either. They wait, because they see a cause that still lasts, and send a notice. See also [the other assumptions](../the-assumptions-that-are-left.md).
 
 `TestHostsThatDiedWithTheirZoneAreGivenUp` plays the first, and is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> The evidence is the same for a dark zone, but the pair does not justify having no timer: it is A30's pair, where a timer is the answer, and "however long that lasts" assumes the conclusion. It does not cover the witness that never answers (F530), or two nodes whose connections closed or are refused.

@@ -22,3 +22,11 @@ The reviewer's opinion: Fixable in part: hold by source.
 Only the head of the queue is ever seen. A bound by the patience would be a choice between the two, and has not been made. See also [the other assumptions](../the-assumptions-that-are-left.md).
 
 `TestAStuckSenderHoldsAbsencesForAPatienceAtMost` plays the first, and is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed only for a sender that repeats one request, so that the rest of its queue is unseen. A sender that is behind, throttled or on a slow clock shows all its series at a steady age, and one that got 400 had its valid points stored (T1146); nor does the pair justify "without end", as A30 bounds the same choice.
+
+The wait for a request that got 400 has since been undone.

@@ -19,11 +19,17 @@ A request that dies unread leaves no record. Any bound fails the first history i
 
 `TestASenderIsAwaitedThroughACrashLoopOfAnyLength` plays the first, and is marked.
 
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed: an unread request leaves nothing, and any bound fails a longer loop. It covers the bound of three horizons, and not the single horizon of a sender whose series have never been seen.
+
 ## As it was closed
 
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A sender whose every try meets an unseen failure is awaited for three retry horizons, whichever nodes fail, and for one if none of its series has been seen. Beyond that its record is that of a host which died as a crash loop began ([F45](f45-a-crash-loop-whose-ends-go-unseen.md)), whose page must come. `TestASenderThatMeetsAFailureAtEveryTryGetsThreeHorizons` asserts both sides. The rest of this page is about version 8 and before.
 
-**It stayed open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. No fix is possible for those.
+**It stayed open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. Only the bound on a loop has two histories.
 
 ## How it showed
 

@@ -19,6 +19,12 @@ The request was never read. See also [the other assumptions](../the-assumptions-
 
 `TestAnExtraPointInARequestThatNamesNobodyIsAwaited` plays the first, and is marked.
 
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed only for an upload that was never read and whose address and source are unknown or shared with the host; otherwise its headers tell the two apart. The pair does not cover a failed request that was read (several targets, or refused by Tidemark), nor the "several queues" of the known issue.
+
 ## As it was closed
 
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). A request that broke off before it named anybody could have had a point of any series. To await that, one broken sender would have to stop every page of its tenant. `TestASeriesThatLooksWholeAwaitsNoRequestThatNamesNobody` asserts the limit. The rest of this page is about version 8 and before.
@@ -66,7 +72,7 @@ These pages now wait until a stuck sender is mended:
 
 A series whose intervals wander waits for its next point during a fault. The scenarios of `make test-sim` still meet their targets.
 
-## What is left, and why no fix is possible
+## What is left
 
 `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` has cases 3 and 4 for a request of which nothing is known, as when a node died with it. A timer's series has had all its points, and a host has sent all its known series.
 

@@ -19,6 +19,12 @@ Only the node that is cut off could know, and it reaches nobody. See also [the o
 
 `TestASenderThatKeepsToANodeWhichWasLostEarlierIsAwaited` plays the first, and is marked.
 
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed for a node that the others can reach by no path. If only the peers' port is cut, the node has the sender's refused requests and its client port may still answer the others, so "it reaches nobody" does not cover that case.
+
 ## As it was closed
 
 **This bug is settled** as a limit in [the guarantees](../../docs/guarantees.md). From cluster version 9 on, partitions [wait by sources](../waiting-by-sources.md). A tenant whose senders all keep to the lost node is silent as a whole, and awaited. One sender that does so while the others get through leaves the record of a dead host, and is outside [the promise](../../docs/watermark.md). The rest of this page is about version 8 and before.

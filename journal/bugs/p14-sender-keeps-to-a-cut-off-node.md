@@ -19,6 +19,12 @@ Nothing listens where the tries go, so no node learns of them. See also [the oth
 
 `TestASenderThatKeepsToANodeWhichHasEndedIsAwaited` plays the first, and is marked.
 
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed, for a node whose process has ended and a sender that stays with it for longer than a dead host's page may wait. It shows that a bound is needed, but not that it must be one horizon where R16 allows three.
+
 ## As it was closed
 
 **This bug is fixed** for a node that may still be running, and **settled** for one that has ended, as a limit in [the guarantees](../../docs/guarantees.md). At first version 9 [waited only by sources](../waiting-by-sources.md), and paged for one sender that kept to a cut-off node. It now [awaits senders that no load balancer steers](../finishing-the-wait-by-sources.md#a-sender-that-keeps-to-a-cut-off-node-p14). The rest of this page is about version 8 and before.

@@ -37,3 +37,9 @@ The requests are the same. A shorter time only moves the line, down to one reque
 ## The tests
 
 `TestASourceThatTakesAnothersPlaceIsAwaitedFromItsFirstSeconds` and `TestASiteThatIsCutOffJustAfterItGetsANewAddressIsAwaited` failed before. `TestAJobOfAFewSecondsIsNotAwaited` guards the other side. `TestANewSiteIsAwaitedFromItsFirstSeconds` is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed for a really new sender, beside a job that uses the same program and ends without stale markers; markers or a User-Agent would tell other jobs apart. It shows that a line is needed, and not that it belongs at 20 s.

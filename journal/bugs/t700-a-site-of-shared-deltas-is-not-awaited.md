@@ -2,6 +2,14 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open** for sources that never write to the same node.
+
+## Known issue
+
+A site that only adds to a shared count is not awaited if no node gets both its requests and those of another source of that count. A load balancer that spreads requests avoids it, and so does sending the hosts' own series.
+
 ## How it showed
 
 It was found while [T343](t343-a-shared-delta-looked-complete.md) was being fixed, by leaving the hosts' gauges out of that case. Shown: 2 of 2 runs on real processes.
@@ -19,7 +27,7 @@ A silent source was awaited only if it had several hosts, and one series without
 
 ## The rule, and the fix
 
-A source that adds to a sum beside others is missed, whatever its hosts. From cluster version 10 on, an intake reports a named source that sends only deltas without a target as such. If it falls silent while an older source goes on, it is awaited for as long as the tenant has a shared delta.
+A source that adds to a sum beside others is missed, whatever its hosts. From cluster version 10 on, an intake reports a named source that sends only deltas without a target as such, once it has had one of them from another source too ([T1147](t1147-a-lone-counter-waits-for-others-sums.md)). If it falls silent while an older source goes on, it is awaited for as long as the tenant has a shared delta.
 
 The first two tries failed on real processes. A shared series changes source at every write, so the shard left it out of the count, and then the doubt was taken back as one about senders that go from node to node.
 
@@ -31,4 +39,4 @@ Such a source that ends for good must be released, as a site must.
 
 ## The test
 
-`TestASiteThatSendsOnlyASharedDeltaIsAwaited` was marked, and passes.
+`TestASiteThatSendsOnlyASharedDeltaIsAwaited` was marked, and passes. `TestSourcesThatShareACountAtDifferentNodesAreAwaited` is marked. For that, a shard would have to remember which sources add to a series, which has not been tried.

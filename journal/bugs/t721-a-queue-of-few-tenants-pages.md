@@ -25,3 +25,9 @@ The node has had the same requests at the same times. With any threshold, the sa
 ## The test
 
 `TestTwoTenantsShowAGatewaysQueue` is marked. `TestSendersThatFallBehindByThemselvesHoldNoOtherTenant` has the second history.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed in part: the evidence is the same only if all three tenants come by one address or proxy, since laggards with addresses of their own show that they share no gateway. The answers conflict only for a queue of over about a horizon, because a hold that long (which three laggards already cause) keeps the second history within R16 and the target of 150 s.

@@ -28,3 +28,9 @@ The requests are the same bytes from the same address. See also [the other assum
 ## The tests
 
 `TestAddressesTellHostsOfOneNameFromOneHostsExporters`. `TestHostsOfOneNameBehindOneSenderAreSeveral` is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed for one sender whose two targets have different kinds of exporter. Two machines that both have, say, node_boot_time_seconds or node_uname_info differ in those, and the pair leaves out the known issue's case of pods.

@@ -44,3 +44,11 @@ A host that splits a scrape many ways can still pass for a site in the minute or
 ## The tests
 
 `TestTheLabelsOfOneHostsMetricsMakeNoSite` and `TestAWebServersVirtualHostsMakeNoSite`. `TestVirtualHostsMakeNoSite` is marked.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the histories, at 754a05b2:
+
+> Agreed for a host that is alone in its named source and uses an unknown metric. But "alone in its source" now understates the bug: A20 can give such a host a source of its own in a healthy fleet (T1141), where the same `host` values from other addresses show that they name no machines.
+
+Since then, neither those names nor a `host` that is scraped from `localhost` make a site.

@@ -26,5 +26,13 @@ A bystander's page about missing data is still up to 90 s later than in 1a1dfa2e
 
 ## The tests
 
-`TestOthersLagHoldsNobodyWithoutBoundBehindABalancer` was marked, and passes. `TestOthersLagHoldsABystanderForAHorizonAtMost` had demanded the unbounded wait at a laggard's address, and now demands the bound there too.
+`TestOthersLagHoldsNobodyWithoutBoundBehindABalancer` was marked, and passes. `TestOthersLagHoldsABystanderForAHorizonAtMost` had demanded the unbounded wait at a laggard's address, and now demands the bound there too, and a wait of no less than a horizon.
 `TestAQueueThatASlowIntakeCausedHoldsBystandersInFull` and `TestATenantIsInTheQueueIfATargetThatIsNotFollowedComesLate` guard the other side.
+
+## The second reader's verdict
+
+An outside test of the fixes to late data read the change to `TestOthersLagHoldsABystanderForAHorizonAtMost`, at 754a05b2:
+
+> As strict about today's text and stricter about late pages, but the promise was narrowed with it: assumption 10 lost "and shares no address with those that lag", so a tenant in the same gateway's queue can now page falsely after a horizon, which the old assertion forbade. T862's page admits that cost; the test has no lower bound for tenant 7, so a hold of 20 s in place of a horizon would pass.
+
+The test has since been given that lower bound.

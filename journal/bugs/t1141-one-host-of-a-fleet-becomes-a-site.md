@@ -1,0 +1,36 @@
+# T1141: one host becomes a site, so its death is awaited for two hours
+
+Area: Late data
+
+Harm: Lost pages
+
+**This bug is open** for three or more names that no other sender uses.
+
+## Known issue
+
+A host that scrapes three or more containers in one job, under names that no other host uses, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
+
+## How it showed
+
+An outside test of the fixes to late data found it, on a real node. It came from the fix of [A20](a20-sites-behind-one-load-balancer-are-one.md), and no release had it.
+
+Four hosts had an agent each, behind a load balancer that set `X-Forwarded-For`. One died, and only `TidemarkSourceSilent` came. It was enough that each agent pinged two targets, scraped two containers by name, or scraped an application on `localhost` that counts requests by `host`.
+
+## The cause
+
+Two names in one job were taken for two machines.
+
+## The rule, and the fix
+
+A site needs three machines of its own in one job. A name that keeps coming from other addresses too is not its own. Nor are the targets of a job with `probe_*` metrics, or a `host` that is scraped from `localhost` and is not on `up`.
+
+## Two histories
+
+1. A host scrapes its containers `app-1`, `app-2` and `app-3`. It dies, and must page.
+2. A site's Prometheus scrapes three machines of those names. It is cut off, and nothing must page.
+
+The requests are the same bytes from one address. 1a1dfa2e answered both as the first, which was A20. The pair does not cover senders whose metrics, such as `node_boot_time_seconds`, show how many machines there are. That has not been tried.
+
+## The tests
+
+`TestOneMachineStaysInTheCommonSource` has each case, also with more names. `TestAHostWithThreeContainersOfItsOwnIsNoSite` is marked.
