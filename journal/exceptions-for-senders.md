@@ -30,7 +30,7 @@ Its requests are the same as those of a host with a true clock and a long path. 
 
 ## A request that names nobody: X9, X10 and X11
 
-Tidemark knows that some request failed, and the series in question looks whole. [F15](bugs/f15-series-not-tied-to-their-sender.md#what-is-left-and-why-no-fix-is-possible) shows that waiting would hold every alert whose own series have arrived, and lists three weak signs that are not used.
+Tidemark knows that some request failed, and the series in question looks whole. [F15](bugs/f15-series-not-tied-to-their-sender.md#what-is-left) shows that waiting would hold every alert whose own series have arrived, and lists three weak signs that are not used.
 `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` shows it, marked. What is gone is in `TestNewSeriesBehindAWaitingSenderAreAwaited`, `TestANewSeriesOfAKnownHostIsAwaited`, `TestTheOtherHostsOfAStuckRelayAreAwaited` and `TestEverySeriesThatAFailingSenderMayHoldIsAwaited`.
 
 ## Backfill, and a clock that is ahead: X15

@@ -46,6 +46,7 @@ type survey struct {
 	jobs []surveyedJob
 	// takenFrom has the last address of each machine that has just moved here.
 	takenFrom []uint16
+	lastTaken machineID
 }
 
 // A surveyedJob has up to leastMachines that are plainly different.
@@ -135,7 +136,7 @@ func (v *survey) claim(id machineID) {
 	}
 	if !isHere {
 		if turns > 0 && turns <= sharedChanges {
-			v.takenFrom = append(v.takenFrom, address)
+			v.takenFrom, v.lastTaken = append(v.takenFrom, address), id
 		}
 		turns = min(turns, sharedChanges) + 1
 	}

@@ -34,11 +34,12 @@ func (e entrance) hash(origin string) uint64 {
 
 type site struct {
 	// name is its source's.
-	name    string
-	heardAt int64
+	name             string
+	foundAt, heardAt int64
 	// byLabels says that only the body of a request can show that it is the site's.
 	byLabels bool
-	// witnesses are the machines that made it a site.
+	// witnesses are the machines that made it a site. One that has come from another site is enough for a minute, since
+	// the agents behind a router show its new address one by one.
 	witnesses []machineID
 	// lost counts its machines that have come from elsewhere since it was last heard.
 	lost int
@@ -92,15 +93,23 @@ func (s *sites) of(e entrance, address string, batch []model.Series, now int64) 
 	}
 	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
 	v.read(sample, batch)
-	left = s.takeMachines(e, v.takenFrom)
+	left, fromSite := s.takeMachines(e, v.takenFrom)
 	known, ok := s.hear(e, origin, now)
-	if ok && !slices.ContainsFunc(known.witnesses, v.isShared) {
+	stands := ok && !slices.ContainsFunc(known.witnesses, v.isShared)
+	if stands && len(known.witnesses) >= leastMachines {
 		return known.name, left
 	}
-	if witnesses := v.witnesses(isPlace); witnesses != nil {
-		name := clip(model.SiteName(e.source, origin))
-		if s.put(e, origin, site{name: name, heardAt: now, byLabels: address == "", witnesses: witnesses, address: v.address()}) {
-			return name, left
+	found := site{heardAt: now, foundAt: now, byLabels: address == "", witnesses: v.witnesses(isPlace), address: v.address()}
+	switch {
+	case found.witnesses != nil:
+	case stands && now < known.foundAt+watermark.Recent:
+		return known.name, left
+	case fromSite && !v.isShared(v.lastTaken):
+		found.witnesses = []machineID{v.lastTaken}
+	}
+	if found.witnesses != nil {
+		if found.name = clip(model.SiteName(e.source, origin)); s.put(e, origin, found) {
+			return found.name, left
 		}
 	}
 	if ok {
@@ -112,10 +121,10 @@ func (s *sites) of(e entrance, address string, batch []model.Series, now int64) 
 
 // takeMachines takes one from the site at each address, and returns those that have thereby moved. One machine shows
 // nothing, since it may have a second link, or a name that many sites use.
-func (s *sites) takeMachines(e entrance, addresses []uint16) (left []string) {
+func (s *sites) takeMachines(e entrance, addresses []uint16) (left []string, fromSite bool) {
 	const showsMove = 2
 	if len(addresses) == 0 {
-		return nil
+		return nil, false
 	}
 	taken := map[uint16]int{}
 	for _, address := range addresses {
@@ -124,6 +133,7 @@ func (s *sites) takeMachines(e entrance, addresses []uint16) (left []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, known := range s.known[e] {
+		fromSite = fromSite || (!known.byLabels && taken[known.address] > 0)
 		if known.byLabels || known.lost >= showsMove {
 			continue
 		}
@@ -131,7 +141,7 @@ func (s *sites) takeMachines(e entrance, addresses []uint16) (left []string) {
 			left = append(left, known.name)
 		}
 	}
-	return left
+	return left, fromSite
 }
 
 func (s *sites) remove(e entrance, origin string) {

@@ -65,10 +65,11 @@ func TestASenderOfSeveralMachinesIsASourceOfItsOwn(t *testing.T) {
 		"A> " + three + "| A> go instance=localhost:9090":               "A",
 		"A> cpu host=a | B> cpu host=d | A> cpu host=b | A> cpu host=c": "A",
 		"A> " + each("up instance=localhost:9100 host=%", "a b c"):      "A",
-		inTurn("A B C", three):                                         "C",
-		inTurn("A A B B A A", three):                                   "A", // A failover, and its return.
-		inTurn("A B A B A B", each("up instance=%", "pager @1 @2 @3")): "B",
-		inTurn("A B A B A B", each("up instance=% site=@", "a b c")):   "B",
+		"A> " + three + "| B> up instance=a:9100":                       "B",
+		inTurn("A B C", three):                                          "C",
+		inTurn("A A B B A A", three):                                    "A", // A failover, and its return.
+		inTurn("A B A B A B", each("up instance=%", "pager @1 @2 @3")):  "B",
+		inTurn("A B A B A B", each("up instance=% site=@", "a b c")):    "B",
 		labelled:                             "site=eu",
 		labelled + "| up instance=d site=eu": "site=eu",
 		each("up instance=% site=eu zone=%", "a b c"):                                       "site=eu",
@@ -177,4 +178,20 @@ func TestSitesWithoutAnAddressOrASiteLabelAreToldApart(t *testing.T) {
 	}
 	s := newIntake(false)
 	assert.NotEqual(t, hearAll(s, each("up host=%", "a b c")), hearAll(s, each("up host=%", "d e f")), "they share a source")
+}
+
+func TestOneHostThatLeavesASiteIsNoSiteAfterAMinute(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newIntake(false)
+		hearAll(s, "A> "+each("up host=%", "a b c")+"| B> up host=a")
+		time.Sleep(70 * time.Second)
+		assert.Equal(t, "lb", hearAll(s, "B> up host=a"))
+	})
+}
+
+func TestAHostWithThreeContainersOfItsOwnIsNoSite(t *testing.T) {
+	if knownbug.Open(t, "T1141", "taken for a site") {
+		return
+	}
+	assert.Equal(t, "lb", hearAll(newIntake(false), "A> "+each("up instance=app-%:8080", "1 2 3")), "taken for a site")
 }
