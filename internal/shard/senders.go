@@ -23,6 +23,8 @@ type Origin struct {
 	Sender model.SenderTag
 	// Lasting says that the log has reached cluster version 3, which changes what a series remembers of a write.
 	Lasting bool
+	// Sites says that it has reached version 10, from which on Via may be a site.
+	Sites bool
 	// Passed is the tenant's watermark as a live sender's batch arrived. It may be 0 if no point is behind that.
 	Passed int64
 }
@@ -36,7 +38,11 @@ func (from *Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT 
 	case from.Via != 0:
 		rec.NoteSender(from.Sender)
 		rec.NoteLag(at, int64(at)-minT/1000)
-		rec.Note(from.Via, at)
+		if from.Sites {
+			rec.NoteAmongSites(from.Via, at)
+		} else {
+			rec.Note(from.Via, at)
+		}
 		if from.Lasting && endsStale(s, maxT) {
 			rec.Via = seriestable.Ended
 		}

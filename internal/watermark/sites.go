@@ -14,6 +14,9 @@ import (
 // HasLeft is the Heard.Target by which an intake reports no request, but that a site's hosts now come from elsewhere.
 const HasLeft = OnlyShares + 1
 
+// HasSites reports whether the log has reached the version from which sources may be sites.
+func (s *State) HasSites() bool { return s.Version() >= versionSites }
+
 func (c *source) common() string { return model.CommonSource(c.name) }
 
 // standsForSites reports whether a source has sites, and may await the series that roam. One of several nodes to which

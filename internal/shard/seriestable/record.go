@@ -64,10 +64,7 @@ func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
 	if rec.ID.IsDelta() && rec.Via != 0 && !model.SameSource(via, rec.Via) {
-		// One sender's series changes site when that is found, or moves. Only a habit shows two senders.
-		if rec.Roams() || model.WithSites(via) != model.WithSites(rec.Via) {
-			rec.Share()
-		}
+		rec.Share()
 	}
 	roaming := max(rec.Habits.Roaming()-1, 0)
 	switch {
@@ -79,6 +76,15 @@ func (rec *Record) Note(via, at uint32) {
 	}
 	rec.Habits = NewHabits(rec.Habits.Sender(), roaming)
 	rec.Via, rec.At = via, at
+}
+
+// NoteAmongSites is Note for a log in which sources may be sites. One sender's series changes site when that is found,
+// or moves. So within a common source, only a habit of changing shows that a delta is shared.
+func (rec *Record) NoteAmongSites(via, at uint32) {
+	mayBeOneSender := !rec.Shared() && model.WithSites(via) == model.WithSites(rec.Via) && !rec.Roams()
+	if rec.Note(via, at); mayBeOneSender {
+		rec.flags &^= shared
+	}
 }
 
 // NoteSender takes the tag of a write through an intake. It must come before that write's Note.

@@ -14,7 +14,7 @@ func TestADeltaIsNotSharedBecauseItsSiteIsFoundOrMoves(t *testing.T) {
 	for writes, shared := range map[string]bool{"caaaaa": false, "aaaaacaaaa": false, "aaabbb": false, "abab": true, "ao": true} {
 		rec := Record{ID: model.SeriesID{Hi: math.MaxUint64}}
 		for i, source := range writes {
-			rec.Note(model.SourceID(sources[source]), uint32(i))
+			rec.NoteAmongSites(model.SourceID(sources[source]), uint32(i))
 		}
 		assert.Equal(t, shared, rec.Shared(), writes)
 	}
