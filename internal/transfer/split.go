@@ -43,17 +43,26 @@ func (r Remote) splitBySeries(ctx context.Context, sel Selection) ([]Part, error
 		if err != nil {
 			return nil, err
 		}
-		pattern := patternOfSome(values)
-		if pattern == "" {
-			continue
+		if pattern := patternOfSome(values); pattern != "" {
+			return r.cut(sel, name, pattern), nil
 		}
-		var parts []Part
-		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
-			parts = append(parts, r.part(Selection{sel.Span, append(slices.Clip(sel.Matchers), labels.MustNewMatcher(kind, name, pattern))}))
+	}
+	// Each label has one value, but no list says whether some series lack it. So each is tried, once.
+	const present = "(?s).+"
+	for _, name := range names {
+		isTried := slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool { return m.Name == name && m.Value == present })
+		if !isTried && name != model.MetricName {
+			return r.cut(sel, name, present), nil
 		}
-		return parts, nil
 	}
 	return nil, err
+}
+
+func (r Remote) cut(sel Selection, name, pattern string) (parts []Part) {
+	for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
+		parts = append(parts, r.part(Selection{sel.Span, append(slices.Clip(sel.Matchers), labels.MustNewMatcher(kind, name, pattern))}))
+	}
+	return parts
 }
 
 // list asks an endpoint of Prometheus's API, beside that of remote read, for some names or values of labels.

@@ -93,3 +93,24 @@ func TestAnExportCopiesMoreSeriesThanOneQueryMayRead(t *testing.T) {
 		require.Equal(t, 50, pointsIn(t, sh.node, id, "m7[2h]"))
 	}
 }
+
+func TestAnExportCutsSeriesThatDifferOnlyInWhichLabelsTheyHave(t *testing.T) {
+	t.Parallel()
+	sh := shell{node: start(t, 1).Nodes[0], dir: t.TempDir()}
+	m := team{t, sh.node.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"max_query_series": 10}`)
+	lines := ""
+	for i := range 32 {
+		lines += "m,all=true"
+		for flag := range 5 {
+			if i>>flag&1 == 1 {
+				lines += fmt.Sprintf(",f%d=true", flag)
+			}
+		}
+		lines += fmt.Sprintf(" used=1 %d\n", time.Now().Add(-time.Hour).UnixNano())
+	}
+	m.must("POST", "/api/v2/write", lines)
+	sh.run(t, "export blocks --tenant a", 0, "32 points")
+	sh.run(t, "import blocks --tenant b", 0)
+	require.Equal(t, 32, pointsIn(t, sh.node, "b", "m_used[2h]"))
+}
