@@ -78,7 +78,7 @@ The same bucket in another spelling, as with a last slash, counts as a change. T
 
 A fifth reader started a single real node with the release before, then with this one and a copy of the bucket, and then with the release before again. That ignored `node/bucket-change` and left it in place, and every point was there. They did not accept the two histories as a proof that no fix is possible. To keep the copies is right in both until a disk is full, so a replica could keep them for as long as it has room. An only replica could ask its operator to confirm a new address. Neither has been built.
 
-## What was closed, and why the rest is settled
+## What was closed, and why the rest was taken for settled
 
 From cluster version 9 the catalog records the bucket's address, and only `PUT /admin/bucket` changes it. A node with another `--bucket` does not write [the head](../one-head-in-the-bucket.md). That closes the cases of an only replica and of new data folders, for a copy at another address. `TestAClusterSealsIntoAnotherBucketOnceItsOperatorSaysSo` tests it.
 
@@ -93,6 +93,10 @@ Second reading: agreed. The fifth reader's objections are met: a new address now
 1. One of three nodes is down. The other two restart and seal into their bucket. They must drop their own files, or the disks fill.
 2. The same, but while they were stopped a copy of the bucket was mounted at its address, and the operator will delete that. They must keep their files.
 
-The two read the same objects at the same address in both, and the third is silent in both.
+The two read the same objects at the same address in both, and the third is silent in both. That proves nothing for an outage that ends while the disks have room, for which a fix is left to build.
 
 `TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy` is marked as expected to fail.
+
+## The second reader's verdict
+
+The reader of the two histories was an outside test of the fixes to the operator's tools. Not a proof: the evidence is the same (for an exact copy at the same address), but the two need different answers only once the disks are full. Keeping the files while there is room is right in both, and the third node's return, finding no such block, then tells them apart; so it covers only an outage that outlasts the free space.

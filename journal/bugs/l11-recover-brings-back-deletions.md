@@ -75,3 +75,7 @@ Second reading: agreed. The two histories leave the same disks and the same buck
 The survivor's disk is the same in both, and there is no bucket. For tokens there is a safe side, to suspend them all until an operator has looked. But senders drop what gets 401, so that would lose points in the first history. They would have to get 503 instead, and each recovery would stop all writes until a further step. That was not built.
 
 `TestADeletionThatOnlyLostNodesKnewOfHolds` is marked as expected to fail.
+
+## The second reader's verdict
+
+The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for deleted points and exemplars, if there is no bucket and no other surviving node (an intake has a catalog too) that heard of the deletion. It does not cover tokens: as the section admits, 503 until an operator has looked is safe in both, so that part is a cost and not an impossibility.

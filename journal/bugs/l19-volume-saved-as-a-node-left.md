@@ -56,7 +56,7 @@ The file also misses a rollback of only the last third of a second before the no
 A second reader looked for a good folder that is made to wait. With one of three nodes dead, the other two were killed under writes and started again eight times, and never took themselves for rolled back. A cluster that was put back from cold copies of all its folders served, and some seconds later survived a restart without one node.
 A node that was started by its command in `cluster.json` looked for the file in the wrong place, which is [L35](l35-a-nodes-command-misses-its-state.md).
 
-## Why it is settled
+## Why it was taken for settled
 
 Two of three replicas are faulty at once, and [the survivors cannot tell](#what-is-left-and-why) that from a power cut after which the brief requires an answer within ten seconds. A design can only choose which of the two promises to break.
 Making every restart wait for all voters would close this bug, and stop a partition whenever a node restarts beside a dead one. `TestPlainCrashesNeedNoOperator` forbids that.
@@ -74,6 +74,10 @@ The new test has the same history, and adds that the third node halts and keeps 
 1. Node 1 stops, and all nodes lose power a moment later. Nodes 1 and 2 return. They have all that was acknowledged, and must serve.
 2. Node 1 stops, and node 2's machine is saved at that same moment. Nodes 2 and 3 acknowledge more, and stop. Node 2's machine is put back, and nodes 1 and 2 return. They must not serve.
 
-Nodes 1 and 2 have the same bytes in both, and node 3 is silent in both.
+Nodes 1 and 2 have the same bytes in both, and node 3 is silent in both. That holds only if the whole machine is put back, and no bucket has anything later.
 
 `TestAVolumeSavedAsANodeLeftDoesNotForkTheLog` is marked as expected to fail.
+
+## The second reader's verdict
+
+The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for a machine that is put back whole while the third node is silent, if no bucket has anything later, which the section should say. It does not cover the known issue's main case, a pod whose data volume alone is rolled back: a progress file on a second volume would tell that from a power cut.

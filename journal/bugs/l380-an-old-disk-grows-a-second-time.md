@@ -43,3 +43,7 @@ In one run we then started the third node. The first noticed at once that its di
 Both nodes have the same disks and flags in both, and no other answers. With a bucket the evidence differs, since that has the later catalog. So this proves nothing for a cluster with a bucket, where a check of it is left to build.
 
 `TestAnOldDiskOnANewMachineGivesNoShortAnswer` is marked as expected to fail.
+
+## The second reader's verdict
+
+The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for an old lone disk on a new machine whose `--join` names an empty node, with no bucket and all others silent. It covers neither case that the known issue names: a member with no `--join` needs histories of its own (on the same machine the progress file differs), and a repeated `init` by Argo CD or Helm could be told by a record of the cluster's ID kept in Kubernetes.

@@ -12,7 +12,7 @@ With `--replicas 1`, or if most disks are old, a rolled-back volume loses acknow
 
 ## As it was closed
 
-**This is a [limit](../../docs/guarantees.md#6-a-node-comes-back-by-itself).** No fix is possible that keeps the brief's other promise.
+**This is a [limit](../../docs/guarantees.md#6-a-node-comes-back-by-itself).** We took it that no fix keeps the brief's other promise, which [holds only in part](#the-second-readers-verdict).
 
 ## How it showed
 
@@ -34,7 +34,7 @@ Suppose that all nodes stop at the moment of the snapshot, and only this one ret
 
 The short answers end when one of the catalog's nodes returns that heard the node after the snapshot. The node then stops, and asks for a backup.
 
-## Why it is settled
+## Why it was taken for settled
 
 The only replica is the faulty one, so there is no majority that could be right. It takes `--replicas 1`, which is not the default, and a restore of a node's machine, which the docs forbid.
 
@@ -48,6 +48,10 @@ The new test has the same history. It requires exactly the snapshot's points, an
 1. All nodes stop, and one returns. It has its partitions' only replicas, with all that was acknowledged, and must serve them.
 2. Its machine is saved at that same moment. It acknowledges more, and all stop. The machine is put back, and it returns alone. It must not answer as complete.
 
-It has the same bytes in both, and every other node is silent in both.
+It has the same bytes in both, and every other node is silent in both. That holds only if no bucket has anything later.
 
 `TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer` is marked as expected to fail.
+
+## The second reader's verdict
+
+The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for `--replicas 1` with a whole machine put back, every other node silent and nothing later in a bucket. It does not cover a volume rolled back alone, which a progress file elsewhere tells apart, and "most disks are old" needs L19's histories and not these.
