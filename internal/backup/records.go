@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -13,6 +14,8 @@ import (
 
 // After a recovery the rules record the lost time without its points, and mark those records as provisional. A restore
 // that fills in the loss holds back the backup's records of that time, loads all else, and then has them mended.
+
+const seeManual = `(see "What is recorded after a recovery" in docs/backup.md)`
 
 // A Mending is the provisional records of one tenant, as replay.Mending has them.
 type Mending interface {
@@ -26,6 +29,7 @@ type Loss struct {
 	RecoveredAt    int64
 	Oldest, Newest int64
 	Lateness       time.Duration
+	Outdated       map[[2]string]bool
 }
 
 // provisionalRecords are one tenant's.
@@ -53,11 +57,29 @@ func (r *restore) findProvisional(ctx context.Context, t *tenant.Tenant) error {
 		// The later records have been served as final, and their input may have been deleted since.
 		loss.Newest = min(r.Began.UnixMilli(), loss.RecoveredAt)
 	}
+	loss.Outdated = r.outdatedGroups(t.ID)
 	mending, err := r.how.NewMending(ctx, t.ID, loss)
 	if err == nil {
 		r.note(func() { r.provisional[t.ID] = &provisionalRecords{mending, map[string][]model.Series{}} })
 	}
 	return r.goOn(err, "the check of what the rules of tenant %s have recorded since the recovery", t.ID)
+}
+
+// outdatedGroups returns the running groups whose edit or deletion the recovery has lost, and the backup knows of.
+func (r *restore) outdatedGroups(id string) map[[2]string]bool {
+	savedAt := map[catalog.Item]int64{}
+	for _, g := range r.catalog.RuleGroups(id) {
+		savedAt[catalog.GroupItem(g)] = g.UpdatedAt
+	}
+	outdated := map[[2]string]bool{}
+	for _, g := range r.here.RuleGroups[id] {
+		at, isBackedUp := savedAt[catalog.GroupItem(g)]
+		if !isBackedUp && !r.lineages[id].follows {
+			at = r.Began.UnixMilli()
+		}
+		outdated[[2]string{g.Namespace, g.Name}] = g.UpdatedAt < at
+	}
+	return outdated
 }
 
 // holdBackRecords takes the numbers that would meet provisional records out of a source, which is as of some time.
@@ -106,7 +128,7 @@ func (r *restore) mendRecords(ctx context.Context, t *tenant.Tenant) error {
 			return context.Cause(ctx)
 		}
 		if err != nil {
-			r.leaveOut("the mending of the records of %s of tenant %s from %s: %v", metric, t.ID, formatMillis(from), err)
+			r.leaveOut("the mending of the records of %s of tenant %s from %s: %v %s", metric, t.ID, formatMillis(from), err, seeManual)
 		}
 	}
 	// This counts the points that were held back, and stores those that were not mended.
@@ -132,6 +154,6 @@ func (records *provisionalRecords) eachBackedUp(visit func(model.Labels, *shard.
 func (r *restore) noteRecords(id string) {
 	if r.rulesRanWithout(id) {
 		r.leaveOut("the mending of some of what the rules of tenant %s may have recorded without the points that the recovery lost; "+
-			"the cluster's values stay (see \"What is recorded after a recovery\" in docs/backup.md)", id)
+			"the cluster's values stay %s", id, seeManual)
 	}
 }

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-What a rule recorded over a recovery's lost time stays wrong if its group is edited before the restore, or if it reads its own output or records native histograms. The restore names the tenant and exits with 3 where the backup has other values. Deleting that time of the recorded metrics, and then `rules replay --record`, mends those of an edited group.
+What a rule recorded over a recovery's lost time stays wrong if its group or its input changes before the restore, or if it reads its own output or records native histograms. An interrupted restore is such a change of input. After a change of input, or an edit in the lost time, the backup's own records are still put back. The restore exits with 3, and names the metric, or the tenant where the backup has other values. Deleting that time of the recorded metrics, and then `rules replay --record`, mends those whose group or input has changed.
 
 ## How it showed
 
@@ -57,10 +57,28 @@ To leave the lost windows unwritten would have been less code. But alerts on rec
 
 It costs a field in the rule state, from cluster version 10. No page is delayed. Such a restore waits up to two minutes for running groups, keeps the backup's records of the span in memory, and makes a deletion for each metric that differs. A rule that reads a range of that metric in that very moment finds it short.
 
+## The proof that the second fix lacked
+
+That fix still took today's evaluation for the truth. So it deleted records whose input had been deleted ([T1160](t1160-a-restore-deleted-records-of-deleted-input.md)), recorded a deleted series anew ([T1161](t1161-a-restore-recorded-a-deleted-series.md)), and recorded the lost time by a former rule ([T1165](t1165-a-restore-recorded-by-a-former-rule.md)).
+
+*A record is proven wrong if its rule gives it without the restored points, and something else with them.* The restore now also evaluates the rules before it loads any point (`ruler/replay/proof.go`). A series that this survey does not reproduce gets the backup's records and keeps its others, and its metric is named.
+
+| Option | Why not |
+|---|---|
+| Trust a rule that reproduces the backup's records | It does so in T1160, whose deleted series began after the recovery. |
+| Leave a tenant alone that has had a deletion | The catalog forgets a deletion once every replica has it, and a sender's points are no deletion. |
+| Put back only the backup's records | A rule over 30 days would stay wrong from the backup to the restore, after every recovery. |
+
+All three were judged by reading. The survey doubles the mending's queries, and the loading of points waits for it. A second run no longer finishes all of an interrupted one, since the points are partly back by then, and a killed run's hole looks like a team's deletion. It puts back the backup's records, and names the rest.
+
+The same outside test saw one window stay unmended where two groups wrote a metric. Our first guess was that the span began with the later of their first windows. By reading, that does lose a window, so it now begins just after the last one that is not provisional. But the window still stayed: its value was a Unix time, wrong by one second, which passed for rounding. A backup's values are now compared exactly. `TestASpanHasTheFirstWindowOfEachGroup` and `TestABackupsValueIsComparedExactly` show the two.
+
 ## What is left
 
-Records stay as they are for a group that was edited after the recovery, a rule that reads its own output, native histograms, `ALERTS`, and a recovery before the upgrade is finalized. Of two recoveries, only the later is mended. For an edited group, the ruler could say which of its rules are unchanged.
+Records stay as they are for a group that was edited after the recovery, a rule that reads its own output, native histograms, `ALERTS`, and a recovery before the upgrade is finalized. Of two recoveries, only the later is mended. For an edited group, the ruler could say which of its rules are unchanged. If two groups write one metric and one was a whole window ahead, the other's earlier windows stay. A survey that the cluster kept would let a second run finish the first.
+
+A deletion while the restore runs is noticed only if a rule's selector has fewer series than at the survey. So one of some points of a series is not, nor one of a series that began after the survey, nor one of a metric that has just been mended. The records are then made from what is left.
 
 ## The tests
 
-`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` compare six recorded metrics with their expressions, in every window up to the present. The first also fills the hole of a killed run. `TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss` and `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` guard against T840 to T842. `TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery` is marked as expected to fail.
+`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` compare six recorded metrics with their expressions, in every window up to the present. `TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss` and `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` guard against T840 to T842. `TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery` is marked as expected to fail.

@@ -14,7 +14,7 @@ One rule recorded a maximum over `[1h]`, and another failed now and then. After 
 
 ## The fix
 
-Commit 27a33830 is undone. [The second fix](t233-records-of-lost-time.md#the-second-fix) of T233 says how it avoids this.
+Commit 27a33830 is undone. [The second fix](t233-records-of-lost-time.md#the-second-fix) of T233 says how it avoids this. A `kill -9` between a deletion and its write still leaves a hole of up to 256 windows. The next run puts back what the backup has of it, names the metric and exits with 3 ([T1161](t1161-a-restore-recorded-a-deleted-series.md)).
 
 ## The test
 

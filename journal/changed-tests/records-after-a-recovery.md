@@ -9,4 +9,10 @@ The second fix of [T233](../bugs/t233-records-of-lost-time.md) has a restore rep
 
 ## The second reader's verdict
 
-None yet.
+The reader was an outside test of the fixes to the operator's tools. The two unmarked tests are stricter (exit 0, same comparison), but the third is less strict: it checks only the records up to the edit, though docs/backup.md says that an edited group's values stay. It was also the check that an unedited group's records outlast a restore, and `requireRightRecords` is no substitute, since it compares with today's evaluation just as the mending does, so it would pass T1160.
+
+## What changed after that verdict
+
+The third test again requires that all records outlast the restores, also those after the edit. It excepts two metrics that are still wrong then, and requires their true values, which it has as constants. docs/backup.md now says that only the values from before an edit stay. `TestARestoreKeepsRecordsWhoseInputHasBeenDeleted` compares an unedited group's records before and after two restores.
+
+`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` required that a second restore fills a deleted span, which is [T1161](../bugs/t1161-a-restore-recorded-a-deleted-series.md). That step has moved to T1161's test, which requires the backup's records, no others, and exit 3. No second reader has seen this change yet.

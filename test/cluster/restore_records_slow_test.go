@@ -123,23 +123,17 @@ const namesRecords = "what the rules of tenant a may have recorded"
 func TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints(t *testing.T) {
 	t.Parallel()
 	n, place, from := recoverWithoutOrders(t)
-	m := team{t, n.URL, "a"}
 	shell{node: n}.run(t, "restore "+place, 0, "put back: the records of orders:count")
-	// A restore that is killed between a deletion and its replacement leaves such a hole.
-	m.must("POST", fmt.Sprintf("/api/v1/admin/tsdb/delete_series?match[]=orders:all&start=%d&end=%v", from.Unix(), m.awaitWindow(time.Now())), "")
-	shell{node: n}.run(t, "restore "+place, 0, "put back: the records of orders:all")
 	require.NotContains(t, shell{node: n}.run(t, "restore --json "+place, 0), "replaced")
 	acceptLoss(t, []*localcluster.Node{n})
 	require.Equal(t, 20, pointsIn(t, n, "a", "orders_total[1h]"))
 	team{t, n.URL, "a"}.requireRightRecords(from)
 }
 
-// editOrders adds a rule to the group, and returns a time just before.
-func (m team) editOrders() time.Time {
-	before := time.Now()
+// editOrders adds a rule to the group.
+func (m team) editOrders() {
 	m.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), "rules: [", "rules: [{record: one, expr: vector(1)}, ", 1))
 	m.awaitWindow(time.Now())
-	return before
 }
 
 func TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery(t *testing.T) {
@@ -182,12 +176,19 @@ func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
 	t.Parallel()
 	n, place, from := recoverWithoutOrders(t)
 	m := team{t, n.URL, "a"}
-	edited := m.editOrders()
+	edited := time.Now()
+	m.editOrders()
+	latest := m.awaitWindow(time.Now().Add(3 * time.Second))
+	// These two still read the lost points after the edit, so their records from then on must change. No other may.
+	mended := map[string]int64{"orders:all": 20, "orders:max": from.Unix() + 9}
 	recorded := func() (points []string) {
-		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(fmt.Sprint(`{__name__=~"orders:.+"}[1h] @ `, edited.Unix())), "")
+		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(fmt.Sprint(`{__name__=~"orders:.+"}[1h] @ `, latest)), "")
 		for _, series := range decode[struct{ Data struct{ Result model.Matrix } }](t, a).Data.Result {
+			_, readsTheLoss := mended[string(series.Metric[model.MetricNameLabel])]
 			for _, point := range series.Values {
-				points = append(points, fmt.Sprint(series.Metric, point))
+				if !readsTheLoss || point.Timestamp.Time().Before(edited) {
+					points = append(points, fmt.Sprint(series.Metric, point))
+				}
 			}
 		}
 		return points
@@ -198,6 +199,12 @@ func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
 		shell{node: n}.run(t, "restore "+place, 3, namesRecords)
 	}
 	require.Subset(t, recorded(), before)
+	for metric, want := range mended {
+		values := m.storedUpTo(metric, latest)[0].Values
+		for _, point := range values[len(values)-3:] {
+			require.EqualValues(t, want, point.Value, metric)
+		}
+	}
 
 	acceptLoss(t, []*localcluster.Node{n})
 	begin := from.Add(-3 * time.Second) // A replay ends only the series that it has seen.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"net/http"
@@ -28,40 +29,52 @@ const (
 
 var (
 	errHistograms   = errors.New("it has native histograms")
-	errNotOnlyRules = errors.New("it also has points between its rules' windows, which may be a sender's")
+	errNotOnlyRules = errors.New("it also has points that its rules do not give, which may be a sender's")
 	errEdited       = errors.New("its rules have just been changed; restore again")
 )
 
 // points are the values of one metric.
 type points map[place]float64
 
-// Mend makes a metric's provisional records what a backup has, and elsewhere what its rules give now. It deletes a span
-// only if that differs, and with the replacement at hand. It goes by what is stored and not by what it has done, so a
-// second call finishes the work of one that was killed.
+// Mend makes a metric's provisional records what a backup has, and elsewhere what its rules give now, as far as proof.go
+// allows. It deletes a span only if that differs, and with the replacement at hand. Any other difference is an error.
 func (m *Mending) Mend(ctx context.Context, metric string, backedUp []model.Series) (replaced bool, _ error) {
 	p := m.spans[metric]
 	end, err := m.awaitDue(ctx, p)
 	if err != nil {
 		return false, err
 	}
-	shortest := int64(math.MaxInt64)
-	for i, rec := range p.rules {
-		now := m.progressOf(rec)
-		if now.ProvisionalFrom == 0 || int64(now.ProvisionalFrom) > p.from {
-			return false, errEdited
-		}
-		p.rules[i].Group.Live, shortest = int64(now.Last), min(shortest, rec.Group.Interval.Milliseconds())
+	if slices.ContainsFunc(p.rules, func(rec Member) bool { return m.provisionalFrom(rec) > p.from }) {
+		return false, errEdited
 	}
 	var failure error
-	for from := p.from; from <= end && ctx.Err() == nil; from += windowsPerMend * shortest {
-		s := stretch{Mending: m, metric: metric, p: p, from: from, to: min(end, from+windowsPerMend*shortest-1), follows: replaced}
+	for s := range m.stretches(ctx, metric, end) {
+		s.follows = replaced
 		changed, err := s.mend(ctx, backedUp)
 		if errors.Is(err, errHistograms) {
 			break // The API does not give those as they are stored, so nothing shows that they are wrong.
 		}
 		replaced, failure = replaced || changed, cmp.Or(failure, err)
 	}
+	if replaced {
+		m.replaced = append(m.replaced, p.rules...)
+	}
 	return replaced, cmp.Or(failure, ctx.Err())
+}
+
+// stretches cuts up a metric's span as far as some time.
+func (m *Mending) stretches(ctx context.Context, metric string, end int64) iter.Seq[*stretch] {
+	p, shortest := m.spans[metric], int64(math.MaxInt64)
+	for i, rec := range p.rules {
+		p.rules[i].Group.Live, shortest = int64(m.progressOf(rec).Last), min(shortest, rec.Group.Interval.Milliseconds())
+	}
+	return func(yield func(*stretch) bool) {
+		for from := p.from; from <= end && ctx.Err() == nil; from += windowsPerMend * shortest {
+			if !yield(&stretch{Mending: m, metric: metric, p: p, from: from, to: min(end, from+windowsPerMend*shortest-1)}) {
+				return
+			}
+		}
+	}
 }
 
 // A stretch is the part of a metric's span that is mended at once.
@@ -74,25 +87,48 @@ type stretch struct {
 	follows bool
 	// stored also has each rule's window before the stretch.
 	stored, wanted points
+	// backup has the part of what is wanted that a backup has.
+	backup points
+	// ruled has the series that the rules give in the stretch, or in the window before.
+	ruled map[string]bool
 }
 
-func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced bool, _ error) {
-	s.stored, s.wanted = points{}, points{}
+// read finds what is stored, and takes what the rules give now for what is wanted.
+func (s *stretch) read(ctx context.Context) error {
+	s.stored, s.wanted, s.ruled = points{}, points{}, map[string]bool{}
 	if err := s.readStored(ctx); err != nil {
-		return false, err
+		return err
 	}
 	for _, rec := range s.p.rules {
 		if err := s.evaluate(ctx, rec); err != nil {
-			return false, err
+			return err
 		}
 	}
+	return nil
+}
+
+func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced bool, _ error) {
+	if err := s.read(ctx); err != nil {
+		return false, err
+	}
+	s.backup = points{}
 	for _, series := range backedUp {
 		for _, point := range series.Points {
 			if s.from <= point.T && point.T <= s.to && s.isWindow(point.T) && !value.IsStaleNaN(point.V) {
-				s.wanted[place{string(series.Labels), point.T}] = point.V
+				s.backup[place{string(series.Labels), point.T}] = point.V
 			}
 		}
 	}
+	if s.p.distrust == nil && len(s.differing()) > 0 {
+		s.p.distrust = s.checkInputs(ctx, s.p)
+	}
+	doubt := s.wantOnlyProven()
+	replaced, err := s.store(ctx)
+	return replaced, cmp.Or(err, doubt)
+}
+
+// store makes the stretch what is wanted.
+func (s *stretch) store(ctx context.Context) (replaced bool, _ error) {
 	first, last := s.difference()
 	if first > last {
 		if !s.follows {
@@ -110,7 +146,8 @@ func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced b
 		return false, err
 	}
 	for p := range s.stored {
-		if !s.isWindow(p.at) {
+		_, isBackedUp := s.backup[p]
+		if !s.isWindow(p.at) || (first <= p.at && p.at <= last && !isBackedUp && !s.isOfRules(p.labels)) {
 			return false, errNotOnlyRules
 		}
 	}
@@ -163,6 +200,9 @@ func (s *stretch) evaluate(ctx context.Context, rec Member) error {
 		}
 		for at := part.first; at <= part.last; at += part.step {
 			batch, fault := trial.Record(at, results[at])
+			for _, series := range batch {
+				s.ruled[string(series.Labels)] = true
+			}
 			if failed[at] = err != nil || fault != nil; failed[at] || at < s.from {
 				continue
 			}
@@ -186,27 +226,40 @@ func (s *stretch) evaluate(ctx context.Context, rec Member) error {
 }
 
 // difference returns the first and the last window in which what is stored is not what is wanted. Between the two, all
-// is written again. Elsewhere a value that differs only by rounding stays.
+// is written again. Elsewhere a value that differs from a rule's only by rounding stays.
 func (s *stretch) difference() (first, last int64) {
 	first, last = math.MaxInt64, math.MinInt64
-	for _, pair := range [][2]points{{s.stored, s.wanted}, {s.wanted, s.stored}} {
-		for p, v := range pair[0] {
-			if other, ok := pair[1][p]; s.isWindow(p.at) && (!ok || !almost.Equal(v, other, roundingError)) {
-				first, last = min(first, p.at), max(last, p.at)
-			}
-		}
+	for p := range s.differing() {
+		first, last = min(first, p.at), max(last, p.at)
 	}
 	return first, last
 }
 
-// markers returns the stale markers that end the wanted series.
+func (s *stretch) differing() map[place]bool {
+	places := map[place]bool{}
+	for _, pair := range [][2]points{{s.stored, s.wanted}, {s.wanted, s.stored}} {
+		for p, v := range pair[0] {
+			other, ok := pair[1][p]
+			isAlike := ok && almost.Equal(v, other, roundingError)
+			if _, isBackedUp := s.backup[p]; isBackedUp {
+				isAlike = ok && cmp.Compare(v, other) == 0
+			}
+			if s.isWindow(p.at) && !isAlike {
+				places[p] = true
+			}
+		}
+	}
+	return places
+}
+
+// markers returns the stale markers that end the wanted series of the rules.
 func (s *stretch) markers() points {
 	markers := points{}
 	for p := range s.wanted {
 		for _, rec := range s.p.rules {
 			step := rec.Group.Interval.Milliseconds()
 			next := place{p.labels, p.at + step}
-			if _, goesOn := s.wanted[next]; !goesOn && (p.at-rec.Group.Live)%step == 0 {
+			if _, goesOn := s.wanted[next]; !goesOn && s.isOfRules(p.labels) && (p.at-rec.Group.Live)%step == 0 {
 				markers[next] = math.Float64frombits(value.StaleNaN)
 			}
 		}

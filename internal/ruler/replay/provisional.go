@@ -26,6 +26,8 @@ type Loss struct {
 	// Oldest is the time of the oldest point that is retained, and no window after Newest is touched.
 	Oldest, Newest int64
 	Lateness       time.Duration
+	// Outdated has the running groups that were edited or deleted in the lost time, by namespace and name.
+	Outdated map[[2]string]bool
 }
 
 // A provisional is a metric's span of provisional records, and all the rules that write it.
@@ -34,6 +36,7 @@ type provisional struct {
 	from, to int64
 	// reach is how long after a sender's point the metric may still depend on that.
 	reach int64
+	proof
 }
 
 // A Mending is the provisional records of one tenant.
@@ -43,8 +46,11 @@ type Mending struct {
 	metrics []string
 	spans   map[string]*provisional
 	// groups are by namespace and name.
-	groups   map[[2]string]groupProgress
-	deadline time.Time
+	groups      map[[2]string]groupProgress
+	deadline    time.Time
+	recoveredAt int64
+	// replaced has the rules of which some records have been replaced.
+	replaced []Member
 }
 
 type groupProgress struct {
@@ -53,8 +59,9 @@ type groupProgress struct {
 }
 
 // NewMending takes all of a tenant's running groups. It passes over the rules that depend on their own output.
+// It must precede the return of the lost points.
 func NewMending(ctx context.Context, c client.Cluster, groups []Group, loss Loss) (*Mending, error) {
-	m := &Mending{replay: Replay{Cluster: c, Lateness: loss.Lateness, mends: true}, spans: map[string]*provisional{}}
+	m := &Mending{replay: Replay{Cluster: c, Lateness: loss.Lateness, mends: true}, spans: map[string]*provisional{}, recoveredAt: loss.RecoveredAt}
 	if err := m.readProgress(ctx); err != nil {
 		return nil, err
 	}
@@ -70,9 +77,9 @@ func NewMending(ctx context.Context, c client.Cluster, groups []Group, loss Loss
 				inputs = max(inputs, m.spans[writer.Rule.Name].reach)
 			}
 		}
-		p, from := m.spans[name], int64(m.progressOf(rec).ProvisionalFrom)
-		if from == 0 {
-			from = math.MaxInt64
+		p, from := m.spans[name], m.provisionalFrom(rec)
+		if loss.Outdated[[2]string{rec.Group.Namespace, rec.Group.Name}] {
+			p.distrust = errOutdated
 		}
 		p.rules, p.reach = append(p.rules, rec), max(p.reach, inputs+reachOf(rec.Rule, loss.RecoveredAt))
 		p.from, p.to = max(p.from, from, loss.Oldest+p.reach), min(loss.RecoveredAt+p.reach, loss.Newest)
@@ -82,7 +89,24 @@ func NewMending(ctx context.Context, c client.Cluster, groups []Group, loss Loss
 		delete(m.spans, rec.Rule.Name)
 	}
 	m.metrics = slices.DeleteFunc(m.metrics, func(name string) bool { return m.spans[name] == nil || m.spans[name].from > m.spans[name].to })
-	return m, nil
+	for _, metric := range m.metrics {
+		m.survey(ctx, metric)
+	}
+	return m, ctx.Err()
+}
+
+// provisionalFrom returns the time just after a rule's last window that is not provisional. So a metric's span also has the
+// first window of another group, which may come a little earlier than this group's.
+func (m *Mending) provisionalFrom(rec Member) int64 {
+	progress, step := m.progressOf(rec), rec.Group.Interval.Milliseconds()
+	from := int64(progress.ProvisionalFrom)
+	switch {
+	case from == 0:
+		return math.MaxInt64
+	case (from-int64(progress.Last))%step != 0:
+		return from // This is the time of an edit.
+	}
+	return from - step + 1
 }
 
 // reachOf returns how far back a rule's window at some time reads.
@@ -139,13 +163,17 @@ func (m *Mending) awaitDue(ctx context.Context, p *provisional) (to int64, _ err
 	err := m.await(ctx, p, func(g Group) int64 {
 		return min(p.to, int64(status.Watermark)-g.Wait(m.replay.Lateness)-1) - g.Interval.Milliseconds()
 	})
-	var newest int64
-	to = p.to
+	return m.evaluatedThrough(p), err
+}
+
+// evaluatedThrough returns the time up to which all of a span's windows have been recorded.
+func (m *Mending) evaluatedThrough(p *provisional) int64 {
+	newest, to := int64(0), p.to
 	for _, rec := range p.rules {
 		last := int64(m.progressOf(rec).Last)
 		newest, to = max(newest, last), min(to, last+rec.Group.Interval.Milliseconds()-1)
 	}
-	return min(newest, to), err
+	return min(newest, to)
 }
 
 // await returns once each of a metric's groups has evaluated a window after some time, or the patience has run out.

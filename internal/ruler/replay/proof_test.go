@@ -1,0 +1,32 @@
+package replay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+var everyMinute = Member{Group: Group{Group: &rules.Group{Name: "g", Interval: time.Minute}}}
+
+func TestASpanHasTheFirstWindowOfEachGroup(t *testing.T) {
+	from := func(progress groupProgress) int64 {
+		return (&Mending{groups: map[[2]string]groupProgress{{"", "g"}: progress}}).provisionalFrom(everyMinute)
+	}
+	require.EqualValues(t, 110_001, from(groupProgress{ProvisionalFrom: 170_000, Last: 290_000}), "another group may begin at 120 s")
+	require.EqualValues(t, 200_000, from(groupProgress{ProvisionalFrom: 200_000, Last: 290_000}), "nothing before an edit is touched")
+}
+
+func TestABackupsValueIsComparedExactly(t *testing.T) {
+	backedUp, evaluated := place{"m", 60_000}, place{"m", 120_000}
+	s := stretch{
+		p:      &provisional{rules: []Member{everyMinute}},
+		stored: points{backedUp: 1.8e9, evaluated: 0.3},
+		wanted: points{evaluated: 0.30000000000000004},
+		backup: points{backedUp: 1.8e9 + 1},
+	}
+	require.NoError(t, s.wantOnlyProven())
+	require.Equal(t, map[place]bool{backedUp: true}, s.differing())
+}
