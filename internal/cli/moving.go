@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
@@ -24,7 +23,7 @@ type movedRules struct {
 	uncompared error
 }
 
-// readRulesFor reads rule files for the tenant. Recording rules that go on with a Prometheus's series get its external labels.
+// readRulesFor reads rule files and finds the rules that may not do in the tenant what they did in a Prometheus.
 func (c *invocation) readRulesFor(paths []string) (ruleSet, *movedRules, error) {
 	set, err := readRuleFiles(paths)
 	if err != nil {
@@ -50,11 +49,6 @@ func (c *invocation) readRulesFor(paths []string) (ruleSet, *movedRules, error) 
 		}
 	}
 	move.Compare()
-	for key, own := range moved.byGroup {
-		if set[key[0]][key[1]], err = withAddedLabels(set[key[0]][key[1]], own); err != nil {
-			return nil, nil, err
-		}
-	}
 	return set, moved, nil
 }
 
@@ -113,25 +107,7 @@ func rulesToMove(text string) (all []*moving.Rule, _ error) {
 	return all, nil
 }
 
-func withAddedLabels(text string, moved []*moving.Rule) (string, error) {
-	if !slices.ContainsFunc(moved, func(r *moving.Rule) bool { return len(r.Added) > 0 }) {
-		return text, nil
-	}
-	var g rules.Definition
-	if err := yaml.Unmarshal([]byte(text), &g); err != nil {
-		return "", err
-	}
-	for i, r := range moved {
-		if all := maps.Clone(r.Added); all != nil {
-			maps.Copy(all, g.Rules[i].Labels)
-			g.Rules[i].Labels = all
-		}
-	}
-	changed, err := rules.EncodeYAML(g)
-	return string(changed), err
-}
-
-// reportMove names the rules of the changed groups that get labels, or will not do what they did in Prometheus.
+// reportMove names the rules of the changed groups that will not do what they did in Prometheus.
 func (c *invocation) reportMove(moved *movedRules, changes []ruleChange) {
 	if moved.uncompared != nil && len(changes) > 0 {
 		fmt.Fprintf(c.log, "warning: the rules are not compared with the tenant's external_labels: %v\n", moved.uncompared)
@@ -139,10 +115,6 @@ func (c *invocation) reportMove(moved *movedRules, changes []ruleChange) {
 	for _, change := range changes {
 		for _, r := range moved.byGroup[[2]string{change.Namespace, change.Group}] {
 			rule := fmt.Sprintf("%q in %q", r.Name, change.Namespace+"/"+change.Group)
-			if len(r.Added) > 0 {
-				fmt.Fprintf(c.log, "%s gets the labels %s, which Prometheus gave its series. Put them in the file if other tools load it too.\n",
-					rule, labels.FromMap(r.Added))
-			}
 			for _, difference := range r.Differences {
 				fmt.Fprintf(c.log, "warning: %s may differ from Prometheus: %s\n", rule, difference)
 			}

@@ -60,7 +60,7 @@ func replayCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	set, _, err := c.readRulesFor(paths)
+	set, err := readRuleFiles(paths)
 	if err != nil {
 		return err
 	}

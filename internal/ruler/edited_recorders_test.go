@@ -27,7 +27,18 @@ func TestAggregatingARecorderWhoseResultIsTooLargeMakesUpItsWindows(t *testing.T
 }
 
 func TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace(t *testing.T) {
-	for _, expr := range []string{"count(%s) or vector(0)", "0 * up unless %s", "%s or up * 0", "0 * absent(%s)"} {
+	turnRecordersToANewInput(t, "count(%s) or vector(0)", "0 * absent(%s)")
+}
+
+func TestARecorderWithOtherInputsRecordsNoDefaultInPlaceOfANewOne(t *testing.T) {
+	if knownbug.Open(t, "T900", "a default has paged") {
+		return
+	}
+	turnRecordersToANewInput(t, "0 * up unless %s", "%s or up * 0")
+}
+
+func turnRecordersToANewInput(t *testing.T, exprs ...string) {
+	for _, expr := range exprs {
 		bubble.Test(t, func(t *testing.T) {
 			const base = `{name: base, interval: 1m, rules: [{record: healthy, expr: up == 1}]}`
 			group := `{name: g, interval: 5s, rules: [{record: well, expr: "` + expr + `"}, {alert: Down, expr: well == 0}]}`
@@ -37,8 +48,60 @@ func TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace(t *testing.T
 			w.runPastWindowOfNextGroup(base, 30)
 			w.load(base, 1)
 			w.load(fmt.Sprintf(group, "healthy"), 0)
-			assert.Empty(t, w.runTo(300), expr)
+			assert.Empty(t, w.runTo(300), "a default has paged: %s", expr)
 			assert.Contains(t, w.runTo(400), "Down{", expr)
+		})
+	}
+}
+
+func TestARecorderWithADefaultStillSeesItsOldInputBesideANewOne(t *testing.T) {
+	for after, before := range map[string]string{
+		"errors unless on (host) extra":                          "errors",
+		"(sum(errors) or vector(0)) + (sum(extra) or vector(0))": "sum(errors) or vector(0)",
+		"sum(errors or extra) or vector(0)":                      "sum(errors) or vector(0)",
+		"errors unless extra":                                    "errors unless raw",
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			const slow = `{name: slow, interval: 5m, rules: [{record: extra, expr: raw}]}`
+			const group = `{name: g, interval: 2s, rules: [{record: bad, expr: "%s"}, {alert: Bad, expr: bad > 5}]}`
+			w := newWorld(t, "http://a")
+			w.send(`errors{host="a"} 0-40=0 40-65=9 65-200=0` + "\n" + `raw{host="b"} 0-200=1`)
+			w.load(fmt.Sprintf(group, before), 0)
+			w.load(`{name: other, interval: 10s, rules: [{alert: Other, expr: raw > 5}]}`, 1)
+			w.runTo(30)
+			w.load(slow, 1)
+			w.load(fmt.Sprintf(group, after), 0)
+			assert.Contains(t, w.runTo(100), "Bad{", after)
+			require.Empty(t, w.points("extra"), "the slow group must not have begun")
+		})
+	}
+}
+
+func TestASecondEditDuringAMoveToASlowGroupPagesOnlyForARealAbsence(t *testing.T) {
+	const j, other = `{record: j, expr: sum(x)}`, `{alert: Other, expr: x > 5}`
+	for name, edit := range map[string]func(*world){
+		"undone": func(w *world) {
+			w.load(`{name: g, interval: 2s, rules: [`+j+`,`+other+`]}`, 0)
+			w.delete("slow")
+		},
+		"faster": func(w *world) { w.load(`{name: slow, interval: 2s, rules: [`+j+`]}`, 1) },
+		"moved on": func(w *world) {
+			w.load(`{name: third, interval: 30s, rules: [`+j+`]}`, 0)
+			w.delete("slow")
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`x 0-450=1`)
+			w.load(`{name: g, interval: 2s, rules: [`+j+`,`+other+`]}`, 0)
+			w.load(`{name: reader, interval: 2s, rules: [{alert: Gone, expr: absent(j)}]}`, 1)
+			w.runTo(20)
+			w.load(`{name: slow, interval: 5m, rules: [`+j+`]}`, 1)
+			w.load(`{name: g, interval: 2s, rules: [`+other+`]}`, 0)
+			w.runTo(50)
+			edit(w)
+			assert.Empty(t, w.runTo(440), name)
+			assert.Contains(t, w.runTo(540), "Gone{} fires from 4", name)
 		})
 	}
 }

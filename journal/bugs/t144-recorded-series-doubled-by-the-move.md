@@ -2,6 +2,14 @@
 
 Area: Rules and the pager
 
+Harm: False pages
+
+**This bug is open** in part.
+
+## Known issue
+
+A recording rule that is moved unchanged from a Prometheus with `external_labels` goes on without those labels, so sums over the move double and can page falsely. `rules diff` and `rules apply` name each such rule and its readers. Add the labels that they give before you apply.
+
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control without the trigger passed 3 of 3.
@@ -22,11 +30,17 @@ Prometheus adds its external labels to recorded series as it sends them. Tidemar
 
 The rule that was broken: a rule file that is moved as the manual says gives the same series and pages, or the move names each rule that will differ.
 
-## The fix
+## What is fixed
 
-`rules apply`, `diff` and `replay` add an external label to the `labels` of the recording rules that drop it, if they are new, and one of their metrics is stored with that label. A running rule keeps the label if it has it, and never gets it otherwise. If the label would keep the sides of some operator from matching, none is added, and the recorders and their readers are named. Package `ruler/moving` decides that.
+`rules diff` and `apply` name each new recording rule that drops an external label with which its metric is stored, and say what to add. They name its readers too. Package `ruler/moving` finds them. The file is loaded as it is.
 
 A replay also takes a stored series that has the external labels for the one that lacks them, and so does not fill it in again.
+
+## What was tried and undone
+
+In b6d1ff4c `apply` added the labels itself, and the steps above gave one series. But it had to guess which rules came from Prometheus, and which labels it had added before. It guessed wrongly in [T1102](t1102-apply-labelled-a-rule-of-another-sender.md) and [T1103](t1103-apply-copied-a-namesakes-label.md). It also took its labels off again under a token without `read`, or after a change of `external_labels`, as mimirtool and the API did.
+
+Labelling only the metrics that are stored with the label would still keep a later `recorded / sum(x)` from matching. Refusing the file would stop deployments that work today.
 
 ## What else was weighed
 
@@ -41,8 +55,8 @@ None was built. In the rule's own text the label is visible, is backed up, and c
 
 ## What it cost
 
-One more request for each of these commands, and for a tenant with external labels a list of rules and one query for each label. With a token that may not read, the command warns and loads the file as it is, which also takes off the labels that an earlier one added. So do mimirtool and the API, without a warning: the manual says to put the labels into the file for them. No format changes.
+One more request for each of these commands, and for a tenant with external labels a list of rules and one query for each label. With a token that may not read, the command warns that it has not compared the rules. mimirtool and the API name nothing. No format changes.
 
 ## The tests
 
-`TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster`, and `TestWhichRulesGetTheLabelAndWhichAreNamed` in `ruler/moving`.
+`TestAMoveNamesEachRuleThatWillDiffer` and `TestAMendedRuleGoesOnWithItsSeriesAndNoOtherGetsItsLabel` in `test/cluster`, and `TestWhichRulesAreNamed` in `ruler/moving`. `TestMovedRulesGoOnWithTheSeriesOfPrometheus` shows what is left.

@@ -32,4 +32,4 @@ A team that never had a Prometheus is also told of a subquery without a step, wh
 
 ## The tests
 
-`TestEachRuleWhoseResultTheLabelChangesIsNamed` in `ruler/moving` runs 2,023 expressions in Prometheus's engine, with and without the label. `TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster` has the commands.
+`TestEachRuleWhoseResultTheLabelChangesIsNamed` in `ruler/moving` runs 2,023 expressions in Prometheus's engine, with and without the label. `TestAMoveNamesEachRuleThatWillDiffer` in `test/cluster` has the commands.

@@ -12,12 +12,14 @@ Every rule began at `--from`, so `b` read an `a` that did not cover its range. T
 
 ## The fix
 
-A rule begins as much earlier as the ranges and offsets of its readers reach. Where that has expired, the readers' windows are left out, as in [T643](t643-replay-record-stores-wrong-values.md). Beginning each reader later would leave an SLO over 30 days with no point after `--from 30d`.
+Before `--from`, the replay evaluates each rule as far back as its readers reach, and writes nothing. If the rule gives a result there that is not stored, the readers' windows that reach it are left out, as in [T643](t643-replay-record-stores-wrong-values.md). The command names them, and exits with 3. A later run with an earlier `--from` fills them in.
+
+d957b5ca wrote those earlier points instead, which caused [T1101](t1101-a-replay-doubled-the-past-before-from.md) and [T1104](t1104-a-replay-recorded-unstored-alerts-before-from.md).
 
 ## What it cost
 
-The command writes points before `--from`, and takes that much longer.
+The first replay of a new rule and of a range over it exits with 3, unless `--from` is before their data begin. 1a1dfa2e exited with 0, and stored partial values. The command also reads that much further back.
 
-## The test
+## The tests
 
-`TestAReplayFillsInAllThatItsRangesRead` in `test/cluster`.
+`TestAReplayLeavesOutTheRangesThatReachBeforeWhatIsRecorded` and `TestAReplayedReaderWaitsForItsInputsFirstWindowWithoutComplaint` in `test/cluster`.

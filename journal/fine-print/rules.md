@@ -36,7 +36,7 @@ What doesn't exist gets 404. A node that can't reach the [catalog](../../docs/op
 
 ## When a window is evaluated
 
-- A rule that comes with a new recording rule and reads it is passed over until that has recorded, if its interval is at most 5 minutes. So are its own readers. Its alerts and series stay as they were, and the rest of its group runs.
+- A rule that comes with a new recording rule and reads it is passed over until that has recorded, if its interval is at most 5 minutes. So are its own readers. Its alerts and series stay as they were, and the rest of its group runs. A running recording rule that is given such an input beside others is evaluated without it.
   It is evaluated all the same while a sender or an older rule supplies the series. A selector does not wait for a rule whose labels it rules out with `=`.
 - A negative `offset` makes the group wait that much longer. An `@` time is waited for too, and one in the future is refused with 400.
 

@@ -14,9 +14,19 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
+// A seam says how a recorder passes from one group to another.
+type seam int
+
+const (
+	oldGroupIsKept seam = iota
+	groupsOverlap
+	oldGroupIsForgotten
+)
+
 // countDeltasAcross moves a recorder of deltas to a group of the given name and interval. There is a delta of 1 in each
 // hundredth of a second, so each recorded point must be the time since the one before it.
-func countDeltasAcross(t *testing.T, name, interval string, overlaps bool) {
+func countDeltasAcross(t *testing.T, name, interval string, how seam) {
+	overlaps := how == groupsOverlap
 	m := team{t, start(t, 1).Nodes[0].URL, "default"}
 	m.must("PUT", "/admin/tenants/default", `{"lateness_seconds": 1}`)
 	// The points reach into the near future, so that none can be late.
@@ -25,9 +35,10 @@ func countDeltasAcross(t *testing.T, name, interval string, overlaps bool) {
 		fmt.Fprintln(&lines, "shop,host=a,__temporality__=delta orders=1", from+10*i)
 	}
 	m.must("POST", "/api/v2/write?precision=ms", lines.String())
+	ownReader := map[seam]string{oldGroupIsForgotten: ", {alert: Own, expr: total < 0}"}[how]
 	put := func(name, interval string) {
 		m.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(
-			`{name: %s, interval: %s, rules: [{record: total, expr: sum without (host) (shop_orders)}]}`, name, interval))
+			`{name: %s, interval: %s, rules: [{record: total, expr: sum without (host) (shop_orders)}%s]}`, name, interval, ownReader))
 	}
 	var points [][2]any
 	awaitPoints := func(more int) {
@@ -41,9 +52,11 @@ func countDeltasAcross(t *testing.T, name, interval string, overlaps bool) {
 		})
 	}
 	put("g", "2s")
-	// A reader that lags keeps the old group in the catalog, however far behind a busy machine leaves the new one.
-	m.must("POST", "/prometheus/config/v1/rules/n", `{name: reader, interval: 100ms, query_offset: 1h, rules: [{alert: A, expr: total < 0}]}`)
-	time.Sleep(200 * time.Millisecond) // Its first window must lie before the edit.
+	if how != oldGroupIsForgotten {
+		// A reader that lags keeps the old group in the catalog, however far behind a busy machine leaves the new one.
+		m.must("POST", "/prometheus/config/v1/rules/n", `{name: reader, interval: 100ms, query_offset: 1h, rules: [{alert: A, expr: total < 0}]}`)
+		time.Sleep(200 * time.Millisecond) // Its first window must lie before the edit.
+	}
 	awaitPoints(2)
 	put(name, interval)
 	if overlaps {
@@ -58,7 +71,7 @@ func countDeltasAcross(t *testing.T, name, interval string, overlaps bool) {
 		at, since := p[0].(float64), p[0].(float64)-points[i][0].(float64)
 		if !overlaps && name != "g" && at <= deleted && math.Abs(since-2) > 0.0005 {
 			// By chance the new group had a window before the old was deleted, which is the other test's case.
-			countDeltasAcross(t, name, interval, overlaps)
+			countDeltasAcross(t, name, interval, how)
 			return
 		}
 		sum, err := strconv.ParseFloat(p[1].(string), 64)
@@ -72,7 +85,7 @@ func TestEachDeltaIsRecordedOnceAcrossARenamingOrANewInterval(t *testing.T) {
 	for _, to := range [][2]string{{"g", "700ms"}, {"g", "3s"}, {"renamed", "2s"}} {
 		t.Run(to[0]+to[1], func(t *testing.T) {
 			t.Parallel()
-			countDeltasAcross(t, to[0], to[1], false)
+			countDeltasAcross(t, to[0], to[1], oldGroupIsKept)
 		})
 	}
 }
@@ -82,5 +95,13 @@ func TestEachDeltaIsRecordedOnceWhileTwoGroupsHaveItsRule(t *testing.T) {
 	if knownbug.Open(t, "T902", "deltas are miscounted") {
 		return
 	}
-	countDeltasAcross(t, "renamed", "700ms", true)
+	countDeltasAcross(t, "renamed", "700ms", groupsOverlap)
+}
+
+func TestEachDeltaIsRecordedOnceAcrossTheRenamingOfAGroupThatReadsIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "T902", "deltas are miscounted") {
+		return
+	}
+	countDeltasAcross(t, "renamed", "4s", oldGroupIsForgotten)
 }

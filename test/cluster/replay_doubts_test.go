@@ -76,11 +76,69 @@ func TestAReplayKeepsToTheWindowsOfItsGroupInAnotherNamespace(t *testing.T) {
 	require.Zero(t, instantValue(t, r.url, "changes(phase[2h])"))
 }
 
-func TestAReplayFillsInAllThatItsRangesRead(t *testing.T) {
+func TestAReplayLeavesOutTheRangesThatReachBeforeWhatIsRecorded(t *testing.T) {
 	t.Parallel()
 	r := startReplayer(t)
-	r.mustReplay(`{name: g, interval: 1m, rules: [{record: a, expr: http_total}, {record: b, expr: "sum_over_time(a[1h])"},
-		{record: c, expr: "b offset 30m"}]}`, "--record")
-	require.Equal(t, 60.0, instantValue(t, r.url, "min_over_time(b[4h])"))
-	require.Equal(t, 11*60.0, instantValue(t, r.url, "sum_over_time(c[4h])"))
+	const group = `{name: g, interval: 1m, rules: [{record: job_a, expr: http_total}, {record: copy, expr: job_a},
+		{record: short, expr: "sum_over_time(copy[3m])"}, {record: long, expr: "sum_over_time(job_a[1h])"}]}`
+	r.mustFailToReplay(group, "--record", "earlier --from")
+	require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time(job_a[4h])"), "nothing is written before --from")
+	require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time(copy[4h])"))
+	require.Equal(t, 3.0, instantValue(t, r.url, "min_over_time(short[4h])"))
+	require.NotContains(t, r.instant("long[4h]"), `"values"`)
+	r.mustReplay(group, "--record --from 5h")
+	require.Equal(t, 60.0, instantValue(t, r.url, "min_over_time(long[2h])"))
+	r.mustReplay(group, "--record")
+}
+
+func TestAReplayedReaderWaitsForItsInputsFirstWindowWithoutComplaint(t *testing.T) {
+	t.Parallel()
+	r := startReplayer(t)
+	r.mustReplay(`{name: slow, interval: 97s, rules: [{record: a, expr: http_total}]},
+		{name: fast, interval: 7s, rules: [{record: b, expr: sum(a) or vector(0)}, {record: c, expr: sum(b) or vector(0)}]}`, "--record")
+	require.Equal(t, 1.0, instantValue(t, r.url, "min_over_time(c[2h])"))
+}
+
+func TestAReplayDoesNotDoubleAPastThatWasRecordedUnderOtherLabels(t *testing.T) {
+	t.Parallel()
+	r := startReplayer(t)
+	var lines strings.Builder
+	for minutes := 56; minutes < 240; minutes++ {
+		fmt.Fprintln(&lines, "job a=1", r.minutesAgo(minutes))
+	}
+	r.importLines(lines.String())
+	r.mustReplay(`{name: g, interval: 1m, rules: [{record: job_a, expr: sum(http_total), labels: {team: shop}},
+		{record: b, expr: "sum(sum_over_time(job_a[2h]))"}]}`, "--record")
+	require.Equal(t, 1.0, instantValue(t, r.url, "sum(job_a offset 90m)"))
+	require.Equal(t, 11*120.0, instantValue(t, r.url, "sum_over_time(b[2h])"))
+}
+
+func TestAReplayRecordsNothingFromAlertsThatAreNotStoredBeforeItsRange(t *testing.T) {
+	t.Parallel()
+	r := startReplayer(t)
+	r.mustFailToReplay(fmt.Sprintf(`{name: g, interval: 1m, rules: [{alert: Down, expr: "timestamp(http_total) < %d"},
+		{record: down, expr: count(ALERTS) or vector(0)}, {record: minutes, expr: "sum_over_time(down[2h])"},
+		{record: direct, expr: "sum(count_over_time(ALERTS[2h])) or vector(0)"}]}`, r.minutesAgo(100)), "--record", "ALERTS of Down")
+	require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time(down[4h])"))
+	require.NotContains(t, r.instant("minutes[4h]")+r.instant("direct[4h]"), `"values"`)
+}
+
+// The rule's group was renamed, so one window came half an interval after the one before it.
+func TestAReplayTakesRecordedDeltasAcrossASeamForItsOwn(t *testing.T) {
+	t.Parallel()
+	r := startReplayer(t)
+	var lines strings.Builder
+	seam := r.minutesAgo(50)
+	for i := range int64(120) {
+		fmt.Fprintln(&lines, "shop,host=a,__temporality__=delta orders=1", r.minutesAgo(80)+30*i)
+	}
+	fmt.Fprintln(&lines, "all,__temporality__=delta orders=1", seam+30)
+	for i := range int64(20) {
+		fmt.Fprintln(&lines, "all,__temporality__=delta orders=2", seam-60*i)
+		fmt.Fprintln(&lines, "all,__temporality__=delta orders=2", seam+90+60*i)
+	}
+	r.importLines(lines.String())
+	const group = `{name: g, interval: 1m, rules: [{record: all_orders, expr: "sum without (host) (shop_orders) %s"}, {alert: A, expr: all_orders > 9}]}`
+	r.mustReplay(fmt.Sprintf(group, ""), "")
+	r.mustFailToReplay(fmt.Sprintf(group, "* 2"), "", "not what its rule gives")
 }

@@ -4,9 +4,7 @@
 // In Tidemark a rule reads series that have them, and an aggregation takes them off. And Prometheus has an
 // evaluation_interval, which no rule file shows.
 //
-// Invariants:
-//   - A running rule keeps the external labels that it has, and gets no others.
-//   - No expression is changed, and a new rule gets no label that would keep the sides of an operator from matching.
+// It only names the rules that will differ, and changes none: nothing stored says which rules come from a Prometheus.
 package moving
 
 import (
@@ -31,8 +29,6 @@ type Rule struct {
 	// LacksInterval says that its group gives none.
 	LacksInterval bool
 
-	// Added are the external labels that it must also set, so that its series go on.
-	Added map[string]string
 	// Differences say how it will differ, and what to do about that.
 	Differences []string
 }
@@ -53,7 +49,7 @@ type Move struct {
 	MetricsWith map[string][]string
 }
 
-// Compare sets Added and Differences of the files' rules.
+// Compare sets the Differences of the files' rules.
 func (m Move) Compare() {
 	for _, name := range slices.Sorted(maps.Keys(m.ExternalLabels)) {
 		m.compareLabel(name, m.ExternalLabels[name])
@@ -68,32 +64,16 @@ func (m Move) Compare() {
 }
 
 func (m Move) compareLabel(name, value string) {
-	all := slices.Concat(m.Files, m.Others)
-	isStored := func(r *Rule) bool { return slices.Contains(m.MetricsWith[name], r.Name) }
-	kept, fresh := m.droppers(name, value)
-	chosen := newTracer(name, all, kept)
-	// The new rules get the label all together or not at all, since their series may be matched with each other.
-	if len(kept) > 0 || slices.ContainsFunc(fresh, isStored) {
-		withFresh := newTracer(name, all, slices.Concat(kept, fresh))
-		if !slices.ContainsFunc(all, func(r *Rule) bool { return withFresh.mismatch(r) != nil && chosen.mismatch(r) == nil }) {
-			chosen, fresh = withFresh, nil
-		}
-	}
-	for r := range chosen.setters {
-		if r.Added == nil {
-			r.Added = map[string]string{}
-		}
-		r.Added[name] = value
-	}
 	if len(m.MetricsWith[name]) == 0 {
 		return // The label is only for alerts.
 	}
-	split := slices.DeleteFunc(fresh, func(r *Rule) bool { return !isStored(r) })
+	traced := newTracer(name, slices.Concat(m.Files, m.Others), m.MetricsWith[name])
+	split := m.splitBy(traced)
 	for _, r := range split {
-		r.differs("its series are stored with %s=%q, and will go on without; add %[1]s to its by (...), or to its labels", name, value)
+		r.differs("its series are stored with %s=%q, and will go on without; add %[1]s: %[2]q to its labels", name, value)
 	}
 	for _, r := range m.Files {
-		if op := chosen.mismatch(r); op != nil {
+		if op := traced.mismatch(r); op != nil {
 			r.differs("only some series around its %q have the external label %s, so they will not match; add %[2]s to each by (...), or use ignoring (%[2]s)", op.Op.String(), name)
 		}
 		for _, metric := range metricsIn(r.Expr) {
@@ -104,30 +84,18 @@ func (m Move) compareLabel(name, value string) {
 	}
 }
 
-// droppers returns the files' recording rules that take an external label off: those that are running and set it again,
-// and those that are new.
-func (m Move) droppers(name, value string) (kept, fresh []*Rule) {
-	ofSenders := newTracer(name, nil, nil)
-	drops := func(r *Rule) bool {
-		_, isSet := r.Labels[name]
-		return r.Recording && !isSet && ofSenders.of(r.Expr) == lacking
-	}
-	running := map[string][]*Rule{}
+// splitBy returns the files' new recording rules that take off an external label with which their metric is stored.
+func (m Move) splitBy(t *tracer) (split []*Rule) {
+	running := map[string]bool{}
 	for _, r := range slices.Concat(m.Replaced, m.Others) {
-		if r.Recording {
-			running[r.Name] = append(running[r.Name], r)
-		}
+		running[r.Name] = running[r.Name] || (r.Recording && t.ofRule(r) == lacking)
 	}
 	for _, r := range m.Files {
-		switch namesakes := running[r.Name]; {
-		case !drops(r) || slices.ContainsFunc(namesakes, drops):
-		case slices.ContainsFunc(namesakes, func(other *Rule) bool { return other.Labels[name] == value }):
-			kept = append(kept, r)
-		case len(namesakes) == 0:
-			fresh = append(fresh, r)
+		if r.Recording && !running[r.Name] && t.stored[r.Name] && t.ofRule(r) == lacking {
+			split = append(split, r)
 		}
 	}
-	return kept, fresh
+	return split
 }
 
 // compareIntervals takes the metrics that are recorded by a group without an interval.

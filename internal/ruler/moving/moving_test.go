@@ -33,37 +33,36 @@ func parse(t *testing.T, text string) (all []*Rule) {
 	return all
 }
 
-// compare returns the names of the rules that get the label, and of those that differ.
-func compare(t *testing.T, files, running, stored string) (added, named string) {
+// compare returns the names of the rules that differ.
+func compare(t *testing.T, files, running, stored string) (named string) {
 	m := Move{Files: parse(t, files), Replaced: parse(t, running), ExternalLabels: map[string]string{"cluster": "eu"}}
 	m.MetricsWith = map[string][]string{"cluster": strings.Fields(stored)}
 	m.Compare()
 	for _, r := range m.Files {
-		if r.Added["cluster"] == "eu" {
-			added += r.Name
-		}
 		if len(r.Differences) > 0 {
 			named += r.Name
 		}
 	}
-	return added, named
+	return named
 }
 
-func TestWhichRulesGetTheLabelAndWhichAreNamed(t *testing.T) {
-	for _, c := range []struct{ files, running, stored, added, named string }{
-		{files: "a = sum(x); b = sum(y); c = x; d = 0.99; A = a / b > d", stored: "x a", added: "abd"},
+func TestWhichRulesAreNamed(t *testing.T) {
+	for _, c := range []struct{ files, running, stored, named string }{
+		{files: "a = sum(x); b = sum(y); c = x; d = 0.99; A = a / b > d", stored: "x a", named: "aA"},
+		{files: "a* = sum(x); b = a; A = b", stored: "x a b"},
+		{files: "a = sum(x); b = a; A = b", stored: "x a b", named: "abA"},
 		{files: "a = sum(x); A = a / sum(x)", stored: "x"},
 		{files: "a = sum(x); A = x / sum by (job) (x)"},
+		{files: "a = sum(other); A = other / a", stored: "x"},
 		{files: "a = sum(x); b = sum(y)", running: "a = sum(x)", stored: "x a"},
-		{files: "a = sum(x); b = sum(y)", running: "a* = sum(x)", added: "ab"},
 		{files: "a = sum(x); A = a / sum(x); B = a; C = x", stored: "x a", named: "aAB"},
-		{files: "a = sum(x); A = a / sum(x)", running: "a* = sum(x)", stored: "x a", added: "a", named: "A"},
+		{files: "a = sum(x)", running: "a* = sum(x)", stored: "x a", named: "a"},
+		{files: "a* = sum(x); A = a / sum(x)", running: "a* = sum(x)", stored: "x a", named: "A"},
 		{files: "a = sum(x); b = sum(y); A = a / b", running: "a = sum(x)", stored: "x b", named: "bA"},
 		{files: `a = label_replace(sum(x), "cluster", "us", "", ""); b = x or b`, stored: "x a b"},
 		{files: "A = rate(x[1m:]); B = rate(x[1m:15s]); a = x; C = sum_over_time(a[5m]); D = sum_over_time(x[5m])", named: "AC"},
 	} {
-		added, named := compare(t, c.files, c.running, c.stored)
-		assert.Equal(t, [2]string{c.added, c.named}, [2]string{added, named}, c)
+		assert.Equal(t, c.named, compare(t, c.files, c.running, c.stored), c)
 	}
 }
 
@@ -93,7 +92,7 @@ func TestEachRuleWhoseResultTheLabelChangesIsNamed(t *testing.T) {
 		for _, left := range operands {
 			for _, right := range operands {
 				expr := fmt.Sprintf("%s %s (%s)", left, op, right)
-				_, named := compare(t, "A = "+expr, "", "x y")
+				named := compare(t, "A = "+expr, "", "x y")
 				if !slices.Equal(evaluate(inside, expr), evaluate(sent, expr)) {
 					assert.NotEmpty(t, named, expr)
 				} else if left == right || strings.Contains(op, "on (job)") {

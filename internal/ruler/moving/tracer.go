@@ -16,25 +16,25 @@ const (
 	lacking
 )
 
-// A tracer follows one external label, which all the senders' series have, through some rules.
+// A tracer follows one external label through some rules.
 type tracer struct {
 	label     string
 	recorders map[string][]*Rule
-	// setters are the rules that are to set the label, beside those that do.
-	setters  map[*Rule]bool
+	// stored are the metrics that are stored with the label.
+	stored   map[string]bool
 	byMetric map[string]presence
 }
 
-func newTracer(label string, all, setters []*Rule) *tracer {
-	t := &tracer{label: label, recorders: map[string][]*Rule{}, setters: map[*Rule]bool{}}
+func newTracer(label string, all []*Rule, stored []string) *tracer {
+	t := &tracer{label: label, recorders: map[string][]*Rule{}, stored: map[string]bool{}}
 	t.byMetric = map[string]presence{"ALERTS": 0, "ALERTS_FOR_STATE": 0}
 	for _, r := range all {
 		if r.Recording {
 			t.recorders[r.Name] = append(t.recorders[r.Name], r)
 		}
 	}
-	for _, r := range setters {
-		t.setters[r] = true
+	for _, metric := range stored {
+		t.stored[metric] = true
 	}
 	return t
 }
@@ -68,19 +68,22 @@ func (t *tracer) ofMetric(metric string) presence {
 	p, known := t.byMetric[metric]
 	if known {
 		return p
-	} else if t.recorders[metric] == nil {
+	} else if t.recorders[metric] == nil && t.stored[metric] {
 		return having
 	}
 	t.byMetric[metric] = 0 // A rule that reads itself finds this.
 	for _, r := range t.recorders[metric] {
-		if t.setters[r] || r.Labels[t.label] != "" {
-			p |= having
-		} else {
-			p |= t.of(r.Expr)
-		}
+		p |= t.ofRule(r)
 	}
 	t.byMetric[metric] = p
 	return p
+}
+
+func (t *tracer) ofRule(r *Rule) presence {
+	if r.Labels[t.label] != "" {
+		return having
+	}
+	return t.of(r.Expr)
 }
 
 func (t *tracer) of(expr parser.Expr) presence {

@@ -96,7 +96,11 @@ func (r *Replay) storedDiffers(ctx context.Context, rec Member, whole grid) (dif
 	compare := func(part grid, given results) error {
 		stored, err := r.stored(ctx, fmt.Sprintf("%s and timestamp(%[1]s) == time()", selector), part)
 		for at, points := range stored {
-			differs = differs || !r.gives(rec, at, given[at], points)
+			if err == nil && !differs && !r.gives(rec, at, given[at], points) {
+				var excused bool
+				excused, err = r.followsSeam(ctx, selector, grid{at, at, part.step}, points)
+				differs = !excused
+			}
 		}
 		return err
 	}
@@ -116,6 +120,19 @@ func (r *Replay) storedDiffers(ctx context.Context, rec Member, whole grid) (dif
 		return err
 	})
 	return differs, err
+}
+
+// followsSeam reports whether the points of one window are deltas that do not come an interval after those before them.
+// The rule was then moved or given a new interval, and has rightly added up another span than its interval.
+func (r *Replay) followsSeam(ctx context.Context, selector string, window grid, points promql.Vector) (bool, error) {
+	if !slices.ContainsFunc(points, func(s promql.Sample) bool { return s.Metric.Has(model.TemporalityLabel) }) {
+		return false, nil
+	}
+	stamps, err := r.stored(ctx, fmt.Sprintf("max(timestamp(%s offset 1ms))", selector), window)
+	isOff := func(previous promql.Sample) bool {
+		return window.first-int64(math.Round(previous.F*1000)) != window.step
+	}
+	return slices.ContainsFunc(stamps[window.first], isOff), err
 }
 
 // gives reports whether a recording rule's result accounts for the points that are stored at its time.

@@ -30,11 +30,13 @@ type Filling struct {
 }
 
 // Record fills in the series of the groups' recording rules, which must be given InOrder, and tells begin of each.
+// It writes nothing before From.
 //
 // A series may pass from one rule to another of its name, and a value cannot take the place of a stored stale marker.
 // So the markers wait until all values are written, or until a rule reads them.
 func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, begin func(i int)) (map[string]Filling, error) {
-	holes, err := r.holesInAlerts(ctx, groups, ordered)
+	starts := r.startsOf(ordered)
+	holes, err := r.holesInAlerts(ctx, groups, ordered, starts)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +55,6 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		}
 		return nil
 	}
-	starts := r.startsOf(ordered)
 	for i, rec := range ordered {
 		begin(i)
 		if err := writeMarkers(rec.mayRead); err != nil {
@@ -61,7 +62,6 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		}
 		total := receipts[rec.Rule.Name]
 		whole := r.recordedGrid(rec.Group)
-		whole.first = starts[i]
 		sound, cause := holes.after(rec, whole)
 		first, err := r.findMissing(ctx, rec, sound, func(values, ends []model.Series) error {
 			if err := checkOrder(ordered[:i+1], values); err != nil {
@@ -78,36 +78,46 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		if first > sound.first {
 			cause = errExpired
 		}
-		whole.last = min(whole.last, first-1)
-		if last, err := r.lastUnrecorded(ctx, rec.Rule, whole); err != nil {
+		last, err := r.lastUnrecorded(ctx, rec.Rule, selectorOf(rec.Rule), grid{whole.first, min(whole.last, first-1), whole.step})
+		if err == nil && last == 0 {
+			cause = nil
+			last, err = r.lastLacking(ctx, rec, holes, grid{starts[i], whole.first - whole.step, whole.step})
+		}
+		switch {
+		case err != nil:
 			return nil, err
-		} else if last != 0 {
-			holes[rec.Rule] = hole{last, fmt.Errorf("they read %s, which is left out too", rec.Rule.Name)}
-			if last >= r.From {
-				total.Unfilled = fmt.Errorf("its windows up to %s are not filled in: %w", date(last), cause)
-			}
+		case cause != nil:
+			total.Unfilled = fmt.Errorf("its windows up to %s are not filled in: %w", date(last), cause)
+			holes[rec.Rule] = hole{end: rec.Group.SeenUntil(last), cause: fmt.Errorf("they read %s, which is left out too", rec.Rule.Name)}
+		case last != 0:
+			cause = fmt.Errorf("they read %s from before --from, where it is not recorded; if you need them, give an earlier --from", rec.Rule.Name)
+			holes[rec.Rule] = hole{end: rec.Group.SeenUntil(last), cause: cause, isBeginning: true}
 		}
 		receipts[rec.Rule.Name] = total
 	}
 	return receipts, writeMarkers(func(*rules.Rule) bool { return true })
 }
 
-// startsOf returns the first window to fill in of each rule. A rule begins early enough for the ranges and offsets of its
-// readers, which would otherwise record a part of a sum for good.
+// startsOf returns the first window of each rule on which a point that is filled in may rest.
 func (r *Replay) startsOf(ordered []Member) []int64 {
 	starts := make([]int64, len(ordered))
 	for i, writer := range slices.Backward(ordered) {
-		from := r.From
-		for j := i + 1; j < len(ordered); j++ {
-			for _, read := range ordered[j].reads {
-				if writer.Rule.MayBeSeenBy(read) {
-					from = min(from, read.RangesFrom(starts[j])-writer.Group.Interval.Milliseconds()+1)
-				}
-			}
-		}
-		starts[i] = r.grid(writer.Group, from).first
+		starts[i] = r.firstRead(writer, ordered[i+1:], starts[i+1:])
 	}
 	return starts
+}
+
+// firstRead returns the first window of a rule that is replayed, or that some readers see from their starts on.
+func (r *Replay) firstRead(writer Member, readers []Member, starts []int64) int64 {
+	from := r.From
+	for i, reader := range readers {
+		for _, read := range reader.reads {
+			if writer.Rule.MayBeSeenBy(read) {
+				from = min(from, read.RangesFrom(starts[i])-writer.Group.Interval.Milliseconds()+1)
+			}
+		}
+	}
+	return r.grid(writer.Group, from).first
 }
 
 // recordedGrid returns the windows that a replay may fill in.

@@ -19,7 +19,7 @@ import (
 // for its readers. All other rules are evaluated, in the same group too.
 //
 // Passing a rule over also blinds it to the series that are there. So a running recorder that is given a new input is
-// evaluated all the same, unless it would record a default in that input's place. So is a new rule whose every output
+// evaluated all the same, unless it reads nothing else and would record a default. So is a new rule whose every output
 // depends on one series. Their readers still know that a part of their output has not begun.
 //
 // Nobody waits for a group that is slower than the lookback, whose series are absent most of the time, or for one in
@@ -140,7 +140,7 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 				lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
 			}
 		case len(in.running) > 0:
-		case p.changedAt <= r.changedAt+firstWindowKnows && (!r.isRecorder || s.hasDefault):
+		case p.changedAt <= r.changedAt+firstWindowKnows && (!r.isRecorder || s.leavesOnlyDefault):
 			// The reader may have been turned to a new input.
 			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
 		default:
@@ -206,7 +206,21 @@ func (b *Beginnings) hasLapsed(ctx context.Context, store Querier, s lookup, fix
 	if absent, err := b.isAbsent(ctx, store, s, fixed, window); !absent {
 		return false, err
 	}
-	wasAbsent, err := b.isAbsent(ctx, store, s, fixed, min(changedAt-1, window))
+	before := min(changedAt-1, window)
+	if wasAbsent, err := b.isAbsent(ctx, store, s, fixed, before); !wasAbsent {
+		return err == nil, err
+	}
+	return b.isBetweenRecorders(ctx, store, s.name, before, window)
+}
+
+// isBetweenRecorders reports whether a metric has no series at all in a window, but had some shortly before a change.
+// An earlier change has then perhaps moved its rule to a group that was edited again before its first window.
+func (b *Beginnings) isBetweenRecorders(ctx context.Context, store Querier, metric string, before, window int64) (bool, error) {
+	if absent, err := b.findsNothing(ctx, store, fmt.Sprintf("count({__name__=%q})", metric), window); !absent {
+		return false, err
+	}
+	recent := fmt.Sprintf("count(last_over_time({__name__=%q}[%dms]))", metric, lookback.Milliseconds())
+	wasAbsent, err := b.findsNothing(ctx, store, recent, before)
 	return !wasAbsent, err
 }
 
@@ -220,6 +234,11 @@ func (b *Beginnings) isAbsent(ctx context.Context, store Querier, s lookup, fixe
 	if s.back > 0 && s.back < lookback {
 		text = fmt.Sprintf("count(last_over_time(%s[%dms]))", &narrowed, max(s.back.Milliseconds(), 1))
 	}
+	return b.findsNothing(ctx, store, text, times...)
+}
+
+// findsNothing reports whether a query's result is empty at any of the given times.
+func (b *Beginnings) findsNothing(ctx context.Context, store Querier, text string, times ...int64) (bool, error) {
 	for _, at := range times {
 		key := selectorWindow{text, at}
 		if _, known := b.absent[key]; !known {

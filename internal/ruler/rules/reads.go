@@ -45,6 +45,11 @@ func (t readTimes) RangesFrom(next int64) int64 {
 	return next - t.reach.Milliseconds()
 }
 
+// SeenUntil returns the last time at which a selector sees what the group has written in a window.
+func (g *Group) SeenUntil(window int64) int64 {
+	return window + min(g.Interval, lookback).Milliseconds() - 1
+}
+
 // Reads returns what the rule's expression reads. It parses the expression again, since a rule keeps only some matchers.
 func (r *Rule) Reads() []Read {
 	reads, _ := readsOfText(r.Expr.String()) // It was parsed with its group.

@@ -36,10 +36,11 @@ func (r *Rule) fixedLabels() (fixed fixedLabels) {
 // A lookup is a selector that names its metric.
 type lookup struct {
 	name string
-	// equal are its matchers of equality, and back and hasDefault are as in a selector.
-	equal      []*labels.Matcher
-	back       time.Duration
-	hasDefault bool
+	// equal are its matchers of equality, and back is as in a selector.
+	equal []*labels.Matcher
+	back  time.Duration
+	// leavesOnlyDefault says that it is its rule's only selector, and that the rule gives a default if it finds nothing.
+	leavesOnlyDefault bool
 }
 
 func (r *Rule) lookups() (all []lookup) {
@@ -47,7 +48,7 @@ func (r *Rule) lookups() (all []lookup) {
 		if s.name == "" {
 			continue
 		}
-		l := lookup{name: s.name, back: s.back, hasDefault: s.hasDefault}
+		l := lookup{name: s.name, back: s.back, leavesOnlyDefault: s.hasDefault && len(r.reads) == 1}
 		if i := slices.IndexFunc(r.analysis.influences, func(in influence) bool { return in.position == s.position }); i >= 0 {
 			l.equal = r.analysis.influences[i].equal
 		}

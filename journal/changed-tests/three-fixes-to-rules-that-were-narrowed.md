@@ -1,0 +1,10 @@
+# The tests of three fixes to rules that were narrowed
+
+Each fix had caused a regression. None of these tests was in a release.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace` | Two of its four expressions moved, unchanged, to a test that is marked as T900 | [T1100](../bugs/t1100-a-recorder-with-a-default-stopped.md) |
+| `TestAReplayFillsInAllThatItsRangesRead` | Replaced by `TestAReplayLeavesOutTheRangesThatReachBeforeWhatIsRecorded`, which also allows no partial sum | It required points before `--from`: [T1101](../bugs/t1101-a-replay-doubled-the-past-before-from.md) |
+| `TestMovedRulesGoOnWithTheSeriesOfPrometheus` | Marked as T144. Its checks of the warnings and of `diff` are in two unmarked tests | `apply` adds no labels: [T1103](../bugs/t1103-apply-copied-a-namesakes-label.md) |
+| `TestWhichRulesGetTheLabelAndWhichAreNamed` | Now `TestWhichRulesAreNamed`. A rule whose stored series would split must be named | The same |
