@@ -30,7 +30,7 @@ It goes on through recording rules and `ALERTS`, and ends with the selectors who
 For an outage there must also be evidence: an SDK's series, in the alert's group of labels, with a gap that lies within the outage. That takes one query for each selector, and only when such an alert starts or ends while it reads an outage.
 A recovery leaves no evidence, so every time before it counts as a hole.
 
-An alert that a gap would end is kept for twice the gap, and then [while the gap's share of the range explains its shortfall](bugs/t624-an-sdks-gap-resolves-a-long-range.md). If a pending one comes to fire that way, it is held too. After a recovery nothing is kept, since its hole has no start.
+An alert that a gap would end is kept for twice the gap. If a pending one comes to fire that way, it is held too. One that has paged is then kept [while the gap's share of the range explains its shortfall](bugs/t624-an-sdks-gap-resolves-a-long-range.md). After a recovery nothing is kept, since its hole has no start.
 
 ## What we guessed wrong
 

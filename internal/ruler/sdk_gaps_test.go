@@ -27,9 +27,13 @@ func (w *world) export(from, to int, labels ...string) {
 }
 
 // pagesAcrossOutage returns what is heard of one alert by some time, if Tidemark is out of reach from 600 s to 670 s.
-func (w *world) pagesAcrossOutage(expr string, until int) (events []string) {
+func (w *world) pagesAcrossOutage(expr string, until int) []string {
+	return w.pagesOfRuleAcrossOutage(fmt.Sprintf(`expr: '%s'`, expr), until)
+}
+
+func (w *world) pagesOfRuleAcrossOutage(fields string, until int) (events []string) {
 	w.runTo(300)
-	w.load(fmt.Sprintf(`{name: g, interval: 10s, rules: [{alert: A, expr: '%s'}]}`, expr), 0)
+	w.load(fmt.Sprintf(`{name: g, interval: 10s, rules: [{alert: A, %s}]}`, fields), 0)
 	heard := w.runTo(600)
 	w.fail("sender", true)
 	heard += w.runTo(670)

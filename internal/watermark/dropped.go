@@ -31,7 +31,7 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	usual := interval
 	for i := 1; i < len(e.Times); i++ {
 		last, next := e.Times[i-1], e.Times[i]
-		isGap := next-last > usual*3/2 && !e.IsStale(i-1)
+		isGap := next-last > usual*3/2 && e.awaitsPointAfter(i-1)
 		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
 		switch {
 		case e.Delta && isGap:
@@ -46,9 +46,17 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	return o.appendEdges(gaps, e, step)
 }
 
+// pointsOfAnInterval is how many points it takes to show a series' interval.
+const pointsOfAnInterval = 3
+
+// awaitsPointAfter reports whether another point was to follow one. Deltas too few to show an interval are single events.
+func (e Evidence) awaitsPointAfter(i int) bool {
+	return !e.IsStale(i) && (!e.Delta || len(e.Times) >= pointsOfAnInterval)
+}
+
 // exportInterval is the median step. An SDK that has been kept waiting exports out of turn, so its shortest says nothing.
 func exportInterval(times []int64) int64 {
-	if len(times) < 3 {
+	if len(times) < pointsOfAnInterval {
 		return defaultExportInterval
 	}
 	steps := make([]int64, len(times)-1)
@@ -76,11 +84,8 @@ func (o *Outlook) appendEdges(gaps []Span, e Evidence, step int64) []Span {
 	if slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From < first && first-step <= s.To }) {
 		gaps = append(gaps, Span{From: unknownFrom, To: first - 1})
 	}
-	// Deltas may have been idle for longer than History. Those that begin long after the outage are taken for a new process's.
-	if e.Delta && slices.ContainsFunc(o.Outages, func(s Span) bool { return first <= s.WidestGap().To }) {
-		gaps = o.appendInOutages(gaps, Span{To: first - 1}, step)
-	}
-	if slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From <= last+step && last+step <= s.To }) && !e.IsStale(len(e.Times)-1) {
+	stops := slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From <= last+step && last+step <= s.To })
+	if stops && e.awaitsPointAfter(len(e.Times)-1) {
 		gaps = append(gaps, Span{From: last + 1, To: unknownTo})
 	}
 	return gaps

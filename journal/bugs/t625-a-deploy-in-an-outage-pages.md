@@ -2,6 +2,14 @@
 
 Area: Late data
 
+Harm: False pages
+
+**This bug is open** in part.
+
+## Known issue
+
+An SDK's gap can page if its series of deltas had no point in the five minutes before the outage, or has under three points around it.
+
 ## How it showed
 
 An outside test of clients and connectors found it. Shown: 3 of 3 runs on real processes. The outage alone, and the rest without the outage, each passed 1 of 1.
@@ -22,7 +30,9 @@ The broken rule: a gap belongs to all the series that an alert reads, and not to
 
 ## The fix
 
-A series that stops or begins in an outage reports an *edge*. `watermark.JoinEdges` makes a gap of each stop and the next beginning among one alert's series. An edge travels as an empty span, which holds nothing at a node of the last release. For deltas, the gap is the part of any silence that lies in the outage. A series with under three points is given an SDK's default interval.
+A series that stops or begins in an outage reports an *edge*. `watermark.JoinEdges` makes a gap of each stop and the next beginning among one alert's series. An edge travels as an empty span, which holds nothing at a node of the last release. For deltas, the gap is the part of any silence that lies in the outage. Any other series with under three points is given an SDK's default interval.
+
+Commit 2a738913 also gave the outage as a gap to deltas that begin just after it, since they may have been long idle. A new series looks the same, so that held true pages ([T1123](t1123-a-new-series-of-deltas-held-a-page.md)), and is undone.
 
 The tester suggested counting every silence after a last point too. That would hold the page of each process that dies during the loss of one node, which is punctual today. So a stop without a successor still pages. That includes deltas that had counts in the outage, and none for a retry horizon after it: they leave the same points as a process that died.
 
@@ -30,4 +40,4 @@ It costs this: when series really stop and begin during an outage, or deltas rea
 
 ## The test
 
-`TestAnOutageExcusesTheSilenceOfAProcessThatWasReplacedOrIdle`, in which a process that has died still pages on time.
+`TestAnOutageExcusesTheSilenceOfAProcessThatWasReplacedOrIdle`, in which a process that has died still pages on time. `TestDeltasThatWereLongIdleHaveAGapToo` is marked as expected to fail.

@@ -20,9 +20,9 @@ A tenant is not told which node is meant. An administrator is, by `tidemark stat
 
 ## When points are missing for good
 
-A longer range is not waited for: an SDK's gap holds a page for ten minutes or twenty times its own length, whichever is more, and no hole for over two hours after its end. Other alerts go by the stored values, and an SDK's gap does not end them. Such an alert is kept for as long again as the gap lasted, and then within the same bounds for as long as the gap's share of the range could be why it misses its threshold.
+A longer range is not waited for: an SDK's gap holds a page for ten minutes or twenty times its own length, whichever is more, and no hole for over two hours after its end. Other alerts go by the stored values, and an SDK's gap does not end them. Such an alert is kept for as long again as the gap lasted, and if it has paged, then within the same bounds for as long as it would be in breach had the gap been like the rest of the range. That is worked out for `rate`, `increase`, `sum_over_time` and `count_over_time`, outside subqueries.
 
-An SDK is any sender of OTLP whose `User-Agent` is not a Collector's or an agent's. Without that header, it must send the resource attribute `telemetry.sdk.name`. A series that stops in an outage has a gap only if another of the same alert begins in it, as when a process is replaced. It must export again within the retry horizon. A Collector between the SDK and Tidemark keeps the points.
+An SDK is any sender of OTLP whose `User-Agent` is not a Collector's or an agent's. Without that header, it must send the resource attribute `telemetry.sdk.name`. A series that stops in an outage has a gap only if another of the same alert begins in it, as when a process is replaced. Deltas need a point in the five minutes before the outage, and three in all. It must export again within the retry horizon. A Collector between the SDK and Tidemark keeps the points.
 
 ## Where the promise ends
 

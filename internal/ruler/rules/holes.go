@@ -88,6 +88,9 @@ type holeJudge struct {
 	// early has the transitions that have been judged already.
 	early map[string]rulestate.Transition
 	asked map[gapQuery]gapAnswer
+	// shortfalls has the alerts that are in breach in one window only with their gaps filled.
+	shortfalls   map[string]bool
+	shortfallsAt int64
 }
 
 // A gapQuery asks for an expression's result, and for the gaps that an outage, if given, has left in the series that it reads.
@@ -140,7 +143,7 @@ func (j *holeJudge) judge(
 		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 || len(j.Outages) == 0 {
 			continue
 		}
-		isKept, err := j.mayEndForGap(ctx, window, key)
+		isKept, err := j.mayEndForGap(ctx, window, a)
 		if err != nil {
 			return nil, err
 		}

@@ -54,8 +54,6 @@ type dependence struct {
 	recorded                  bool
 	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
 	against []dependence
-	// comparison is the nearest inequality that the points reach, if there is one.
-	comparison *parser.BinaryExpr
 }
 
 // maxSelectors bounds the selectors that are looked at for one alert, since rules may read each other in a circle.
@@ -101,9 +99,6 @@ func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
 	case *parser.AggregateExpr:
 		f.walk(n.Expr, e.ofAggregated(n.Op), d)
 	case *parser.BinaryExpr:
-		if isInequality(n) {
-			d.comparison = n
-		}
 		left, right, unbalanced := e.ofOperands(n)
 		f.walk(n.LHS, left, d)
 		f.walk(n.RHS, right, d)
@@ -168,7 +163,7 @@ func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependen
 		}
 	}
 	if e.has(absent | sparse) {
-		d.selector = (&parser.VectorSelector{Name: n.Name, LabelMatchers: n.LabelMatchers}).String()
+		d.selector = selectorAgo(n, 0).String()
 		if !e.has(sparse) {
 			d.tolerated = tolerated
 		}
