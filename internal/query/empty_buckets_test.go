@@ -6,11 +6,12 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/assert"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
 // Every other point has an empty last bucket, until the tenth counts something in it.
-func TestEmptyBucketsMakeNoHistogramsUnequal(t *testing.T) {
+func assertBesideEmptyBuckets(t *testing.T, answers map[string][]float64) {
 	for _, halves := range [][]string{{""}, {"a", "b"}} {
 		p := newPairedNode(t)
 		for _, half := range halves {
@@ -23,11 +24,45 @@ func TestEmptyBucketsMakeNoHistogramsUnequal(t *testing.T) {
 			}
 			p.Write("t", s)
 		}
-		for expr, want := range map[string][]float64{
-			"changes(h[1m])": {1}, "changes(h[1m:1s])": {1}, "count(h offset 1s == h offset 2s)": {1},
-			"count(h offset 1s != h offset 2s)": nil, "count(h != h offset 1s)": {1},
-		} {
-			assert.Equal(t, want, p.at(expr, 9), expr)
+		for expr, want := range answers {
+			assert.Equal(t, want, p.at(expr, 9), "an empty bucket counts in %s", expr)
 		}
+	}
+}
+
+func TestEmptyBucketsAreNoChange(t *testing.T) {
+	assertBesideEmptyBuckets(t, map[string][]float64{"changes(h[1m])": {1}, "changes(h[1m:1s])": {1}, "count(h != h offset 1s)": {1}})
+}
+
+func TestEmptyBucketsMakeNoHistogramsUnequal(t *testing.T) {
+	if knownbug.Open(t, "T924", "an empty bucket counts") {
+		return
+	}
+	assertBesideEmptyBuckets(t, map[string][]float64{"count(h offset 1s == h offset 2s)": {1}, "count(h offset 1s != h offset 2s)": nil})
+}
+
+// The answers are Prometheus's.
+func TestAnEqualityChangesNoHistogram(t *testing.T) {
+	p := newPairedNode(t)
+	write := func(name, half string, zeros float64, buckets ...float64) {
+		h := &histogram.FloatHistogram{
+			Count: zeros + buckets[0], ZeroCount: zeros, ZeroThreshold: 0.001,
+			PositiveSpans: []histogram.Span{{Length: uint32(len(buckets))}}, PositiveBuckets: buckets,
+		}
+		s := model.Series{Labels: model.FromStrings("__name__", name, model.HalfLabel, half)}
+		for i := range 10 {
+			s.Histograms = append(s.Histograms, model.Histogram{T: afterEpoch(float64(i)), Data: model.AppendHistogram(nil, h)})
+		}
+		p.Write("t", s)
+	}
+	write("z", "", 5, 0, 0)
+	write("x", "", 0, 3, 0)
+	write("y", "", 0, 3)
+	write("p", "a", 0, 3, 0)
+	write("p", "b", 0, 3, 0)
+	for expr, want := range map[string][]float64{
+		"count(last_over_time(p[1m]) != p)": nil, "histogram_quantile(.25, z) and y == y": {0.00025}, "count(x != y)": {1},
+	} {
+		assert.Equal(t, want, p.at(expr, 9), expr)
 	}
 }

@@ -194,7 +194,7 @@ func (q *Query) Evaluate(ctx context.Context, data []Data) Result {
 }
 
 func (q *Query) evaluate(ctx context.Context, data []Data, more func(Selection) (Data, error)) Result {
-	*q.source = source{ctx: ctx, known: q.Selections, data: data, more: more, compacts: equatesSeries(q.statement().Expr)}
+	*q.source = source{ctx: ctx, known: q.Selections, data: data, more: more}
 	// The query is not closed, which would hand its result to the next one.
 	result := q.query.Exec(ctx)
 	return Result{Value: result.Value, Warnings: result.Warnings, Err: result.Err}

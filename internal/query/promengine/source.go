@@ -24,8 +24,6 @@ type source struct {
 	data  []Data
 	// more fetches the selections that depend on data, which only the function info makes.
 	more func(Selection) (Data, error)
-	// compacts says that the query equatesSeries.
-	compacts bool
 
 	sets []*seriesSet
 }
@@ -85,12 +83,6 @@ func (set *seriesSet) Next() bool {
 	return set.taken <= len(set.series)
 }
 
-func (set *seriesSet) At() storage.Series {
-	if set.source.compacts {
-		return compactSeries{set.series[set.taken-1]}
-	}
-	return set.series[set.taken-1]
-}
-
+func (set *seriesSet) At() storage.Series                { return set.series[set.taken-1] }
 func (set *seriesSet) Err() error                        { return set.err }
 func (set *seriesSet) Warnings() annotations.Annotations { return nil }
