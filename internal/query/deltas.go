@@ -98,9 +98,25 @@ func appendReaching(sampled []*parser.VectorSelector, node parser.Node, through 
 		}
 	}
 	for child := range parser.ChildrenIter(node) {
-		sampled = appendReaching(sampled, child, through)
+		if onlySteers(node, child) {
+			sampled = appendSampled(sampled, child)
+		} else {
+			sampled = appendReaching(sampled, child, through)
+		}
 	}
 	return sampled
+}
+
+// onlySteers reports whether a node's child is a condition or a parameter, which need be no running total for the node to be one.
+func onlySteers(node, child parser.Node) bool {
+	if e, ok := node.(*parser.BinaryExpr); ok {
+		isThreshold := child == e.RHS && e.LHS.Type() == parser.ValueTypeVector
+		if e.Op.IsComparisonOperator() && (e.ReturnBool || isThreshold) {
+			return true
+		}
+	}
+	operand, ok := child.(parser.Expr)
+	return ok && operand.Type() == parser.ValueTypeScalar
 }
 
 // addingUpDeltas returns the expression to evaluate in place of one that has counterSubqueries.

@@ -18,6 +18,8 @@ The broken rule: deltas count once, or the query is refused.
 
 `keepsTotals` lists every range function that makes a running total of a running total, and the search looks through all of them. Such a query of deltas gets the same 422, which says what to write. Recording rules go on using the shorter list, so none changes its result. A rate of a rate means no more for totals than for deltas, and is left alone.
 
-## The test
+At first it also refused `increase((total > on (host) sum_over_time(deltas[1m]))[1m:10s])`, which 0.3.0 answers rightly. An outside test of the fixes to pairs and SDK gaps saw that, and no release had it. A threshold, a comparison with `bool` and a scalar only steer the result, so the search uses the shorter list in them.
 
-`TestTheIncreaseOfSummedDeltasIsRightOrRefused` in `test/cluster`.
+## The tests
+
+`TestTheIncreaseOfSummedDeltasIsRightOrRefused` in `test/cluster`, and `TestSummedDeltasMaySteerTheSubqueryOfARunningTotal`.
