@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. A rate whose range has the change can still have an edge of each. So they can until the second scrape after a zero at a counter's start time.
+For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. So they can until the second scrape after a zero at a counter's start time. A rate near any change of interval, or near a reload that moves a half's scrapes, can have an edge of each half, and be a sixth too low.
 
 ## How it showed
 
@@ -46,10 +46,28 @@ The broken rule: a half that has missed no scrape is whole.
 
 The median of the four gaps near a point fails for the first point after a change. Our first version also hid a point of a target that stamps its own, whose three gaps were alike by chance. So at an edge where both halves have the very same timestamp, the shortest gap still counts.
 
+## Undone for rates
+
+In commit 4ef192d1 rates went by the rhythm too. An outside test of the fixes saw that `rate(x[30s])` was then sometimes missing when both halves skip alternate scrapes. No release had that. Three skips pass for a slow rhythm, so a window kept to a half with one point though the other had two again.
+
+We compared 338,655 steps of 720 pairs that skip one, two or three scrapes in a row with the answers that know no rhythm, in one run each:
+
+| A rate goes by | Steps that are missing | Steps that are over 10% further off |
+|---|---|---|
+| Any rhythm | 844 | 1,302 |
+| A rhythm that is no whole multiple of the shortest gap | 43 | 0 |
+| No rhythm | 0 | 0 |
+
+The second also mixed the halves when a move happened to divide the interval. So `rate`, `increase`, `delta`, `irate` and `idelta` go by the shortest gap, as in 0.3.0. The other functions keep the rhythm. That costs this: just as one half stops skipping, a count can be that of the half which still skips.
+
 ## Two histories
 
 Both halves scrape each 15 s until 600 s. Then a has a point at 660 s, and b at 637 s. In one history the interval is now a minute, and a window must have one half's points. In the other both have missed scrapes, and it must have both points, or it hides a measurement. A step may not look ahead, so at 661 s they leave the same points. This does not cover the starting zero, which passes for a target's own stamps.
 
+## The second reader's verdict
+
+An outside test of the fixes to pairs and SDK gaps read the histories. They hold only for the first long gaps of a slowdown, and only with misses that are not recorded, since a failed scrape leaves an `up` of 0. They cover neither the rate's mixed edges nor the starting zero. So those may have a fix.
+
 ## The tests
 
-`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown` is marked as expected to fail.
+`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAPairHasARateAsSoonAsOneHalfStopsSkippingScrapes` has the skipped scrapes. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown` and `TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges` are marked as expected to fail.

@@ -87,6 +87,8 @@ type half struct {
 	knownFrom int64
 	// storedFrom is knownFrom for the times of stored, which depend on no other half.
 	storedFrom int64
+	// isForRate says that the current window is a rate's.
+	isForRate bool
 }
 
 // Reset starts on the series with some labels.

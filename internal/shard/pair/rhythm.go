@@ -39,7 +39,11 @@ func (r ref) isStartingZero() bool {
 }
 
 // rhythm is the slower of the nearest rhythms before and after a point, or 0 if there is none. Failed scrapes keep time too.
+// A rate knows none: a slow rhythm may be skipped scrapes, and it would then be low or missing without the other half's points.
 func (r ref) rhythm() int64 {
+	if r.isForRate {
+		return 0
+	}
 	times := r.stored.T
 	times = times[:countUntil(times, r.measured.T[r.hi-1])]
 	times = times[countBefore(times, r.storedFrom):]

@@ -204,6 +204,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	knownFrom := p.knownFrom()
 	for i := range p.halves {
 		p.halves[i].knownFrom, p.halves[i].storedFrom = knownFrom, min(knownFrom, w.minT-History)
+		p.halves[i].isForRate = w.function.isRate()
 	}
 }
 
