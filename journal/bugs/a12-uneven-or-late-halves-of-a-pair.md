@@ -22,9 +22,13 @@ The false reset showed at once, with scrapes up to 2 s late and clocks 5 s apart
 
 ## Two histories
 
-An uneven half has points until 900 s, and the other's first is at 904 s. In one history the target has stamped that, and it is a measurement which must count. In the other it is the same scrape again. Until the next points come, they are alike.
+An uneven half has points until 900 s, and the other's first is at 904 s. In one history the target has stamped that, and it is a measurement which must count. In the other it is the same scrape again. Until the next points come, the series' own points are alike.
 
 That does not cover the late half. For it, a series would have to learn that another of its target is missing from the preferred half, though it is whole itself. That means reading each target's other series in every query, and has not been tried.
+
+## The second reader's verdict
+
+An outside test of the fixes to pairs and SDK gaps read the histories. They cover only the uneven half. And they are alike only without `up`, since a server's stamp equals the timestamp of its half's `up`, and a target's does not. So a fix that reads `up` is possible, and has not been tried.
 
 ## The test
 

@@ -21,6 +21,10 @@ At a pair's takeover a burst shows longer, lower or not at all; a rate is off by
 
 These do not cover a takeover by a half that has been running all along, where a rule could keep to the half that it began with. That would help only when the preferred half returns, since a dead half cannot be kept to. It needs a choice for each series in the rule's state, and a rule would then differ from its own graph. It has not been built. `TestAPairShowsABurstAtATakeoverNoLongerThanOneServer` is marked as expected to fail.
 
+## The second reader's verdict
+
+An outside test of the fixes to pairs and SDK gaps read the histories. The row of the burst holds. Those of the clocks and of the reset hold only if the halves have not overlapped earlier. That of `up` holds only until the slow half's next scrape is due. Beyond those bounds the three may have a fix.
+
 ## As it was closed
 
 **What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-pair). [A pair now gives one whole half for each window](../one-whole-half.md). The sections after the next describe the spliced timeline that this replaced.

@@ -24,7 +24,7 @@ A node may not hold that `up`, and a read across a resharding does not fetch it.
 
 We first meant to go by zeros alone. That says nothing of a duration, and a target that really is empty would have waited for a dead half.
 
-It costs one search, and a read of `up`, for each duration that a pair has sent, and for each size that has a 0.
+It costs one search, and a read of `up`, for each duration that a pair has sent, and for each size that has a 0. An outside test of the fixes measured that once: `max(scrape_duration_seconds)` over 5,000 paired targets went from about 11 ms to 75 ms.
 
 ## The tests
 

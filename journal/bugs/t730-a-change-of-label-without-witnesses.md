@@ -32,7 +32,11 @@ We weighed three ways to give the lost time back, and built none.
 | End it an interval late too | It then stands beside whatever replaces it, and resolves late. And a step cannot see a beginning that is over five minutes back |
 | Take over when the speaker is due, and not at the other's next scrape | It saves half of the delay on average, and none of it in the worst case |
 
-The other cases have no such proof.
+The other cases have no such histories.
+
+## The second reader's verdict
+
+An outside test of the fixes to pairs and SDK gaps read the histories. They hold, for the series that begins at a takeover, only if steps may not look ahead. With 15 s of lateness, a's next scrape has normally arrived. So a fix that looks ahead may be possible, and has not been tried.
 
 ## What would fix it
 

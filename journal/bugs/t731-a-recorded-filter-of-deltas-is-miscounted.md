@@ -26,3 +26,7 @@ It is what is left of [T101](t101-recorded-deltas-were-sampled.md), and 0.3.0 ha
 A sender has a delta of 5 every 10 s, and `orders > 0` is recorded each minute. In one history an alert reads the recorded series by its bare name, with a threshold of 10. It is right today, and needs the stored value 5. In the other a panel takes its `increase`, which needs 30. The rule and its input are the same, and the reader may come only later.
 
 A linear rule has this choice too, and takes the count. A filter, a `max` or a ratio says that its author means single values. Storing both would need a new kind of point.
+
+## The second reader's verdict
+
+An outside test of the fixes to pairs and SDK gaps read the histories. These are two readers of one history, told apart by their expressions. So they show only that one stored value cannot serve both, and not that no fix is possible.
