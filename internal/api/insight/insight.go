@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -183,11 +184,33 @@ func (t *Tracker) finish(key uint64, q *running, answer *query.Answer, err error
 	}
 }
 
-// stringOrSpace matches a string of PromQL, as its first group, or else a space.
-var stringOrSpace = regexp.MustCompile(`("(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|\x60[^\x60]*\x60)|[\s\pZ]+`)
-
-// withoutSpaces keeps those within strings, where they select other series.
-func withoutSpaces(expr string) string { return stringOrSpace.ReplaceAllString(expr, "$1") }
+// withoutSpaces keeps those within strings, where they select other series. A quote in a comment opens no string.
+// It makes one pass, since it runs before any of the query's limits apply.
+func withoutSpaces(expr string) string {
+	var quote rune // that began the present string, or 0
+	var inComment, escaped bool
+	var kept strings.Builder
+	for _, c := range expr {
+		switch {
+		case inComment:
+			inComment = c != '\n' && c != '\r'
+		case escaped:
+			escaped = false
+		case quote == 0 && strings.ContainsRune("\"'`", c):
+			quote = c
+		case quote == 0:
+			inComment = c == '#'
+		case c == quote:
+			quote = 0
+		default:
+			escaped = c == '\\' && quote != '`'
+		}
+		if quote != 0 || !unicode.IsSpace(c) {
+			kept.WriteRune(c)
+		}
+	}
+	return kept.String()
+}
 
 // checkBlocked returns an error if a query is one of its tenant's blocked_queries.
 func (t *Tracker) checkBlocked(id, expr string) error {
