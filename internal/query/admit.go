@@ -108,21 +108,18 @@ func (e *Engine) AdmitRules(ctx context.Context, tenant string, class scheduler.
 	return e.cfg.Scheduler.AdmitRules(ctx, tenant, class)
 }
 
-// choosePermit says whose max_concurrent_queries the read counts towards. One of several tenants counts throughout for the
-// strictest, and for each other while it fetches. All reads rank tenants alike, so no two wait for each other's permits.
+// choosePermit says among which reads this one is counted. Reads of several tenants take turns only with those of the
+// same tenants. They wait for each tenant's permit to fetch, so holding another's meanwhile would spread one's load to it.
 func (r *read) choosePermit(settings tenant.Settings) {
 	r.permitOf, r.maxConcurrent = r.id, settings.MaxConcurrentQueries
-	if !tenant.IsSeveral(r.id) {
-		return
-	}
-	if t := tenant.FewestQueries(r.id, r.cfg.Catalog.Tenant); t != nil {
-		r.permitOf, r.maxConcurrent = t.ID, t.Settings.MaxConcurrentQueries
+	if tenant.IsSeveral(r.id) {
+		r.permitOf, r.maxConcurrent = tenant.ConcurrencyAcross(r.id, r.cfg.Catalog.Tenant)
 	}
 }
 
 // acquirePermit takes a permit to run, unless the read has one.
 func (r *read) acquirePermit(ctx context.Context) (err error) {
-	if r.returnPermit != nil || r.options.hasPermit {
+	if r.returnPermit != nil {
 		return nil
 	}
 	r.returnPermit, err = r.wait(ctx, r.queues.running, scheduler.Claim{

@@ -98,8 +98,6 @@ type Options struct {
 
 	spent    time.Duration // on parsing, which counts towards the timeout
 	wasQuick bool          // see Prepared
-	// hasPermit says that this is part of a read of several tenants, which holds this tenant's permit.
-	hasPermit bool
 }
 
 // Coverage says how far an answer can be trusted.

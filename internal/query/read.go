@@ -103,7 +103,7 @@ type read struct {
 	panics  panics
 	// outOfMemory is the refusal of a node that other work has filled. It fails the read if no other replica serves.
 	outOfMemory error
-	// permitOf is the tenant as whose query the read counts.
+	// permitOf is the tenant, or the set of tenants, as whose query the read counts.
 	permitOf string
 }
 

@@ -83,7 +83,7 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 		if err != nil {
 			return nil, err
 		}
-		o := Options{Filter: r.options.Filter, Raw: true, View: view, hasPermit: id == r.permitOf}
+		o := Options{Filter: r.options.Filter, Raw: true, View: view}
 		coverage, stats, err := r.run(ctx, id, o, func(ctx context.Context, part *read) (err error) {
 			exists = part.tenant != nil
 			part.refines, part.hold = r.refines, scan.NoHold()

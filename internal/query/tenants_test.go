@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -92,6 +93,58 @@ func TestAReadOfSeveralTenantsCountsThroughoutTowardsTheStrictestConcurrencyLimi
 		}
 		synctest.Wait()
 		assert.ErrorContains(w, ask("a|nobody|t"), "max_concurrent_queries")
+		for _, n := range w.Nodes {
+			n.Set(querytest.Healthy)
+		}
+		queries.Wait()
+	})
+}
+
+// The tenant t has one permit. A read of a|t is held up at a, and must take no place from t or from b|t.
+func TestAReadThatWaitsForOneTenantHoldsUpNoOther(t *testing.T) {
+	for _, bystander := range []string{"t", "b|t"} {
+		simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 1 }, func(w world) {
+			w.AddTenant("a", func(*tenant.Settings) {})
+			w.AddTenant("b", func(*tenant.Settings) {})
+			for _, n := range w.Nodes {
+				n.Set(querytest.SlowToRead)
+			}
+			var queries sync.WaitGroup
+			for _, id := range []string{"a|t", "a|t", "a|t", "a|t", "a|t", bystander} {
+				queries.Go(func() {
+					_, err := w.Nodes[0].Instant(w.Context(), id, "sum(up)", time.UnixMilli(epoch), query.Options{})
+					assert.NoError(w, err, id)
+				})
+				synctest.Wait()
+			}
+			for _, n := range w.Nodes {
+				n.Set(querytest.Healthy)
+			}
+			queries.Wait()
+		})
+	}
+}
+
+// The tenant t has filled its permit and its queue. The read of a|t fetches nothing, and only evaluates.
+func TestTheEvaluationOfSeveralTenantsCountsAmongEachOnesQueries(t *testing.T) {
+	if knownbug.Open(t, "F1120", "it ran beside the tenant's own") {
+		return
+	}
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 1 }, func(w world) {
+		w.AddTenant("a", func(*tenant.Settings) {})
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		ask := func(id, expr string) error {
+			_, err := w.Nodes[0].Instant(w.Context(), id, expr, time.UnixMilli(epoch), query.Options{})
+			return err
+		}
+		var queries sync.WaitGroup
+		for range 5 {
+			queries.Go(func() { assert.NoError(w, ask("t", "sum(up)")) })
+		}
+		synctest.Wait()
+		assert.ErrorContains(w, ask("a|t", "vector(1)"), "max_concurrent_queries", "it ran beside the tenant's own")
 		for _, n := range w.Nodes {
 			n.Set(querytest.Healthy)
 		}

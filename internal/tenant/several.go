@@ -46,13 +46,17 @@ func SettingsAcross(id string, lookUp func(id string) (*Tenant, bool)) Settings 
 	return s
 }
 
-// FewestQueries returns the one of several tenants with the strictest max_concurrent_queries, or nil if none exists.
-// Of equals it returns the first by name.
-func FewestQueries(id string, lookUp func(id string) (*Tenant, bool)) (strictest *Tenant) {
+// ConcurrencyAcross returns the least max_concurrent_queries of several tenants, and the name under which their reads are
+// counted together. That is no tenant's name, and adding tenants that do not exist does not change it.
+func ConcurrencyAcross(id string, lookUp func(id string) (*Tenant, bool)) (countedAs string, limit int) {
+	countedAs, least := separator, Defaults()
 	for _, name := range Split(id) {
-		if t, ok := lookUp(name); ok && (strictest == nil || t.Settings.isStricter("max_concurrent_queries", &strictest.Settings)) {
-			strictest = t
+		if t, ok := lookUp(name); ok {
+			if countedAs == separator || t.Settings.isStricter("max_concurrent_queries", &least) {
+				least = t.Settings
+			}
+			countedAs += name + separator
 		}
 	}
-	return strictest
+	return countedAs, least.MaxConcurrentQueries
 }

@@ -2,6 +2,12 @@
 
 Area: Tenants, strangers and overload
 
+**This bug is open** in part.
+
+## Known issue
+
+`max_concurrent_queries` counts the evaluation of reads of several tenants for each set of tenants, apart from each tenant's own queries.
+
 ## How it showed
 
 Three ways, each tried on three local nodes. None was in a release.
@@ -28,7 +34,9 @@ Refilling only on a raise was considered, but a team can raise its rate in any n
 
 A review of the documents found that `max_concurrent_queries` counted only the fetches of a read of several tenants. Its evaluation had a limit of 64 for each way to combine names.
 
-Such a read now holds a permit of the tenant with the strictest limit from start to end, and its fetch of that tenant uses the same one. For the others it counts while it fetches.
-Holding a permit of every tenant was rejected: three reads of 64 tenants would fill a node's 192 places.
+Reads of the same existing tenants now share the least of their limits from start to end, and count for each tenant while they fetch its points. `TestAReadOfSeveralTenantsCountsThroughoutTowardsTheStrictestConcurrencyLimit`, in `internal/query`, shows it.
 
-The cost is that such reads take turns with that tenant's own. `TestAReadOfSeveralTenantsCountsThroughoutTowardsTheStrictestConcurrencyLimit`, in `internal/query`, shows it.
+In 5dd4b89b such a read held one of the strictest tenant's own permits throughout. That made one tenant wait for another ([T1201](t1201-a-tenant-waits-for-a-neighbours-queue.md)), and was undone.
+Holding a permit of every tenant was rejected too: three reads of 64 tenants would fill a node's 192 places.
+
+`TestTheEvaluationOfSeveralTenantsCountsAmongEachOnesQueries` is marked for what is left.
