@@ -8,7 +8,7 @@ groups:
         expr: >-
           absent(tidemark_memory_limit_bytes)
           or (
-            (group by (job) (up) and group by (job) (last_over_time(tidemark_memory_limit_bytes[1d])))
+            group by (job) (up == 0 and on (job, instance) last_over_time(tidemark_memory_limit_bytes[1d]))
             unless group by (job) (tidemark_memory_limit_bytes)
           ) and on () tidemark_memory_limit_bytes
         for: 2m

@@ -10,7 +10,7 @@ That guess was wrong: its metric comes from the catalog's leader, which has the 
 
 ## The fix
 
-`TidemarkUnreachable` also fires for one job whose nodes all fail their scrapes. That covers a cluster whose nodes are all down too, which no alert did.
+`TidemarkUnreachable` also fires for one job whose nodes all fail their scrapes. Its first version paged for a scrape that had moved ([T1203](t1203-a-moved-scrape-pages-unreachable.md)). The rule covers a cluster whose nodes are all down too, which no alert did.
 
 Letting a `metrics` token do without the lease was rejected. The metrics name tenants, and a revoked token must stop working at every node.
 

@@ -11,6 +11,7 @@ import (
 )
 
 // The scrapes of the cluster a fail first, and then those of b. Nobody scrapes the third any longer.
+// A fourth has left a job that it shared with other programs, of which one is down.
 func TestAClusterThatRefusesItsScrapesPagesBesideOneThatAnswers(t *testing.T) {
 	t.Parallel()
 	var file struct {
@@ -26,6 +27,10 @@ load 1m
   up{job="a"} 1 0 0
   up{job="b"} 1 1 0
   up{job="retired"} 1 stale
+  up{job="shared",instance="node"} 1 stale
+  up{job="shared",instance="shop"} 1 1 1
+  up{job="shared",instance="mail"} 0 0 0
+  tidemark_memory_limit_bytes{job="shared",instance="node"} 9 stale
   up{job="unrelated"} 0 0 0
   tidemark_memory_limit_bytes{job="a"} 9 stale
   tidemark_memory_limit_bytes{job="b"} 9 9 stale
