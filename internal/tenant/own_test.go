@@ -9,15 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The oracle keeps the operator's value and the team's as two numbers, where 0 is none.
 func TestATeamsLimitIsNeverLooserThanTheOperators(t *testing.T) {
+	t.Run("an equal limit is kept", func(t *testing.T) { checkOwnLimits(t, true) })
+	t.Run("an entry of version 9 drops it", func(t *testing.T) { checkOwnLimits(t, false) })
+}
+
+// The oracle keeps the operator's value and the team's as two numbers, where 0 is none.
+func checkOwnLimits(t *testing.T, keepEqual bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	overrides, operators, teams := Overrides{}, Defaults().MaxSeries, 0
 	for range 2000 {
 		limit := 10 * random.IntN(6)
 		text, _ := json.Marshal(limit)
 		asked := Overrides{"max_series": text}
-		changes, err := OwnChanges(overrides, asked, true)
+		changes, err := OwnChanges(overrides, asked, keepEqual)
 		switch {
 		case random.IntN(3) == 0:
 			overrides, operators = overrides.Merge(asked), limit
@@ -26,6 +31,9 @@ func TestATeamsLimitIsNeverLooserThanTheOperators(t *testing.T) {
 		default:
 			require.NoError(t, err)
 			overrides, teams = overrides.Merge(changes), limit
+			if !keepEqual && limit == operators {
+				teams = 0
+			}
 		}
 		want := max(operators, teams)
 		if operators > 0 && teams > 0 {

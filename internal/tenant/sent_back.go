@@ -39,8 +39,13 @@ func (t *Tenant) OperatorsEdits(sent Overrides, template Settings, hadOwn bool) 
 		return nil, ErrOwnLimitsDiffer
 	}
 	edits := maps.Clone(sent)
-	if emptied := hadOwn && len(own) == 0; !emptied {
+	switch emptied := hadOwn && len(own) == 0; {
+	case !emptied:
 		delete(edits, "own_limits")
+	case t.Overrides["own_limits"] == nil:
+		return nil, ErrOwnLimitsDiffer // They are gone, so nothing tells which of the document's values were the team's.
+	case len(t.Settings.OwnLimits) > 0 && len(template.OwnLimits) == 0:
+		edits["own_limits"] = json.RawMessage("null") // An empty override would make later documents look like this one.
 	}
 	if !hadOwn && len(own) == 0 {
 		return edits, nil

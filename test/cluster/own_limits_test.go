@@ -54,3 +54,23 @@ func TestSettingsThatAreSentBackChangeOnlyWhatWasEdited(t *testing.T) {
 	assert.Contains(t, read(own), `"max_series":300,`)
 	assert.Contains(t, read(own), `"both"`)
 }
+
+func TestARepeatedPutDoesNotMakeTheTeamsLimitsTheAdministrators(t *testing.T) {
+	t.Parallel()
+	m := team{t, start(t, 1).Nodes[0].URL, "a"}
+	const administrators, own = "/admin/tenants/a", "/api/v1/settings"
+	m.must("PUT", administrators, `{"max_series": 5000}`)
+	m.must("PUT", own, `{"max_series": 1000}`)
+	emptied := strings.Replace(m.must("GET", administrators, "").body, `"own_limits":{"max_series":1000}`, `"own_limits":{}`, 1)
+	m.must("PUT", administrators, emptied)
+	assert.Equal(t, http.StatusConflict, m.call("PUT", administrators, emptied).status)
+
+	// A document that is read afterwards can be sent any number of times.
+	for _, change := range []string{`{"max_series": 5000}`, `{"own_limits": {}}`} {
+		assert.Contains(t, m.must("GET", own, "").body, `"max_series":5000,`)
+		m.must("PUT", administrators, change)
+		fresh := m.must("GET", administrators, "").body
+		m.must("PUT", administrators, fresh)
+		m.must("PUT", administrators, fresh)
+	}
+}
