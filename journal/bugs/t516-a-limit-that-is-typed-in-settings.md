@@ -18,6 +18,8 @@ The fields were no form, so Enter did nothing, and the page had no guard against
 
 Enter saves, leaving asks, and a number may have commas. Only changed settings are sent. An administrator whose value is above the ceiling gets a button that raises it. Raising it unasked was weighed, but a slip of one digit would then pass.
 
+A first version saved `0,050` as 50, though that comma can only be a decimal one. No release had it. A number with commas may not begin with 0, so that text is refused.
+
 ## The test
 
 `TestSettingsSaveWhatWasTyped` and `TestATeamsTokenIsToldWhatItMayNotDoAndKeepsItsDraft`.

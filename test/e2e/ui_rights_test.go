@@ -33,6 +33,9 @@ func TestSettingsSaveWhatWasTyped(t *testing.T) {
 	b.press(kb.Enter)
 	awaitLimit("10000")
 
+	b.retype(field, "0,050"+kb.Enter)
+	b.sees("body", `not "0,050"`)
+
 	b.retype(field, "900000000"+kb.Enter)
 	b.sees(".raise", "as an administrator")
 	eval[any](b, `window.confirm = () => false, 0`)

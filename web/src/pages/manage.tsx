@@ -32,7 +32,7 @@ const textOf = (value: unknown) => (typeof value === "string" ? value : JSON.str
 function valueOf(text: string, present: unknown) {
   if (typeof present === "string") return text;
   // Usage prints numbers like this.
-  if (/^\d{1,3}(,\d{3})+$/.test(text)) return +text.replaceAll(",", "");
+  if (/^[1-9]\d{0,2}(,\d{3})+$/.test(text)) return +text.replaceAll(",", "");
   try {
     return JSON.parse(text || "null");
   } catch {
