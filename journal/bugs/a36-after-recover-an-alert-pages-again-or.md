@@ -34,3 +34,7 @@ The points that tell them apart are the ones that were lost.
 ## The marked test
 
 `TestAnAlertWhosePointsAreLostInAResetIsResolved`, in `internal/ruler`.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed only where the alert's own points are lost. It covers neither the alert that is never resolved (as the page says) nor a loss of only the rule's state, where surviving points tell the histories apart.

@@ -28,3 +28,7 @@ That argument is only for the repeated notification. None has been made for Tide
 ## The marked test
 
 `TestANotificationThatArrivedAsItsLeaderDiedIsNotRepeated`, in `test/cluster`.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed for the repeated notification: the log is the same, and the receiver cannot be asked. It does not cover Tidemark's own alerts, as the page says.

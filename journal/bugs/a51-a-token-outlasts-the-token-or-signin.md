@@ -23,10 +23,14 @@ A `manage` token makes a `write` token and another `manage` token. Then the firs
 1. The team has rotated its token, or its holder has left. The `write` token is in a thousand agents, which drop what gets 401. It must go on working, as `docs/teams.md` of 1a1dfa2e promises.
 2. The first token had leaked, and the thief made the other two. They must end.
 
-The cluster sees the same requests in both, and so it does when the maker is a sign-in. Revoking descendants by default would lose the first team's data and lock it out. Only a person can tell which tokens are wanted, from their list and the audit log.
+The cluster sees the same requests in both. Revoking descendants by default would lose the first team's data and lock it out. Only a person can tell which tokens are wanted, from their list and the audit log.
 
-A sign-in is an ID token that a node checks by its signature. Whether or not the provider has since disabled the person, the node sees the same token and the same keys. A list of revoked people would tell them apart, but is a new feature.
+A sign-in is an ID token that a node checks by its signature. These histories do not cover a person whom the provider has since disabled. The provider knows that, so introspection or back-channel logout could fix it. Neither has been built.
 
 ## The test
 
 `TestATokenEndsWithTheTokenThatMadeIt` in `test/cluster` shows it. It has the revoked maker, and not the sign-in.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed for a plain revocation: rotation and theft make the same requests and need opposite answers, though that justifies only the default, since the revoker could be asked. Not for the sign-in: the provider knows that the person is disabled (introspection, back-channel logout), and the node does not ask.

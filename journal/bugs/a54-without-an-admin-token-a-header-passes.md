@@ -27,3 +27,7 @@ For rebinding: a browser calls a node `metrics.example.org`, of which the node w
 ## The marked test
 
 `TestAnInsecureNodeRefusesAPageThatHasPointedItsNameAtIt`, in `test/cluster`. It has the rebinding, and not the header.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed for the header, and for rebinding at a node that was told no name. Where `--external-url` names the node, `Host` is evidence, and accepting other names is then a choice for compatibility.

@@ -23,8 +23,12 @@ These are for an alert whose end is awaited. It fires within a silence that ends
 
 At 200 Tidemark has the same points in both, and Alertmanager knows only firing and resolved. Resolving it in doubt would also tell every route that has heard of it that it is over.
 
-They do not cover a page that is over before it is sent. That part could be fixed, as said above.
+They do not cover a page that is over before it is sent. That part could be fixed, as said above. Nor do they cover a resolution that arrives late into a silence.
 
 ## The test
 
 `TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted` in `internal/ruler` is marked as expected to fail.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed for an alert whose end is still awaited when the mute ends. It covers neither a page that is over before it is sent (as the page says) nor the resolution that arrives late into a silence, which the page should also name as uncovered.

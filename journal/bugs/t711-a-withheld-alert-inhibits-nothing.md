@@ -26,3 +26,7 @@ At 200 Tidemark has the same points in both. A narrower wait would only make the
 ## The test
 
 `TestAnAlertDoesNotPageWhileWhatInhibitsItIsLate` in `internal/ruler` is marked as expected to fail.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed while the source's points are missing. It does not cover all of "just after" a cut: once the points are stored and only the source's rule is behind, those points tell the histories apart.

@@ -34,3 +34,7 @@ They do not cover the guesses of [T920](t920-a-fault-loses-a-page-kept-for-a-sil
 ## The test
 
 `TestAnOutsideAlertmanagerLosesNoLatePageThatCannotBeLeftFiring` in `internal/ruler` is marked as expected to fail.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed for the partly muted page and the silenced source, in that no one answer is right in both, and not for the guesses of T920 and T921. For the partly muted page it proves some harm, not a lost page: resolving and sending again loses none in either history and costs a duplicate, which A37 prefers.

@@ -95,3 +95,7 @@ This does not cover the flapping alert. Its replay is cut short by choice, since
 ## The marked test
 
 `TestALatePageOutlastsALongGroupIntervalThatIsHidden`, in `internal/ruler/notify`.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed where status and silences are both hidden: one history needs 15 minutes of firing, the other at most 10, and the answers are the same. It does not cover the flapping alert, as the page says.

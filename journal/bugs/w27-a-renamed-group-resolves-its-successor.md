@@ -111,3 +111,7 @@ Tidemark sees no answer in both. Alertmanager's API has no way to make a post co
 ## The marked test
 
 `TestAResolutionThatArrivesLateEndsNoLaterPage`, in `internal/ruler`.
+
+## The second reader's verdict
+
+An outside test of the fixes to teams' controls read the two histories. Agreed: a lost post and a queued one look the same, and no finite wait serves both. It covers that a false resolution happens, and not how long it lasts.
