@@ -26,4 +26,6 @@ The last row can cost a new rule its first 16 s or so. It is a lead: a breach of
 
 ## What it found
 
-Thirty seeds pass.
+Sixty seeds pass. On 1a1dfa2e every seed that ended failed for missing windows, which is T311. With the slow recorder's reader left out, twelve seeds also gave the false pages of T310 and T343, the lingering series of T314 and the false resolutions of T315. Those were told by their symptoms.
+
+The first version found neither T310 nor T314. Its alert on reserved labels also read a plain series, which made it wait, and its empty recorder was in the edited group. One failure on the new code was the test's own: it took a page for the longer of two twins' spells that had begun together.

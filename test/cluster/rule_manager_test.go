@@ -65,6 +65,11 @@ func newRuleManager(t *testing.T, points []sentPoint) *ruleManager {
 // evaluate takes windows of one time in the order given. A group whose text has changed is reloaded, as on SIGHUP.
 func (m *ruleManager) evaluate(windows []ruleWindow) {
 	slices.SortStableFunc(windows, func(a, b ruleWindow) int { return a.at.Compare(b.at) })
+	type spell struct {
+		expr, alert string
+		first       time.Time
+	}
+	lastFired := map[spell]time.Time{}
 	groups, last := map[string]*promrules.Group{}, map[string]ruleWindow{}
 	for _, w := range windows {
 		if old := groups[w.group]; last[w.group].text != w.text {
@@ -79,10 +84,13 @@ func (m *ruleManager) evaluate(windows []ruleWindow) {
 		for _, r := range groups[w.group].AlertingRules() {
 			for _, a := range r.ActiveAlerts() {
 				if a.State == promrules.StateFiring {
-					m.spells[a.Labels.String()] = append(m.spells[a.Labels.String()], timeSpan{a.FiredAt, w.at})
+					lastFired[spell{r.Query().String(), a.Labels.String(), a.FiredAt}] = w.at
 				}
 			}
 		}
+	}
+	for s, at := range lastFired {
+		m.spells[s.alert] = append(m.spells[s.alert], timeSpan{s.first, at})
 	}
 }
 

@@ -48,7 +48,7 @@ var ruleChoices = map[string][][]string{
 		{`{alert: Total, expr: r_total > 15}`, `{alert: Total, expr: sum(r_each) > 25, keep_firing_for: 3s}`},
 		{`{alert: High, expr: load > 5}`, `{alert: Long, expr: load > 5, for: 4s}`, `{alert: High, expr: load > 5, labels: {severity: page}}`, ``},
 		{`{alert: Gone, expr: 'count(last_over_time(load[3s])) < 4'}`, `{alert: Gone, expr: 'absent_over_time(load{host="b1"}[3s])'}`},
-		{`{alert: Few, expr: 'count_over_time(typed[8s]) < 7 and on (host) load offset 9s'}`},
+		{`{alert: Few, expr: 'count_over_time(typed[8s]) < 7'}`},
 		{`{alert: Idle, expr: 'sum_over_time(jobs[4s]) < 38'}`},
 		{`{alert: Pair, expr: 'paired > 5', for: 2s}`},
 		{`{alert: Slow, expr: r_slow > 50}`, ``},
@@ -59,8 +59,9 @@ var ruleChoices = map[string][][]string{
 var ruleGroups = []string{"slow", "twins", "make", "judge"}
 
 var fixedRules = map[string]string{
-	"slow":  `interval: 5m, rules: [{record: r_slow, expr: sum(load)}`,
-	"twins": `interval: 1s, rules: [{alert: Twin, expr: 'max(load{host="a0"}) > 5'}, {alert: Twin, expr: 'max(load{host="b0"}) > 5'}`,
+	"slow": `interval: 5m, rules: [{record: r_slow, expr: sum(load)}`,
+	"twins": `interval: 1s, rules: [{alert: Twin, expr: 'max(load{host="a0"}) > 5'}, {alert: Twin, expr: 'max(load{host="b0"}) > 5'},
+		{record: r_each, expr: 'max by (host) (load > 90)'}`,
 }
 
 // A ruleHistory is one tenant's. Its two sites send every second, and the second of them is cut off for a while.
@@ -159,19 +160,21 @@ func (h *ruleHistory) edit(group string) {
 	h.must("POST", "/prometheus/config/v1/rules/n", r.text)
 	r.answered = time.Now()
 	h.revisions[group] = append(h.revisions[group], r)
+	// The text gets a window, so the oracle learns of it, and no new reader has to await that.
+	time.Sleep(2100 * time.Millisecond)
 }
 
 func (h *ruleHistory) play(senders *sync.WaitGroup) {
 	cut := rulesBegin + 5 + h.random.IntN(15)
 	senders.Go(func() { h.send(0, time.Time{}, time.Time{}) })
 	senders.Go(func() { h.send(1, h.at(cut), h.at(cut+30)) })
-	time.Sleep(time.Until(h.at(rulesBegin)))
+	time.Sleep(time.Until(h.at(rulesBegin - 4)))
 	for _, group := range ruleGroups {
 		h.edit(group)
 	}
 	loaded := time.Now()
 	// A new rule awaits the recorders that follow it within the lateness, as the rest of its file. Prometheus does not.
-	for second := rulesBegin + 20; second < rulesEnd-5; second += 1 + h.random.IntN(8) {
+	for second := rulesBegin + 20; second < rulesEnd-5; second += 2 + h.random.IntN(7) {
 		time.Sleep(max(time.Until(h.at(second)), time.Until(loaded.Add(20*time.Second))))
 		h.edit([]string{"make", "judge"}[h.random.IntN(2)])
 	}
@@ -278,14 +281,14 @@ func (h *ruleHistory) checkPages(t *testing.T, oracle *ruleManager, posted func(
 		var paged []timeSpan
 		for _, a := range all {
 			require.True(t, isDuring(oracle.spells[alert], a.StartsAt) || a.StartsAt.After(h.at(rulesEnd)), "a false page: %v", a)
-			for _, s := range oracle.spells[alert] {
-				if s.first.Equal(a.StartsAt) {
-					paged = append(paged, s)
-				}
+			// If twins begin together, the page may be of either.
+			begun := slices.DeleteFunc(slices.Clone(oracle.spells[alert]), func(s timeSpan) bool { return !s.first.Equal(a.StartsAt) })
+			if len(begun) > 0 {
+				paged = append(paged, slices.MinFunc(begun, func(a, b timeSpan) int { return a.last.Compare(b.last) }))
 			}
 			// The pages of a deleted rule are ended by the time of the deletion, and not by a window.
 			if a.Labels["alertname"] == "Twin" && a.EndsAt.Before(a.came) {
-				require.False(t, isDuring(paged, a.came.Add(-tenant.Defaults().Lateness())), "a false resolution: %v", a)
+				require.False(t, isDuring(paged, a.came.Add(-tenant.Defaults().Lateness())), "a false resolution: %v of %v", a, all)
 			}
 		}
 	}
