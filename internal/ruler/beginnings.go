@@ -63,13 +63,16 @@ func (e *groupEntry) past(at int64, p Processors) rules.Past {
 	}
 	past.ChangedAt = min(e.revisions[newest].UpdatedAt, at)
 	past.Recipes = func() rules.Recipes { return e.recipesThrough(newest, p) }
+	// The rule state knows only of the rules that it has now, and may not have reached the newest revision. A revision is
+	// kept until its readers need it no more.
+	added := map[rulestate.RuleKey]int64{}
 	if e.changedAt() <= at {
 		past.Flow = e.knownFlow(p)
-		return past
+		maps.Copy(added, past.Added)
+	} else {
+		past.Flow = e.flowAt(at, p)
 	}
-	past.Flow = e.flowAt(at, p)
-	// The rule state knows only of the rules that it has now. A revision is kept until its readers need it no more.
-	past.Added = map[rulestate.RuleKey]int64{}
+	past.Added = added
 	for i, source := range e.revisions[1 : newest+1] {
 		before := e.revisions[i]
 		maps.Copy(past.Added, flowOf(p, source).AddedTo(flowOf(p, before), source.Created, before.EndedAt))

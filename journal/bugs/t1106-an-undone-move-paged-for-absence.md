@@ -16,6 +16,8 @@ The slow revision never has a window, so `j` is marked stale at 21 s. Its reader
 
 Readers are also passed over if the whole metric is absent, and had a point in the five minutes before that change. 1a1dfa2e passed them over whenever the whole metric was absent. So a real absence that begins just before a move waits for the new group's first window, as it did there.
 
+With that alone, 5 of 75 undone moves still paged on real processes, and none of 180 in simulated time. By reading, the reader can follow the recorder's group so closely that the rule state has not got the rule back yet, and so does not say that it is new. `past` now always asks the catalog's revisions too. After that none of 60 paged. No Go test shows that race.
+
 As in 1a1dfa2e, `j` has no points between the edits, and its readers wait for up to the slow interval although the move is undone. By reading, in both builds the alert still fires if another rule keeps other series of the metric going.
 
 ## The test
