@@ -2,6 +2,14 @@
 
 Area: Storage, backups and imports
 
+Harm: Lost pages
+
+**This bug is open** in part.
+
+## Known issue
+
+A restore of more series than fit into memory waits for half an hour at a time, and until it ends no tenant has its rules. That includes a tenant whose points are all in. Give the nodes more memory for the restore, or apply the rules by hand meanwhile.
+
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 2 of 2 runs of the script on real processes, and 3 of 3 variants; the control, with the same points in lasting series, passed 1 of 1.
@@ -26,7 +34,7 @@ By reading, and it fits the numbers. Three things meet:
 - `retryTimeout` in internal/backup/retry.go gives up after 5 minutes. `import` has 30 for just this reason (internal/transfer/cluster.go).
 - A restore notes no progress. The next attempt sends the same series first, which keeps them active.
 
-## The fix
+## The fix so far
 
 *A restore waits for what passes by itself.* A refusal for memory is now tried again for up to an hour, which is twice the time in which restored series leave memory, and the command says why it waits. Any other outage still ends it after five minutes.
 
@@ -34,4 +42,8 @@ Such a restore takes half an hour for each time that it fills the memory, and it
 
 ## The test
 
-`TestARestoreWaitsUntilEarlierSeriesHaveLeftMemory` in `internal/backup`, in simulated time. No restore of this size has been run to its end.
+`TestARestoreWaitsUntilEarlierSeriesHaveLeftMemory` in `internal/backup`, in simulated time. `TestARestoreThatWaitsForMemoryLoadsTheRulesOfATenantThatIsWhole` in `test/cluster` is marked as expected to fail.
+
+## Whether it ends
+
+The steps above were run twice on a busy machine. With a build whose series fall idle after one minute in place of 20, the restore exited with 0 after 11 minutes, with all 1,500,001 points and the rules. With the real build it had stored 524,000 points after 21 minutes, went on as the first series fell idle, and had 774,000 after 25, when we stopped it. So it probably takes well over an hour, but no restore of this size has been run to its end with the real build.
