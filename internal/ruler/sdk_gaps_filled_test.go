@@ -76,6 +76,19 @@ func TestAGapEndsNoAlertWithADifferenceOrAGuard(t *testing.T) {
 	}
 }
 
+func TestAGapEndsNoAlertThoughAShortOneFollows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.exportValues(dropping(func(second int) float64 {
+			if second == 655 {
+				return -1
+			}
+			return 10 * float64(second+100)
+		}), "__name__", "orders_total")
+		assert.Equal(t, []string{"fires"}, w.pagesAcrossOutage(`sum(rate(orders_total[3m])) > 8.5`, 900))
+	})
+}
+
 // The whole series is under its threshold from 750 s on, by less than the share of the other's gap.
 func TestAGapKeepsNoAlertOfAnotherSeries(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

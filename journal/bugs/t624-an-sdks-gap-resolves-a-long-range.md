@@ -26,7 +26,7 @@ The broken rule: a gap that Tidemark's own outage left resolves nothing.
 
 ## The fix
 
-After that time, `rules/shortfall.go` evaluates the rule with its gaps *filled*: each function that adds up its range is scaled by the gap's share of it. An alert that has paged is kept while that puts it in breach, within the bounds of any hold. A selector's series all get the median of their gaps.
+After that time, `rules/shortfall.go` evaluates the rule with its gaps *filled*: each function that adds up its range is scaled by the gap's share of it. An alert that has paged is kept while that puts it in breach, within the bounds of any hold. A selector's series all get the median of their gaps, weighed by length. A running total gets that of the gaps in which its range begins. With the plain median of all gaps, a real SDK's total still resolved its alert, in one run. `TestAGapEndsNoAlertThoughAShortOneFollows` shows the likely cause.
 
 The first fix, in commit 2a738913, scaled a side of the nearest inequality, and kept pending alerts too. That paged falsely ([T1120](t1120-a-kept-alert-joined-two-blips.md)) and missed differences ([T1121](t1121-an-sdks-gap-resolved-a-difference.md)). A subquery would need another share at each step, which has not been tried.
 

@@ -138,14 +138,16 @@ func (f *gapFiller) fillRange(ctx context.Context, expr *parser.Expr, call *pars
 	}
 	end := f.window - selector.OriginalOffset.Milliseconds()
 	read := watermark.Span{From: end - matrix.Range.Milliseconds(), To: end}
-	gaps, err := f.gapsIn(ctx, &selector, read)
+	gaps, err := f.gapsIn(ctx, &selector, read, read.To)
 	if len(gaps) == 0 {
 		return err
 	}
 	if call.Func.Name == "rate" || call.Func.Name == "increase" {
 		// A running total has lost nothing to a gap that has points of the range on both sides.
-		if gaps[0].From == read.From {
-			f.prefer(expr, f.scaled(call.Func, selector, matrix.Range, gaps[:1]))
+		if atStart, err := f.gapsIn(ctx, &selector, read, read.From+1); err != nil {
+			return err
+		} else if len(atStart) > 0 {
+			f.prefer(expr, f.scaled(call.Func, selector, matrix.Range, atStart))
 		}
 		selector.LabelMatchers = append(slices.Clip(selector.LabelMatchers),
 			labels.MustNewMatcher(labels.MatchEqual, model.TemporalityLabel, model.Delta))
@@ -159,7 +161,10 @@ func hasOwnTime(s *parser.VectorSelector) bool {
 }
 
 // gapsIn returns, for each outage, the part of a range that lies in the median of the gaps of a selector's series.
-func (f *gapFiller) gapsIn(ctx context.Context, s *parser.VectorSelector, read watermark.Span) (parts []watermark.Span, _ error) {
+// It heeds those that have begun by some time.
+func (f *gapFiller) gapsIn(
+	ctx context.Context, s *parser.VectorSelector, read watermark.Span, begunBy int64,
+) (parts []watermark.Span, _ error) {
 	isHeeded := func(gap watermark.Span) bool {
 		return max(gap.From, read.From) < min(gap.To, read.To) && read.To <= gap.To+min(heededAfter(gap.To-gap.From), mostHeld)
 	}
@@ -174,17 +179,30 @@ func (f *gapFiller) gapsIn(ctx context.Context, s *parser.VectorSelector, read w
 		}
 		// One gap may reach over several outages.
 		gaps = slices.DeleteFunc(gaps, func(gap watermark.Span) bool {
-			return !isHeeded(gap) || (len(parts) > 0 && gap.From < parts[len(parts)-1].To)
+			return !isHeeded(gap) || gap.From > begunBy || (len(parts) > 0 && gap.From < parts[len(parts)-1].To)
 		})
 		if len(gaps) > 0 {
-			slices.SortFunc(gaps, func(a, b watermark.Span) int {
-				return cmp.Or(cmp.Compare(a.To-a.From, b.To-b.From), cmp.Compare(a.To, b.To))
-			})
-			median := gaps[(len(gaps)-1)/2]
+			median := medianGap(gaps)
 			parts = append(parts, watermark.Span{From: max(median.From, read.From), To: min(median.To, read.To)})
 		}
 	}
 	return parts, nil
+}
+
+// medianGap sorts some gaps, and returns their median with each weighed by its length. An SDK that is kept waiting leaves short
+// gaps beside the long one.
+func medianGap(gaps []watermark.Span) watermark.Span {
+	slices.SortFunc(gaps, func(a, b watermark.Span) int {
+		return cmp.Or(cmp.Compare(a.To-a.From, b.To-b.From), cmp.Compare(a.To, b.To))
+	})
+	var total int64
+	for _, gap := range gaps {
+		total += gap.To - gap.From
+	}
+	for left := total / 2; left > gaps[0].To-gaps[0].From; gaps = gaps[1:] {
+		left -= gaps[0].To - gaps[0].From
+	}
+	return gaps[0]
 }
 
 // selectorAgo returns a selector of the same series, with no modifier but an offset in milliseconds.
