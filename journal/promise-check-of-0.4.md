@@ -39,3 +39,16 @@ Two further tests, of clients and of the operator's tools, ran these. Most ran o
 | A short `replay --record` before a long one | T945 |
 
 The steps of backup.md, upgrading.md and moving-from-prometheus.md were played in their order with senders and rules. Left out were the migration from b60e70b, a store that is unfit, and moving from Mimir, VictoriaMetrics or Datadog.
+
+## Fuzzing
+
+Ten fuzzers of the way from a write to an answer ran for ten minutes each, and none failed. They had one worker each on a busy machine, so some got little done.
+
+| Fuzzer | Inputs |
+|---|---|
+| Datadog, OTLP, and OTLP in JSON | 1.6 million, 1.2 million and 167,000 |
+| Remote write 1 and 2, and line protocol | 675,000, 754,000 and 542,000 |
+| Chunks, tallies and stored histograms | 1.6 million, 1.5 million and 50,000 |
+| Queries against Prometheus | 484 |
+
+Remote read has no fuzzer.
