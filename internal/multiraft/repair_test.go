@@ -87,3 +87,18 @@ func TestReplicasThatNobodyCanRepairGoOnServingAndKeepTheirLog(t *testing.T) {
 		}
 	})
 }
+
+func TestARepairThatFailedInAnOutageIsTriedAgainWhenAGoodCopyReturns(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withTwoFiles()
+		good := c.crash(2)
+		damaged := c.nodes[1]
+		damaged.meetsDamageIn("0-1")
+		time.Sleep(time.Hour)
+		c.start(2, good)
+		require.Less(t, c.eventually("the file is repaired", func() bool {
+			got, _ := vfs.ReadFile(damaged.memory, damaged.pathOf("0-1"))
+			return string(got) == "a"
+		}), 30*time.Second)
+	})
+}

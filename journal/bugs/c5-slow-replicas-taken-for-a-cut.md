@@ -62,3 +62,7 @@ Three nodes answer promptly. Two are then stopped at the same moment, and a read
 Until the second is up, the third node sees the same in both: open connections, whose packets the kernels acknowledge, and no answer. So no fix meets both. No second reader has judged this yet.
 
 Promise Q2 allows four seconds when a majority has only just been lost. If that is meant to cover replicas that fall silent together, the three tests demand more than is promised, and commit 15aeb8b1 is the fix.
+
+## The second reader's verdict
+
+An outside test of the fixes to overload did not agree. The histories leave the same evidence for the first second. But their answers must differ only under our own limit of one second, which the brief does not set. So this is a trade-off, and a fix is possible.

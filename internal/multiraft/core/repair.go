@@ -20,6 +20,8 @@ type flaw struct {
 	failures int
 	// until is when the pause ends, or the time of serving between two pauses.
 	until ticks
+	// lenders is how many other voters were active at the last tick.
+	lenders int
 }
 
 // isPaused reports whether the machine is out of service for a repair, and can go on from where it is.
@@ -51,8 +53,12 @@ func (r *replica) pauseForRepair() {
 // tickRepair ends a pause that has brought no copy, or begins the next. It lets a transfer end first, in either direction.
 func (r *replica) tickRepair() {
 	n, m := r.n, &r.machine
+	if m.flaw.cause == nil {
+		return
+	}
+	r.noteLenders()
 	switch {
-	case m.flaw.cause == nil || n.now < m.flaw.until || r.receiver != nil:
+	case n.now < m.flaw.until || r.receiver != nil:
 	case m.isPaused():
 		n.cfg.Logger.Warn("no other node could repair a damaged replica, which goes on with what is undamaged and will try again",
 			"group", r.group, "error", m.flaw.cause)
@@ -65,6 +71,24 @@ func (r *replica) tickRepair() {
 	case m.pins == 0 && len(r.members.Voters) > 1:
 		r.pauseForRepair()
 	}
+}
+
+// noteLenders ends the waiting between two tries when a voter returns, since the failures were those of its absence.
+func (r *replica) noteLenders() {
+	n, m := r.n, &r.machine
+	lenders := 0
+	for _, id := range r.members.Voters {
+		if id != n.cfg.Self && n.isActive(n.peer(id)) {
+			lenders++
+		}
+	}
+	if lenders > m.flaw.lenders {
+		m.flaw.failures = 0
+		if !m.isPaused() {
+			m.flaw.until = min(m.flaw.until, n.now+ticks(n.cfg.Rand.IntN(int(repairPatienceTicks))))
+		}
+	}
+	m.flaw.lenders = lenders
 }
 
 // markDamaged is for a machine that cannot be opened. The replica serves nothing until it has another's snapshot.
