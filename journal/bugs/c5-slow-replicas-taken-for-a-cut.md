@@ -59,7 +59,7 @@ Three nodes answer promptly. Two are then stopped at the same moment, and a read
 1. They go on after 1.2 s. Promise Q1 wants a complete answer, so the read must wait.
 2. They stay stopped. The manual and three fault tests want a marked answer within a second.
 
-Until the second is up, the third node sees the same in both: open connections, whose packets the kernels acknowledge, and no answer. So no fix meets both. No second reader has judged this yet.
+Until the second is up, the third node sees the same in both: open connections, whose packets the kernels acknowledge, and no answer.
 
 Promise Q2 allows four seconds when a majority has only just been lost. If that is meant to cover replicas that fall silent together, the three tests demand more than is promised, and commit 15aeb8b1 is the fix.
 
