@@ -47,13 +47,13 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 		time.UnixMilli(b.Future()).Sub(now).Round(time.Second), now.UTC().Format(time.RFC3339))
 }
 
-// queue tells senders apart by their tenant and address. Their series would not do, since a relay has many agents in one queue.
+// queue tells senders apart by their address. Their series or tenants would not do, since a relay has many in one queue.
 func (r *request) queue() ahead.Sender {
 	address := r.Sender
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		address = host
 	}
-	return ahead.Sender(xxh3.HashStringSeed(address, xxh3.HashString(r.Tenant)))
+	return ahead.Sender(xxh3.HashString(address))
 }
 
 // dateWitnesses shares what senders say of the date among the intakes, since a load balancer may give each only a part

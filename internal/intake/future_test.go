@@ -37,6 +37,15 @@ func TestAFastAgentDoesNotStopTheQueueThatItShares(t *testing.T) {
 	})
 }
 
+func TestAFastAgentOfSeveralTenantsDoesNotStopItsRelay(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("team", hosts("up", 0, 5, time.Now(), 1)).is(t, 204, "")
+		for _, id := range []string{"b", "c", "d"} {
+			c.post(id, hosts("early", 0, 1, time.Now().Add(time.Hour), 9)).is(t, 400, "too far in the future")
+		}
+	})
+}
+
 // A relay has one queue, which a fast agent's batch heads as the node first hears of it.
 func TestTheHostsBehindAFastAgentsBatchGetThroughOrAreAwaited(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
