@@ -12,15 +12,13 @@ import (
 // This file finds the cluster's time from the clocks that one node hears. It alone says whose word counts:
 //
 //   - Each member's clock has one vote. That of a node without an intake counts elsewhere only for the running time (canvass.go).
-//   - A majority of clocks moves the time by over a minute, either way, only if the senders do not contradict it.
+//   - A majority of clocks sets the time back by over a minute only if the senders do not contradict it.
 
 // A voice is one node's opinion of the time.
 type voice struct {
 	node    rpc.NodeID
 	time    int64
 	senders testimony
-	// upheld says that other nodes go by this time, against that of this node's intake.
-	upheld bool
 }
 
 // A verdict is what a node makes of the voices that it hears.
@@ -44,16 +42,11 @@ type agreement struct {
 	// behind says that the time is far behind the partitions' clocks, and behindSince since when, in monotonic time.
 	behind      bool
 	behindSince int64
-	// resisting says that a leap is on trial, and resistedAt since when no sender has contradicted it, in monotonic time.
-	resisting  bool
-	resistedAt int64
-	// steppedAt is the same for the last step of this node's own clock, which was still on trial at triedAt.
-	steppedAt, triedAt int64
 }
 
 // decide finds the time. line is the timeline that the node's partitions have recorded.
 //
-// A majority decides, unless its time is a leap that has witnesses against it. Without one, the voices that carry on an earlier
+// A majority decides. Without one, the voices that carry on an earlier
 // agreement do, and then those that are not behind what has been recorded. If that leaves several times, the earliest is taken,
 // since it expires nothing and pages nobody.
 func (a *agreement) decide(voices []voice, mono int64, line timeline.Timeline) verdict {
@@ -61,12 +54,6 @@ func (a *agreement) decide(voices []voice, mono int64, line timeline.Timeline) v
 	slices.SortFunc(voices, func(x, y voice) int { return cmp.Compare(x.time, y.time) })
 	possible := slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return v.time < recorded-tolerance })
 	now, settled := majority(voices)
-	if !settled {
-		a.resisting = false
-	} else if kept, ok := a.resistLeap(possible, now, mono, recorded); ok {
-		a.behind = false
-		return verdict{now: kept, disputed: true}
-	}
 	if !settled && a.offset != 0 {
 		now, settled = majority(near(voices, mono+a.offset))
 	}
@@ -86,31 +73,6 @@ func (a *agreement) decide(voices []voice, mono int64, line timeline.Timeline) v
 	// A time that only takes back a leap need not wait for senders.
 	plausible := line.IsUndoneBy(now) || mono-a.behindSince >= stepTrialAlone
 	return verdict{now: now, disputed: !settled, setBack: behind && !(settled && isVouchedFor(voices, now, plausible))}
-}
-
-// resistLeap returns the time to keep, if that of the majority would be a leap from what has been recorded, and an earlier
-// voice has senders or has run all along. The leap is made once more intakes' senders are for it than against, or when none
-// has been against it for stepTrialAlone. Meanwhile the time is disputed, so the majority stays in service and meets senders.
-func (a *agreement) resistLeap(voices []voice, to, mono, recorded int64) (kept int64, ok bool) {
-	isRunning := func(v voice) bool { return a.offset != 0 && abs(v.time-mono-a.offset) <= tolerance }
-	witnesses := slices.DeleteFunc(slices.Clone(voices), func(v voice) bool {
-		return to-v.time <= watermark.MaxClockLead || !(v.senders == sendersAgree || v.upheld || isRunning(v))
-	})
-	pro := testifying(near(voices, to), sendersAgree)
-	contra := testifying(near(voices, to), sendersBehind) + testifying(witnesses, sendersAgree)
-	if !a.resisting || contra > 0 {
-		a.resistedAt = mono
-	}
-	if !a.resisting && contra == 0 && a.steppedAt != 0 && mono-a.triedAt <= 2*stepTrial {
-		a.resistedAt = a.steppedAt // A leap that has had its trial as a step gets no second.
-	}
-	a.resisting = recorded != 0 && len(witnesses) > 0 && pro <= contra
-	if !a.resisting || mono-a.resistedAt >= stepTrialAlone {
-		return 0, false
-	}
-	kept, _ = majority(witnesses)
-	a.offset = kept - mono
-	return kept, true
 }
 
 // isChallenged reports whether most of the voices have left the running time, other than on the word of their senders.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // This file gives the cluster's time to a node that gets no heartbeats. That is one without replicas, and in a large cluster
@@ -26,8 +25,6 @@ type toldTime struct {
 	Recorded timeline.Timeline `json:"recorded,omitzero"`
 	// Unvouched says that no senders agree with Now.
 	Unvouched bool `json:"unvouched,omitempty"`
-	// Trailed says that senders have not made the leap that led to Now.
-	Trailed bool `json:"trailed,omitempty"`
 	// WallAhead is how far the machine's clock is ahead of Now.
 	WallAhead int64 `json:"wall_ahead,omitempty"`
 	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
@@ -40,7 +37,7 @@ type toldTime struct {
 func (t *NodeTime) tell() toldTime {
 	now, mono := t.Now().UnixMilli(), t.mono()
 	told := toldTime{Now: now, Recorded: t.timelineOfReplicas(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
-	told.Unvouched, told.Trailed = !t.vouched.Load(), t.trailed.Load()
+	told.Unvouched = !t.vouched.Load()
 	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
 	if at := t.steppedAt.Load(); at != 0 {
 		told.Tried = mono - at
@@ -83,9 +80,6 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	p.toldAt = p.mono()
 	if len(p.voices) == 0 {
 		t.vouched.Store(!told.Unvouched)
-		// A lender that resists a leap may be too few of this intake's peers to make it go by the earlier time.
-		resists := hasIntake && t.answered.Load() && t.objection.Load() == nil && t.Now().UnixMilli()-told.Now > watermark.MaxClockLead
-		t.trailed.Store(told.Trailed || resists)
 	}
 	if !hasReplicas && told.Recorded.Now != 0 {
 		t.record(told.Recorded)

@@ -30,7 +30,6 @@ const (
 	sendersAgree
 	sendersSilent
 	sendersAhead
-	sendersBehind // they keep pace with the time, but have not made its leap
 )
 
 // steadyClock is a node's own time: the wall clock at its start, plus monotonic time.
@@ -45,8 +44,6 @@ type steadyClock struct {
 	forWall, forSteady int   // senders' timestamps that were nearer to each
 
 	agreeing, ahead, farBehind int // senders' timestamps, since the clock was last set or stepped
-	// agreedAt and aheadAt are when the last of each kind came, in monotonic time.
-	agreedAt, aheadAt int64
 }
 
 func (s *steadyClock) at(mono int64) int64 { return mono + s.offset }
@@ -58,9 +55,9 @@ func (s *steadyClock) vote(timestamp, mono int64) {
 	ahead := timestamp - s.at(mono)
 	switch {
 	case ahead > senderTolerance:
-		s.voteAhead(mono)
+		s.ahead++
 	case ahead >= -senderTolerance:
-		s.agreeing, s.agreedAt = s.agreeing+1, mono
+		s.agreeing++
 	case ahead < -longBacklog:
 		s.farBehind++
 	}
@@ -73,12 +70,8 @@ func (s *steadyClock) vote(timestamp, mono int64) {
 	}
 }
 
-func (s *steadyClock) voteAhead(mono int64) { s.ahead, s.aheadAt = s.ahead+1, mono }
-
 func (s *steadyClock) testimony() testimony {
 	switch {
-	case s.ahead > 0 && s.aheadAt-s.agreedAt > stepTrialAlone:
-		return sendersAhead // Those that once agreed have left.
 	case s.agreeing > max(s.ahead, s.farBehind):
 		return sendersAgree
 	case s.ahead > 0 && s.ahead >= s.agreeing:
@@ -127,7 +120,7 @@ func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 		s.adopt(wall, mono)
 	}
 	if confirmed {
-		s.agreeing, s.agreedAt = 1, mono
+		s.agreeing++
 	}
 	return believed
 }

@@ -73,9 +73,6 @@ func (t *NodeTime) mayBeOvertaken() bool {
 // CheckPresent returns why a query at the node's time may miss points that have been acknowledged. It asks other nodes only while
 // the machine's clock is far ahead of that time, and only until one shows that their clocks are not.
 func (p *Proposer) CheckPresent(ctx context.Context) error {
-	if p.cfg.Time.trailed.Load() {
-		return errTrailed
-	}
 	if p.cfg.Time.wallAhead() <= tolerance {
 		return nil
 	}

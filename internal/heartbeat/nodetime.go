@@ -17,7 +17,6 @@ var (
 	errDisputed      = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
 	errSetBack       = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
 	errWasLater      = errors.New("this node's clock was set back within the last hour, so it may be the wrong one; check it and the sender's")
-	errTrailed       = errors.New("the nodes' clocks have leapt ahead of their senders'; set the wrong ones right")
 	errBeforeRelease = errors.New("this node's clock shows a date from before Tidemark was released; set it right")
 )
 
@@ -37,8 +36,8 @@ type NodeTime struct {
 	// replicas are the node's, once it has a Proposer.
 	replicas atomic.Pointer[Replicas]
 	doubt    atomic.Pointer[error]
-	// vouched says that senders agree with the cluster's time, and trailed that more of them have not made its last leap.
-	vouched, trailed atomic.Bool
+	// vouched says that senders agree with the cluster's time.
+	vouched atomic.Bool
 	// hasIntake says that a Sender keeps own. Otherwise the Proposer does.
 	hasIntake atomic.Bool
 	// steppedAt is that of the intake's clock while a step is on trial, and otherwise zero.

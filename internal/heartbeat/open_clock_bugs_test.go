@@ -63,3 +63,31 @@ func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
 		require.Error(t, c.nodes[0].time.Doubt(), "the intake trusts the old date")
 	})
 }
+
+func TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders(t *testing.T) {
+	if knownbug.Open(t, "A33", "the empty answer is complete") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*sec, time.Hour)
+		c.keepTrueTime(t, c.nodes, time.Minute, 4*time.Minute, func() {})
+		require.Error(t, c.nodes[0].checkPresent(), "the empty answer is complete")
+	})
+}
+
+// An agent on the node's machine sends a scrape from before the restart, and then ones by the wrong clock.
+func TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants(t *testing.T) {
+	if knownbug.Open(t, "T1223", "the watermark is .* ahead") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*sec, time.Hour)
+		c.run(10 * sec)
+		c.nodes[0].offerAs("ops", "", -30*sec)
+		c.keepTrueTime(t, c.nodes, time.Minute, 5*time.Minute, func() { c.nodes[0].offerAs("ops", "", time.Hour) })
+	})
+}

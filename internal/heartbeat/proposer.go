@@ -158,7 +158,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	if m.senders != noTestimony {
 		answer.disputedSkew = p.disputes[from]
 	}
-	if m.senders == sendersSilent || m.senders == sendersBehind {
+	if m.senders == sendersSilent {
 		answer.confirmedAhead = confirmedOther(p.voices, a.sentAt()+next.began-a.received)
 	}
 	p.mu.Unlock()
@@ -371,17 +371,12 @@ func (p *Proposer) findTime(mono int64, recorded timeline.Timeline) verdict {
 	p.compared = p.compared || t.answered.Load() || slices.ContainsFunc(p.voices, func(v voice) bool { return v.node != p.cfg.Network.Self() })
 	objection := t.objection.Load()
 	voices := p.allVoices(mono, objection)
-	if at := t.steppedAt.Load(); at != 0 {
-		p.agreement.steppedAt, p.agreement.triedAt = at, mono
-	}
 	v := p.agreement.decide(append(voices, p.defenders(voices, mono)...), mono, recorded)
 	if len(p.arrivals) > 0 {
 		p.offset = v.now - mono
 	}
 	if len(p.voices) > 0 { // Otherwise that is borrowed with the time.
-		sharing := near(p.voices, v.now)
-		t.vouched.Store(testifying(sharing, sendersAgree) > 0)
-		t.trailed.Store(testifying(sharing, sendersBehind) > testifying(sharing, sendersAgree))
+		t.vouched.Store(testifying(near(p.voices, v.now), sendersAgree) > 0)
 	}
 	t.cluster.Store(v.now - mono)
 
@@ -418,9 +413,6 @@ func (p *Proposer) allVoices(mono int64, o *objection) []voice {
 	}
 	if len(near(voices, mono+o.offset)) == 0 {
 		voices = append(voices, voice{time: mono + o.offset, senders: sendersSilent})
-	}
-	for i, v := range voices {
-		voices[i].upheld = abs(v.time-mono-o.offset) <= tolerance
 	}
 	return voices
 }

@@ -380,7 +380,8 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	for f := range s.tracker.active {
 		s.hear(f, hb.At)
 	}
-	senders, trailing := s.weighSenders(hb.At)
+	s.leap.review(s.cfg.Time.timeline(), s.cfg.Time.startedAt, hb.At)
+	senders, trailing := s.time.testimony(), s.leap.holds(hb.At)
 	due := s.takeDue(hb, trailing)
 	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
 	for id, node := range s.peers {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // This file is the Sender's part in keeping the node's time.
@@ -37,11 +36,11 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 func (s *Sender) NoteSenderAhead() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.time.voteAhead(s.mono())
+	s.time.ahead++
 }
 
 // CheckDating is called before points that came without a timestamp are stored under the intake's time. It
-// returns why their sender should try again, if that time may be far off.
+// returns why their sender should try again, if that time may be far too early.
 func (s *Sender) CheckDating() error {
 	if err := s.cfg.Time.Doubt(); errors.Is(err, errSetBack) {
 		return err
@@ -49,19 +48,7 @@ func (s *Sender) CheckDating() error {
 	if s.cfg.Time.Now().Before(s.cfg.NotBefore) {
 		return errBeforeRelease
 	}
-	if t := s.cfg.Time; t.own.Load()-t.offset() > watermark.MaxClockLead && errors.Is(*t.doubt.Load(), errDisputed) {
-		return errDisputed // No query would find them before the cluster's time got there.
-	}
 	return nil
-}
-
-// weighSenders returns what the senders say of the time of a heartbeat, and the holds for those that trail it.
-func (s *Sender) weighSenders(now int64) (testimony, []pendingHold) {
-	s.leap.review(s.cfg.Time.timeline(), s.cfg.Time.startedAt, now)
-	if s.leap.contradicts() {
-		return sendersBehind, s.leap.holds(now)
-	}
-	return s.time.testimony(), s.leap.holds(now)
 }
 
 // publishTime passes the intake's time on to the rest of the node.

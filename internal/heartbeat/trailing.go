@@ -17,13 +17,8 @@ const (
 	leapLasts = 60 * minute
 	// maxFollowed bounds the senders that are told apart.
 	maxFollowed = 16384
-	// paceTolerance is how much the lag of a sender that keeps pace may vary.
-	paceTolerance = 10 * second
 	// usualLag is how far behind a sender may be for its batching alone. The watermark follows such a one as it is.
 	usualLag = 90 * second
-	// hidingLag is the lag from which a sender that writes each minute drops out of an instant query. Queries are marked for
-	// no less, since a sender that has always been so slow trails a true stop just the same.
-	hidingLag = 4 * minute
 )
 
 // A leapTrial follows an intake's senders after a leap, until they have confirmed the date. Its zero value knows of no leap.
@@ -48,8 +43,6 @@ type followed struct {
 	trails     bool
 	// newest is the timestamp of the request, which came at seen.
 	newest, seen int64
-	// It has been about lag behind from since on.
-	lag, since int64
 }
 
 // review brings the trial up to date, before each heartbeat.
@@ -81,26 +74,10 @@ func (l *leapTrial) note(r *activeRequest, now int64) {
 		*l = leapTrial{confirmedAt: now} // A backlog has caught up, or there was none.
 		return
 	}
-	if !known || abs(lag-f.lag) > paceTolerance {
-		f.lag, f.since = lag, now
-	}
 	if known || len(l.senders) < maxFollowed {
 		f.terms, f.partitions, f.address, f.trails, f.newest, f.seen = r.terms, r.partitions, r.sender, trails, r.newest, now
 		l.senders[key] = f
 	}
-}
-
-// contradicts reports whether most senders keep pace with the date, but the leap behind it.
-func (l *leapTrial) contradicts() bool {
-	lead := 0
-	for _, f := range l.senders {
-		if !f.trails {
-			lead--
-		} else if f.seen-f.since >= stepTrial && f.lag > hidingLag {
-			lead++
-		}
-	}
-	return lead > 0
 }
 
 // holds keeps the watermark of each tenant at its senders' time, if most of them trail. Its rules so go on by that time.

@@ -20,10 +20,13 @@ func (c *cluster) members() (ids []rpc.NodeID) {
 }
 
 // offer has a sender with the true time write to a node, which refuses unless it is ready.
-func (n *node) offer() {
-	at := time.Now().UnixMilli()
-	r := n.sender.Begin(n.tenant("acme", nil), "10.0.0.7")
-	r.Covers(batchOf("", at, at), at, at)
+func (n *node) offer() { n.offerAs("acme", "", 0) }
+
+// offerAs is offer for a tenant's sender whose points are so far ahead of the true time.
+func (n *node) offerAs(tenant, sender string, ahead time.Duration) {
+	at := time.Now().Add(ahead).UnixMilli()
+	r := n.sender.Begin(n.tenant(tenant, nil), "10.0.0.7")
+	r.Covers(batchOf(sender, at, at), at, at)
 	if n.sender.Ready() {
 		r.Accepted()
 	} else {
@@ -141,7 +144,6 @@ func TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead(t *testing.T) {
 				c.keepTrueTime(t, c.nodes[:1], time.Minute, 3*time.Minute, func() {})
 				c.keepTrueTime(t, c.nodes[:1], time.Minute, 12*time.Minute, func() {
 					require.WithinDuration(t, time.Now(), c.markOfAcme(), 80*sec, "true pages are held")
-					require.ErrorContains(t, c.nodes[nodes-1].checkPresent(), "ahead of their senders'")
 				})
 			}
 		})
@@ -196,4 +198,39 @@ func TestAQueryIsNotDatedBeforeALineAfterASmallStep(t *testing.T) {
 			}
 		})
 	}
+}
+
+// All clocks were slow, as was a sender's. The sender and two nodes are set right, and it writes only to nodes that are ready.
+func TestOneSlowNodeDoesNotShutOutTwoThatWereSetRight(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{6 * time.Minute, time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 4)
+			c.sendToAll(c.nodes, 30*sec)
+			for _, n := range c.nodes[:2] {
+				n.restart(by)
+				c.run(20 * sec)
+			}
+			for _, n := range c.nodes[:2] {
+				require.True(t, n.sender.Ready(), "node %d", n.index)
+				require.WithinDuration(t, time.Now().Add(by), n.time.Now(), sec, "node %d", n.index)
+			}
+		})
+	}
+}
+
+func TestALateExporterMarksNoQueryAfterATrueStop(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*time.Minute, 0)
+		for range 18 {
+			c.nodes[0].offer()
+			for _, target := range []string{"a", "b", "c"} {
+				c.nodes[0].offerAs("cloud", target, -250*sec)
+			}
+			c.run(10 * sec)
+			require.NoError(t, c.nodes[0].checkPresent())
+		}
+	})
 }
