@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-With most nodes' clocks over 10 minutes slow, current points get 400 unless more senders have the true time than share that clock. Senders are told apart by tenant and address, and the first to come each lose a request. If no request can be stored at all, a few minutes' points are lost after the first minute, and after an hour the date is believed.
+With most nodes' clocks over 10 minutes slow, current points get 400 unless more senders have the true time than share that clock. Senders are told apart by address, so those behind one proxy count once, and the first to come each lose a request. If no request can be stored at all, a few minutes' points are lost after the first minute, and after an hour the date is believed.
 
 ## How it showed
 
@@ -21,11 +21,15 @@ The reviewer's opinion: Fixable in part: weigh senders, so that one agent or ten
 One request that agreed with the date spoke for the whole cluster. Now the intakes' testimony also [counts senders](../who-votes-on-the-date.md). A point from the future waits if more senders share its time, to within five minutes, than agree with the date. A sender that has done both is a relay with a fast agent, and counts for the date.
 `TestAFewSendersThatShareASlowClockDoNotOutvoteTheRest` shows it, and `TestRelaysWhoseAgentsShareAFastClockAreNotStopped` is the other side.
 
-Counting requests would let a waiting sender win by its retries. Counting targets would let the fast agents of one relay stop its queue.
+Counting requests would let a waiting sender win by its retries. Counting targets would let the fast agents of one relay stop its queue, as counting tenants [did](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md).
 
 It costs each live request a hash and a lock, which was not measured. Where most senders share one fast clock, they now get 503 for an hour before their 400. So do most relays, if they return at the same moment, each with a request of such a clock at the head of its queue.
 
 ## Two histories
 
 One sender agrees with the nodes, and one is an hour ahead of them. In the first history the nodes and the first sender are slow, and the second must get 503. In the other the second is a relay whose queue begins with a fast agent's request, and must get 400, or its other agents' points stand behind that. The nodes see the same until they have answered 400.
-`TestOneRightSenderBesideOneThatSharesASlowClockLosesNoPoint` is the marked test. These have yet to have a second reader.
+`TestOneRightSenderBesideOneThatSharesASlowClockLosesNoPoint` is the marked test. The pair covers only a tie, and the first right sender's lost request.
+
+## The second reader's verdict
+
+An outside test of the fixes to the clocks read the two histories. Agreed for a tie, one sender against one: until the first 400 the nodes see the same requests, and a 503 that saves the right sender stops the relay, so a design can only choose how long to wait. It also covers the first right sender's lost request, but not right senders that are a majority behind one address (a 503 to one shows that the others keep coming, which one queue would not do), and the cases with no storable request or after an hour rest on the twins in judging-the-date.md.

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A whole cluster that starts with its clocks ahead pages for tenants whose senders write less often than once in a retry horizon. It also does if half of a tenant's senders share those clocks, or if the cluster is new. Queries that name no time are marked only once senders have trailed by over four minutes for 30 s. A long hold after a correction skips windows.
+A whole cluster that starts with its clocks ahead pages for tenants whose senders write less often than once in a retry horizon. It also does if half of a tenant's senders share those clocks, or if the cluster is new. Queries that name no time find no data and are not marked, also where only half or most of the nodes restart so. A long hold after a correction skips windows.
 
 ## How it showed
 
@@ -20,15 +20,23 @@ The reviewer's opinion: Fixable after a restart, where the log and the senders' 
 
 In simulated time, a sender that wrote once a minute saw the watermark leap an hour past it as soon as the restart's freeze ended. Its requests passed for those of a slow clock, which hold nothing.
 
-But the logs show the leap, and after a true stop senders catch up with it. So after a leap each intake follows its senders (`heartbeat/trailing.go`), until one that was behind has caught up, or none has been behind for ten minutes. While most of a tenant's senders trail by no more than the leap, its watermark goes by their time. Rules then see whole windows, and true pages come. Once most senders have kept pace at over four minutes' distance for 30 s, a query that names no time is marked.
+But the logs show the leap, and after a true stop senders catch up with it. So after a leap each intake follows its senders (`heartbeat/trailing.go`), until one that was behind has caught up, or none has been behind for ten minutes. While most of a tenant's senders trail by no more than the leap, its watermark goes by their time. Rules then see whole windows, and true pages come.
 
 Holding the tenant outright would have lost the true pages for as long as the clocks stayed wrong. Taking the senders' time for the cluster's would let one slow sender set it back after a true stop.
 
 The tests are `TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead`, and `TestABacklogAfterATrueStopPutsTheDateInNoDoubt` for the other side.
 
-After a true stop, an intake that sees part of a backlog and nothing more of its senders holds their tenant for up to one more retry horizon. A tenant whose senders are always slow, by less than the stop, is evaluated by their time. If they are most of the cluster's, and over four minutes slow, queries that name no time stay marked. A first draft marked them for a lag of 45 s, which one sender that batches would have met after any stop.
+After a true stop, an intake that sees part of a backlog and nothing more of its senders holds their tenant for up to one more retry horizon. A tenant whose senders are always slow, by less than the stop, is evaluated by their time.
+
+## What was undone
+
+Commit ed9b8002 also marked queries once most senders had trailed by over four minutes for 30 s, and disputed the leap of a majority of clocks. The first marked right answers ([T1222](t1222-a-late-exporter-marks-other-tenants-queries.md)), and the second stopped writes ([T1220](t1220-one-slow-node-shuts-out-two-right-ones.md)). `TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders` is the marked test of what is open again. One sender that leaps with the nodes defeats the rest of the fix ([T1223](t1223-one-agent-ends-the-trial-for-all-tenants.md)).
 
 ## Two histories
 
-A cluster starts with a date an hour after its logs', and hears no sender for a retry horizon. In the first history it was off for that hour, and its sender is dead, which must page. In the second its clocks are wrong, and its sender writes every four minutes. A longer wait only moves the line. A new cluster has no logs, and so no leap by which to tell right senders from slow ones.
-`TestAClusterThatStartsAheadWaitsForASenderThatWritesSeldom` is the marked test. These have yet to have a second reader, and do not cover the skipped windows, on which nothing was tried.
+A cluster starts with a date an hour after its logs', and hears no sender for a retry horizon. In the first history it was off for that hour, and its sender is dead, which must page. In the second its clocks are wrong, and its sender writes every four minutes. A new cluster has no logs, and so no leap by which to tell right senders from slow ones.
+`TestAClusterThatStartsAheadWaitsForASenderThatWritesSeldom` is the marked test. The pair holds only if a dead sender must page within a retry horizon, so a further fix is possible. Nothing was tried on the skipped windows.
+
+## The second reader's verdict
+
+An outside test of the fixes to the clocks read the two histories. Agreed only from the end of the retry horizon to the seldom sender's first request, and only if a dead sender must page that soon: the stored points show that it wrote every four minutes, so a wait of one such interval would tell the two apart, and its first request, an hour behind, does so anyway. The new cluster's twin holds (right nodes with slow senders); the pair does not cover the rest of the marked test's 20 minutes, a tenant half of whose senders share the clocks, the unmarked first 30 s, or the skipped windows.

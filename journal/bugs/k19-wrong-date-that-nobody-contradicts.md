@@ -13,13 +13,17 @@ Clocks stepped forwards expire points up to 15 min early. A partition reset unde
 ## Two histories
 
 A node starts with a date 14 minutes after its logs', and its senders share that date. In the first history all were off for that long, and promise D8 demands that the points which have expired meanwhile be hidden. In the second they were off for a second, and those points must stay. `timeline.Grace` chooses the first for up to 15 minutes. Without it no point would go early, but D8 would have to allow for every short stop.
-`TestAStepForwardsExpiresNoPointEarly` is the marked test. This pair has yet to have a second reader.
+`TestAStepForwardsExpiresNoPointEarly` is the marked test. The second reader showed that one answer can serve both, so this can be fixed.
 
 The reset has no twin, since other partitions know of the leap. It has not been run. A fix would have the reset partition begin with their leaps, which changes what `recover` writes.
 
+## The second reader's verdict
+
+An outside test of the fixes to the clocks read the two histories. Not agreed: the evidence is the same, but the answers need not differ, since D8 already says that long stops do not count towards a point's age and names no length, so keeping the points 14 minutes longer serves both histories at the price of one word in D8 and a sentence in docs/storage.md ("as soon as"). The 15 minutes are a choice (timeline.Grace); the pair covers only a restart whose senders share the date, not a step while the node runs (monotonic time shows that there was no stop), senders that keep the true time, or the reset partition.
+
 ## As it was closed
 
-**What is left of this bug is settled,** as a [limit](../../docs/guarantees.md#limits-of-a-wrong-date). The sections after the next describe the probation that [running time](../running-time.md) replaced.
+**What was left of this bug had been settled,** as a [limit](../../docs/guarantees.md#limits-of-a-wrong-date). The sections after the next describe the probation that [running time](../running-time.md) replaced.
 
 ## How it was settled
 

@@ -24,7 +24,7 @@ The fine print says that a node without senders "follows one that has some, or e
 The rule that was broken: [no vote of clocks leaps against the senders](../who-votes-on-the-date.md).
 
 An intake that is half way to believing a step asks the other intakes. If one keeps the same time, and its senders have contradicted the step or agree with its unstepped clock, the ten minutes begin again. The answer of `heartbeat.time` already said both, so nodes of 1a1dfa2e can be asked too.
-Should most nodes take the step all the same, as when an agent on their machine shares it, `agreement.resistLeap` keeps the cluster's time.
+Should most nodes take the step all the same, as when an agent on their machine shares it, the cluster follows them. A defence against that [was undone](t1220-one-slow-node-shuts-out-two-right-ones.md).
 
 ## The tests
 

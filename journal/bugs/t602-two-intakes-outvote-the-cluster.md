@@ -19,7 +19,7 @@ Only heartbeats are voices, and only intakes send them. `allVoices` in internal/
 ## The fix
 
 The rule that was broken: [each member's clock has a vote](../who-votes-on-the-date.md). When most of the voices that a node hears leave the running time, it asks the members without an intake what their clocks show, and counts those that carry that time on. For the round that this takes, they are taken to show what its own machine does.
-So the two intakes are outvoted as one would be, whether they are ahead or behind, and are not ready. If the wrong clocks are a true majority, their leap forwards waits for the senders' word.
+So the two intakes are outvoted as one would be, whether they are ahead or behind, and are not ready. If the wrong clocks are a true majority, their time is taken, as in [A33](a33-a-cluster-that-starts-with-its-clocks.md).
 
 ## The tests
 

@@ -22,7 +22,7 @@ A point over 10 minutes ahead of the node is not stored. Either clock may be the
 |---|---|
 | Keep pace with the date, as in ordinary use | 400, and its other points are stored |
 | Run over two minutes ahead of it, as a backlog does when the nodes' clocks have stood still | 503 with `clock_ahead` |
-| Come from fewer senders, by tenant and address, than share the point's time | The same |
+| Come from fewer senders, by address, than share the point's time | The same |
 | There are none | The same for a minute. Then 400 for a minute, in case a relay has good points queued behind, and then 503 again |
 
 That 503 delays the tenant's alerts as any other does. After an hour of it the date is believed. Backfill always gets 400, as does a point beyond the year 2200, which has the wrong unit.

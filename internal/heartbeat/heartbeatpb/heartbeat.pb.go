@@ -30,7 +30,7 @@ type Message struct {
 	Complete []byte `protobuf:"bytes,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// One for each hold.
 	Targets []*Targets `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
-	// What the senders' timestamps say of the intake's time: 1 that it is right, 2 nothing, 3 that it is behind, and 4 that it has leapt ahead.
+	// What the senders' timestamps say of the intake's time: 1 that it is right, 2 nothing, and 3 that it is behind.
 	Senders uint32 `protobuf:"varint,15,opt,name=senders,proto3" json:"senders,omitempty"`
 	// The rest are set from cluster version 9 on. probes then always is, which tells a leader of that version.
 	Probes *Probes `protobuf:"bytes,4,opt,name=probes,proto3" json:"probes,omitempty"`
