@@ -313,6 +313,8 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 
 func (c *cluster) ConfirmPatiently(context.Context) bool { return true }
 
+func (c *cluster) HasLease() bool { return true }
+
 func (c *cluster) BindRetentions(context.Context, ...*tenant.Tenant) error {
 	if c.unbound.Load() {
 		return catalog.ErrNotBinding

@@ -26,6 +26,7 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 		err := in.build(plain, j, r)
 		if err == nil {
 			in.findRenamed(plain, j, r)
+			r.findRetagged(plain, j)
 		}
 		return err
 	})
@@ -72,7 +73,7 @@ func (in *Intake) build(plain []byte, j *job, r *request) error {
 	err := in.buildFirstPart(plain, j, r, 0)
 	// Storing a part takes twice its size.
 	partSize := (int(in.memory.Writes.Most()) - requestOverhead - len(plain)) / 3
-	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && refusal.Reason == limits.NodeTooSmall && partSize > 0 {
+	if errors.Is(err, errNodeTooSmall) && partSize > 0 {
 		return in.buildFirstPart(plain, j, r, partSize)
 	}
 	return err
@@ -139,7 +140,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
-		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, Turns: &in.turns,
+		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned,
 		Reserve: reserve, Verbatim: r.Verbatim,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),

@@ -138,7 +138,7 @@ func (r *request) report(ctx context.Context, err error) error {
 	case !refused || refusal.Final:
 		r.watch.Rejected()
 		return err
-	case refusal.Reason == limits.Uncompared || refusal.Reason == limits.NodeTooSmall:
+	case refusal.Reason == limits.Uncompared:
 		r.watch.Failed(refusal.Reason, refusal.Detail)
 	default:
 		r.watch.Refused(refusal.Reason, refusal.Detail)

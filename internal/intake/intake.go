@@ -56,8 +56,8 @@ type Request struct {
 	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
-	// OnlyLabels says that it has no points, and announces labels for those of later requests. It must be Backfill too.
-	OnlyLabels bool
+	// Datadog says that it is in one of Datadog's formats, whose series get their hosts' tags.
+	Datadog bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
 	Verbatim bool
 	// RuleOutput says that the points are a replayed rule's. Their series are taken as Writer.Write would take them.
@@ -139,7 +139,6 @@ type Intake struct {
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
 	spellings     decode.Spellings
-	turns         decode.Turns
 	workspaces    pools[workspace]
 
 	learner      learner
@@ -161,6 +160,8 @@ type request struct {
 	lacksCutoff bool
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
 	endings []model.Series
+	// retagged are the same for a change of a host's tags.
+	retagged []model.Series
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -231,7 +232,13 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if err := in.prepare(ctx, r); err != nil {
 		return Written{}, err
 	}
+	in.refreshHostTags(ctx, r)
 	j, err := in.admitAndDecode(ctx, r)
+	if err == nil && len(j.builder.ToLearn) > 0 {
+		announced := j.builder.ToLearn
+		in.release(j)
+		return Written{}, in.learn(ctx, announced, r)
+	}
 	if j != nil {
 		defer in.release(j)
 	}
@@ -253,10 +260,7 @@ func (in *Intake) admitAndDecode(ctx context.Context, r *request) (*job, error) 
 	if err != nil {
 		return j, err
 	}
-	if err := in.decode(ctx, &a.body, j, r); err != nil || len(j.builder.ToLearn) == 0 {
-		return j, err
-	}
-	return j, in.learnAndDecodeAgain(ctx, &a.body, j, r)
+	return j, in.decode(ctx, &a.body, j, r)
 }
 
 // postpone lengthens the Retry-After of a refusal that is the node's doing, if so many senders are due back already.

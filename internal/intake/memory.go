@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"math/bits"
 	"sync"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
+
+// errNodeTooSmall is final. A sender that retried such a request would be stuck on it, and hold its tenant's alerts (T1183).
+var errNodeTooSmall = fmt.Errorf("%w", decode.ErrTooLarge)
 
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
 type bodyBuffer struct {
@@ -71,9 +75,7 @@ func (a *reservation) grow(bytes int) error {
 func (a *reservation) resize(bytes int) error {
 	switch more := int64(bytes - a.bytes); {
 	case int64(bytes) > a.pool.Most():
-		// The request is valid, and another node may take it, or this one with more memory.
-		return limits.Refuse(limits.NodeTooSmall, 30*time.Second,
-			"the request needs over %d MiB, which is all that this node's --memory allows one; raise that, or send smaller batches", a.pool.Most()>>20)
+		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", errNodeTooSmall, a.pool.Most()>>20)
 	case more <= 0:
 		a.pool.Give(a.holder, -more)
 	case !a.pool.Take(a.holder, more):

@@ -28,12 +28,11 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	if r.Backfill || !slices.ContainsFunc(r.tenant.Renamings, isUnderWay) {
 		return
 	}
-	r.endings = nil // A request may be decoded twice.
 	var b decode.Builder
 	defer b.Close()
 	each := func(t *tenant.Tenant, visit func(*model.Series)) error {
 		rules := in.rulesFor(&request{Request: r.Request, tenant: t}, nil)
-		rules.Now, rules.Filter, rules.Translation.Recent, rules.Turns = now, nil, nil, nil
+		rules.Now, rules.Filter, rules.Translation.Recent = now, nil, nil
 		err := b.Decode(r.Decoder, plain, rules)
 		for ; err == nil; err = b.NextPart() {
 			for i := range b.Series {
@@ -64,6 +63,34 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	}
 }
 
+// findRetagged sets r.retagged. Unlike a setting, a host's tags go by each point's own time.
+func (r *request) findRetagged(plain []byte, j *job) {
+	if !j.builder.Retagged {
+		return
+	}
+	rules := j.kept.rules
+	rules.Filter, rules.Reserve, rules.PartBytes, rules.PartSize = nil, nil, 0, 0
+	var b decode.Builder
+	defer b.Close()
+	if b.Decode(decode.EndingsOf(r.Decoder, j.kept.rules.PartBytes), plain, rules) == nil {
+		r.retagged = b.Series
+	}
+}
+
+// spareRetagged lets the former series of a metric go on, if a limit has kept out any new one of it.
+func (r *request) spareRetagged(job *write) {
+	if len(r.retagged) == 0 {
+		return
+	}
+	metrics := map[string]bool{}
+	for i, state := range job.states {
+		if state == omitted {
+			metrics[string(job.sorted[i].Labels.Get(model.MetricName))] = true
+		}
+	}
+	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return metrics[string(s.Labels.Get(model.MetricName))] })
+}
+
 // endingOf returns a stale marker in the place of a series' first point.
 func endingOf(s *model.Series) model.Series {
 	at := int64(math.MaxInt64)
@@ -78,18 +105,18 @@ func endingOf(s *model.Series) model.Series {
 
 // endRenamed must follow the storing of a request's points, so that no series ends before its successor has begun. The
 // request holds the watermark until then, so rules see both or neither.
-func (in *Intake) endRenamed(ctx context.Context, r *request) error {
-	if len(r.endings) == 0 {
+func (in *Intake) endRenamed(ctx context.Context, r *request, endings []model.Series) error {
+	if len(endings) == 0 {
 		return nil
 	}
 	r.Task.StepAside()
 	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
 	defer cancel()
-	err := in.writer.write(ctx, new(write), r.tenant, forward.Derived, 0, r.endings, noNewSeries{})
+	err := in.writer.write(ctx, new(write), r.tenant, forward.Derived, 0, endings, noNewSeries{})
 	if refusal, ok := errors.AsType[*limits.Refusal](err); err == nil || (ok && (refusal.Final || refusal.Reason == limits.Memory)) {
 		return nil // Only series that do not exist were left out.
 	}
-	return limits.Refuse(limits.Unavailable, time.Second, "the series that a change of settings has renamed cannot be ended just now: %v", err)
+	return limits.Refuse(limits.Unavailable, time.Second, "the series that a change of settings or of host tags has renamed cannot be ended just now: %v", err)
 }
 
 // noNewSeries is a seriesLimiter that lets none be created.

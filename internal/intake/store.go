@@ -63,13 +63,16 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		}
 	}
 	if limited != nil {
+		if err := in.endRenamed(ctx, r, r.retagged); err != nil {
+			return Written{}, err
+		}
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
 	}
 	if uncompared != nil {
 		return Written{}, uncompared
 	}
-	if err := in.endRenamed(ctx, r); err != nil {
+	if err := in.endRenamed(ctx, r, append(r.endings, r.retagged...)); err != nil {
 		return Written{}, err
 	}
 	all.Dropped = j.builder.Dropped
@@ -162,6 +165,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		}
 		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && limitsSeries(refusal) {
 			j.overLimit = j.overLimit.With(j.omitted()...)
+			r.spareRetagged(&j.write)
 		}
 		if !errors.Is(err, errStale) {
 			return err

@@ -31,6 +31,7 @@ var errStale = errors.New("the tenant is being resharded")
 type Catalog interface {
 	limits.Placement
 	Tenant(id string) (*tenant.Tenant, bool)
+	HasLease() bool
 	ConfirmPatiently(ctx context.Context) bool
 	BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)

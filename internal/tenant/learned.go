@@ -1,19 +1,61 @@
 package tenant
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // ErrLearnedFull says that a tenant has no room for more learned labels.
 var ErrLearnedFull = errors.New("the tenant has no room left in the catalog for its senders' labels")
 
-// LearnedLabels are those that a series gets because of an earlier request than its own: the tags of a Datadog host, and
-// the label that keeps a sender apart from another. The key names who gets them. The map is never changed in place.
+// LearnedLabels are those that a series gets because of an earlier request than its own: the tags of a Datadog host.
+// The key names who gets them. The map is never changed in place.
 type LearnedLabels map[string]Learned
 
-// Learned is what one host or stream gets.
+// Learned is what one host gets.
 type Learned struct {
 	Tags []string `json:"tags,omitempty"`
 	// UsedAt is at most about a day before it was last needed.
 	UsedAt int64 `json:"used_at"`
+	// Former are the tags that it had before, oldest first. A point gets those of its own time, so that a retry has the
+	// same labels as the first attempt.
+	Former []FormerTags `json:"former,omitempty"`
+}
+
+// FormerTags are for the points before Until.
+type FormerTags struct {
+	Tags  []string `json:"tags,omitempty"`
+	Until int64    `json:"until"`
+}
+
+// TagsApplyFrom returns the time of the first point that gets the tags announced at a time. It leaves every node a second
+// to hear of them, and is a whole second, as an Agent's timestamps are.
+func TagsApplyFrom(announced int64) int64 { return announced/1000*1000 + 2000 }
+
+// Announce returns the entry after an announcement. It keeps the last four former tags, each for a day at least.
+func (l Learned) Announce(tags []string, at int64) Learned {
+	const mostFormer = 4
+	former := slices.DeleteFunc(slices.Clone(l.Former), func(f FormerTags) bool { return at-f.Until > dayMillis })
+	if !slices.Equal(l.Tags, tags) {
+		former = append(former, FormerTags{Tags: l.Tags, Until: TagsApplyFrom(at)})
+	}
+	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):]}
+}
+
+// PeriodOf numbers the tags of a point's time. Period 0 has the oldest that are kept, and len(l.Former) the latest.
+func (l Learned) PeriodOf(t int64) int {
+	if i := slices.IndexFunc(l.Former, func(f FormerTags) bool { return t < f.Until }); i >= 0 {
+		return i
+	}
+	return len(l.Former)
+}
+
+// TagsOf returns a period's tags.
+func (l Learned) TagsOf(period int) []string {
+	if period < len(l.Former) {
+		return l.Former[period].Tags
+	}
+	return l.Tags
 }
 
 const (
@@ -32,9 +74,12 @@ func (l Learned) IsUnused(now int64) bool { return now-l.UsedAt > 3*dayMillis }
 func (all LearnedLabels) Bytes() (bytes int) {
 	const perEntry, perTag = 48, 3
 	for key, l := range all {
-		bytes += perEntry + jsonBytes(key)
-		for _, tag := range l.Tags {
-			bytes += perTag + jsonBytes(tag)
+		bytes += jsonBytes(key)
+		for period := range len(l.Former) + 1 {
+			bytes += perEntry
+			for _, tag := range l.TagsOf(period) {
+				bytes += perTag + jsonBytes(tag)
+			}
 		}
 	}
 	return bytes

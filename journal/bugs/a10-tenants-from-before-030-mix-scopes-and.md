@@ -4,19 +4,22 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**A part of this bug is open.**
+**This bug is open.**
 
 ## Known issue
 
-In a tenant from before 0.3.0, two scopes or Influx buckets share a series for their first points, and for good if they keep to different nodes. Setting `otlp_scope_labels` and `influx_bucket_label` ends that.
+Tenants from before 0.3.0 mix scopes and Influx buckets in one series, unless they set two options.
 
 ## How it showed
 
-A review of the documents of 1a1dfa2e found it among our limits. Such a tenant has neither label, since adding them would rename all of its running series. So the counters of two buckets interleave.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
 
-## The fix, and what is left
+The reviewer's opinion: Fixable in part: warn in answers.
 
-A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
-For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
+## What has been tried
 
-`TestBucketsThatKeepToTheirOwnNodesShareNoSeries` in `test/cluster` is marked as expected to fail.
+Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
+
+## The test
+
+`TestBucketsThatTakeTurnsShareNoSeries` in `test/cluster` shows it.

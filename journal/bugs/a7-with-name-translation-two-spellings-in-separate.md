@@ -4,19 +4,22 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**A part of this bug is open.**
+**This bug is open.**
 
 ## Known issue
 
-With name translation, `a.b` and `a_b` in separate requests share a series for their first points, and for good if they keep to different nodes.
+With name translation, `a.b` and `a_b` in separate requests become one series: with a warning at one node, with none across nodes.
 
 ## How it showed
 
-A review of the documents of 1a1dfa2e found it among our limits. A gauge `a.b` of 1 and a gauge `a_b` of 2 both got 200, and made one series that changed. A program that has been respelt sends the same two requests.
+A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
 
-## The fix, and what is left
+The reviewer's opinion: Fixable: keep the spelling with the series at its leader.
 
-A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
-For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
+## What has been tried
 
-`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` is marked as expected to fail.
+Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
+
+## The test
+
+`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` shows it. It has one node.

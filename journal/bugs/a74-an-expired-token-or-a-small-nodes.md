@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A sender whose token has expired gets 401, on which most senders drop their points. Replace tokens when `TidemarkTokensExpiring` fires, a week ahead.
+A sender whose token has expired gets 401, and a request that a small node cannot take even in parts gets 413, so most senders drop those points. Replace tokens when `TidemarkTokensExpiring` fires, a week ahead. Keep batches well under an eighth of `--memory`.
 
 ## How it showed
 
@@ -22,20 +22,22 @@ A request was cut into parts only by the bytes of its labels, and remote write 1
 
 ## The fix
 
-A request that does not fit is decoded again, in parts that are cut by their whole size. If that fails too, as when the body alone is too large, it gets 503 with `node_too_small`. That counts as one sender's failure, so it delays the tenant's other alerts by a retry horizon at most. Telegraf still gets 413 at `/api/v2/write`, since it then splits its batch.
+A request that does not fit is decoded again, in parts that are cut by their whole size. If that fails too, as when the body alone is too large, it still gets 413. Commit 7ea51fe8 answered 503 there, so that nothing was dropped. But the sender was then stuck, and held other senders' alerts without end, so that was undone: [T1183](t1183-a-request-that-never-fits-held-alerts.md).
 
 We first cut every large request by its size. A test of one huge series then failed, because parts need the body beside them, and a whole request does not.
 
-## What it costs
+## Why we kept 401
 
-A sender whose requests can never fit is stuck until `--memory` is raised or its batches shrink. On a node with under 256 MiB, that includes a compressed body of over 32 MiB, which the node cannot read far enough to reject.
-
-## Two histories
-
-In one, an operator has forgotten to replace a token, and does so an hour late. The sender should have kept its points, which takes 503.
+We argued from two histories. In one, an operator has forgotten to replace a token, and does so an hour late. The sender should have kept its points, which takes 503.
 In the other, the token was given for a trial, and its expiry is meant to shut the sender out. That takes 401: on 503 it would retry for ever and fill its queue, and its logs would blame an outage.
-Both leave the same token and the same requests. We keep 401, which is what the administrator asked for, and what programs that renew a token react to. Nothing is acknowledged, and the sender's alerts wait in both histories.
+Both leave the same token and the same requests. We kept 401, which is what the administrator asked for, and what programs that renew a token react to. Nothing is acknowledged, and the sender's alerts wait in both histories.
+
+## The second reader's verdict
+
+An outside test of the fixes to the intake did not agree. The argument is only about the token, and its histories do not need different answers: a 503 that names the expiry, for a bounded grace, stores nothing of the trial and saves the forgetful operator's points. docs/security.md already has such a 503 after a long stop. An administrator who wants 401 at once can also leave different evidence, by revoking the token.
+
+So a fix is possible, and has yet to be built.
 
 ## The tests
 
-`TestASmallNodeTakesALargeRequestInParts` and `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster`. `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` is marked as expected to fail.
+`TestASmallNodeTakesALargeRequestInParts` and `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster`. `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` and `TestARequestThatALargerNodeWouldTakeIsNotDropped` are marked as expected to fail.

@@ -17,7 +17,11 @@ A request has the same resource twice, to the byte, with a delta of 1 and nothin
 In one history, a Collector's StatsD receiver has two clients that each counted 1. It exports a resource for each, with the same times and attributes. The right count is 2.
 In the other it has one client. It sends its export to a gateway, misses the answer and sends it again, and the gateway batches both. The right count is 1.
 
-The same bytes come from the same gateway, and no request to Tidemark has failed. We count 2, since the first history recurs in every interval, and the second takes a fault. Where the resource names one process, only the second is possible, and [it counts once](q13-retry-in-one-batch.md). [Y9](y9-deltas-of-one-series.md) is the same doubt between two requests.
+The same bytes come from the same gateway, and no request to Tidemark has failed. We count 2, since the first history recurs in every interval, and the second takes a fault. Where the resource names one process by its SDK or its instance, only the second is possible, and [it counts once](q13-retry-in-one-batch.md). [Y9](y9-deltas-of-one-series.md) is the same doubt between two requests.
+
+## The second reader's verdict
+
+An outside test of the fixes to the intake agreed, for a resource that is repeated to the byte and names no process. That does not cover one with `process.pid` and `host.name`, which tell the histories apart: by reading, `namesOneProcess` looks only at `telemetry.sdk.name` and `service.instance.id`. That part can be fixed.
 
 ## The test
 

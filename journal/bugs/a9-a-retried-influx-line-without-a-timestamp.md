@@ -19,6 +19,10 @@ Line protocol has no id for a request, and the node cannot see what became of it
 
 A 503 that the node itself sent tells no more. A client without a queue drops that line, and its next one is a new measurement, which must not be given the earlier time.
 
+## The second reader's verdict
+
+An outside test of the fixes to the intake agreed, for the whole bug. A retry and an equal new measurement are the same bytes and need one point and two, and the node's own 503 does not tell it whether the client retries.
+
 ## The test
 
 `TestALineWithoutATimestampIsStoredOnceIfItIsRetried` in `test/cluster` is marked as expected to fail.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-After a restore, a Datadog Agent's series lack its host tags until it next announces them, so selectors on those match nothing new. Restart the Agents, or wait about half an hour. A tenant from before 0.4.0 lacks the tags until it sets `datadog_host_tags=true`.
+After a restore, a Datadog Agent's series lack its host tags until it next announces them, so selectors on those match nothing new. Restart the Agents, or wait about half an hour. A tenant from before 0.4.0 lacks the tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ Older tenants must ask for this, because it renames running series, as [T825](t8
 ## What it costs
 
 It needs cluster version 10, for the setting and the catalog's `learned`. The tags take up to 2 MiB of a tenant's room there. An announcement with new tags gets 503 while the catalog is down.
-Points that come before a host's first announcement, or through a node whose catalog is behind, are stored without the tags, so a sum sees both series for five minutes. A count that is retried across a change of tags counts twice.
+The first version of this fix had four faults: [T1184](t1184-a-change-of-host-tags-doubled-sums.md), [T1185](t1185-a-count-retried-across-an-announcement.md), [T1188](t1188-joined-host-tags-rejected-points.md) and [T1189](t1189-another-announcement-wiped-host-tags.md). Their pages have what mending them costs.
 
 ## The tests
 

@@ -4,11 +4,11 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**A part of this bug is open.**
+**This bug is open.**
 
 ## Known issue
 
-With promoted attributes, the workers of one instance share a series for their first points, and for good if they keep to different nodes. Promote `process.pid`, or whatever else tells them apart.
+With promoted attributes, the workers of one instance share a series. It takes plain use.
 
 ## How it showed
 
@@ -24,9 +24,14 @@ Prometheus would merge them too, and the manual's sentence is about resources wi
 
 `promote` in internal/intake/decode/otlp_resources.go uses the hash of the lost attributes only if there is no `instance`. T341 is its neighbour.
 
-## The fix, and what is left
+## The same mistake elsewhere, and a fix that would end its whole kind
 
-A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
-For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
+Notice two live resources with one `job` and `instance` and different hashes, and warn as for colliding names. Or always keep `process.pid`.
 
-`TestWorkersThatKeepToTheirOwnNodesShareNoSeries` in `test/cluster` is marked as expected to fail.
+## What has been tried
+
+Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
+
+## The test
+
+`TestTheWorkersOfOneInstanceShareNoSeries` in `test/cluster` shows it.

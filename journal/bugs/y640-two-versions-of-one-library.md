@@ -4,21 +4,21 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-**A part of this bug is open.**
+**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
 
 ## Known issue
 
-If a batch is split between two versions of a library, their counters share a series for their first points, and for good if they keep to different nodes. Their gauges always do, and a series' labels depend on whether its request has both.
+Two versions of a library share a series if a batch is split between them (rate 10,071 for 10), and a series' labels depend on its request.
 
 ## How it showed
 
 We had written that such versions get 400. That needs two values in one millisecond. On a real node, two counters that were stamped a millisecond apart got 200, and their rate was 10,071 for a true 10.1. Two equal ones got 200 too, and counted half.
 
-## The first fix
+## The fix
 
 Where one resource has a scope's name in several versions, each gets `otel_scope_version`. Both rates are now exact. `testdata/formats/otlp` in `internal/intake/decode` has the test.
 
-## What that left
+## What is left
 
 A series' name now depends on its request, which [we had avoided](../second-values.md#labels-that-keep-series-apart). But only series that were being mixed up, and the others of their scope, are renamed. A request that has one version alone, as when a Collector splits a batch, is stored without the label.
 
@@ -26,9 +26,10 @@ Such a request is the same bytes as one after an upgrade of the library, and the
 
 Second reading: agreed. The request must be named and acknowledged before anything can tell the two histories apart, and by then it is two senders that write one series, which no store can undo. It takes two versions with one metric and equal attributes, and a split between them, which the Collector does not make by default. The second resource in that test asserts the limit.
 
-## The fix, and what is left
+## What has been tried
 
-A node now [keeps senders apart once it sees them take turns](../senders-that-take-turns.md). That page has the rule, the options and the costs.
-For their first points there are two histories. For senders that keep to different nodes a fix is possible, at the series' leader, and is not built.
+Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
 
-`TestVersionsThatKeepToTheirOwnNodesShareNoSeries` in `test/cluster` is marked as expected to fail.
+## The test
+
+`TestVersionsThatTakeTurnsShareNoSeries` in `test/cluster` shows it.

@@ -29,6 +29,10 @@ Second reading: agreed for both limits, since in each two histories send the sam
 The second limit is a step back for one case: 8159ec6b counted a Collector's export once when a second Collector batched it with its retry. More attributes cannot mend that, because a Collector gives all its clients of StatsD the same `host.name`. Nor can the scope's name, because dropping an attribute makes any scope's resources alike.
 The docs had no setting that avoids that case, and now say to batch deltas once. The warning was only in the sender's log, and now also has a metric and the alert `TidemarkDeltasRepeated`. Neither names the tenant, and answers still do not show it.
 
+## The second reader's verdict
+
+An outside test of the fixes to the intake agreed, for the count of byte-equal deltas in two requests: a lost answer behind a proxy leaves the same evidence, and needs 1 where two clients need 2. That does not cover queries' answers being unmarked, since the node has seen the doubtful repeat and could warn in both histories.
+
 ## How it showed
 
 One OTLP request had the deltas 1 without `user`, 100 with `user=""`, and 10 with `user="a"`. It got 200, and `increase` was 11.

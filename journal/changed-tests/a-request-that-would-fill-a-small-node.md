@@ -2,4 +2,8 @@
 
 `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster` demanded 413 for a valid request of 150,000 series at a node with 128 MiB. Senders drop what gets 413, which is [A74](../bugs/a74-an-expired-token-or-a-small-nodes.md).
 
-Such a request is now stored in parts, and `TestASmallNodeTakesALargeRequestInParts` counts the points of one as long. The old test has a body that is larger than the node's allowance by itself. It still demands a refusal that names `--memory`: 503, or 413 for Telegraf. It now also checks that nothing is stored.
+Such a request is now stored in parts, and `TestASmallNodeTakesALargeRequestInParts` counts the points of one as long. The old test has a body that is larger than the node's allowance by itself. It still demands a 413 that names `--memory`. It now also checks that nothing is stored.
+
+## The second reader's verdict
+
+An outside test of the fixes to the intake read an earlier form, which wanted 503, and found it narrower. The old input was in neither test, and earlier tries could get any status. The test now judges the first try. The old input is in `TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried`. Nobody has read these mends.

@@ -18,6 +18,8 @@ import (
 type likeness struct {
 	settings, resource, scope, point string
 	byBucket                         bool
+	// oneCounter says that both report the same thing.
+	oneCounter bool
 }
 
 func attribute(key, value string) string {
@@ -37,9 +39,12 @@ func likenesses() map[string]likeness {
 	}
 }
 
-// send writes a counter that rises by one a second. Each sender's is at another height.
+// send writes a counter that rises by one a second. Each sender's is at another height, unless oneCounter is set.
 func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) {
 	value, at := int64(sender)*1000+second, (began+second)*1e9
+	if l.oneCounter {
+		value = 1000 + second
+	}
 	if l.byBucket {
 		a := postUntilFinal(t, fmt.Sprint(n.URL, "/api/v2/write?bucket=b", sender), fmt.Sprintf("requests,a=1,z=1 total=%d %d", value, at))
 		require.Equal(t, http.StatusNoContent, a.status, a.body)
@@ -51,11 +56,11 @@ func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, se
 	require.True(t, exportJSON(t, n, strings.ReplaceAll(export, "#", fmt.Sprint(sender))))
 }
 
-// takeTurns has two senders write from one second to another, each through a node of its own.
-func (l likeness) takeTurns(t *testing.T, first, second *localcluster.Node, began, from, to int64) {
+// takeTurns has two senders write from one second to another.
+func (l likeness) takeTurns(t *testing.T, n *localcluster.Node, began, from, to int64) {
 	for at := from; at < to; at += 15 {
-		l.send(t, first, 1, began, at)
-		l.send(t, second, 2, began, at+1)
+		l.send(t, n, 1, began, at)
+		l.send(t, n, 2, began, at+1)
 	}
 }
 
@@ -70,20 +75,66 @@ func requireBothRates(t *testing.T, n *localcluster.Node, at int64) {
 	require.InDelta(t, 2, rate, 0.01, "requests a second of both senders")
 }
 
-func TestSendersThatTakeTurnsStayApartAcrossARestart(t *testing.T) {
+// Two Collectors, or a process and its successor, report one counter in turns (T1180, T1182).
+func TestReportersOfOneCounterMakeOneSeries(t *testing.T) {
 	t.Parallel()
 	for name, l := range likenesses() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
+			n, began := start(t, 1).Nodes[0], time.Now().Unix()-220
+			l.oneCounter = true
 			l.configure(t, n)
-			l.takeTurns(t, n, n, began, 0, 120)
-			n.Stop()
-			require.NoError(t, n.Restart(patiently(t)))
-			l.takeTurns(t, n, n, began, 120, 210)
-			requireBothRates(t, n, began+200)
+			l.takeTurns(t, n, began, 0, 210)
+			require.Equal(t, 1.0, instantValue(t, n.URL, "count(requests_total)"))
+			require.InDelta(t, 1, instantValue(t, n.URL, "sum(rate(requests_total[107s]))", fmt.Sprint("time=", began+196)), 0.001)
 		})
 	}
+}
+
+func TestMirroredBucketsAreStoredOnceBehindABalancer(t *testing.T) {
+	t.Parallel()
+	nodes, began, l := start(t, 3).Nodes, time.Now().Unix()-200, likenesses()["buckets"]
+	l.oneCounter = true
+	l.configure(t, nodes...)
+	for i := range 40 {
+		l.send(t, nodes[i%3], i%2, began, int64(i/2*10))
+	}
+	require.Equal(t, 20, pointsIn(t, nodes[0], "default", "requests_total[1h]"))
+}
+
+func TestSendersInTurnsKeepTheirPointsAtTheLimitOfLabels(t *testing.T) {
+	t.Parallel()
+	n, l := start(t, 1).Nodes[0], likenesses()["buckets"]
+	l.settings = `{"influx_bucket_label": false, "max_labels_per_series": 3}`
+	l.configure(t, n)
+	l.takeTurns(t, n, time.Now().Unix()-200, 0, 150)
+	require.Equal(t, 20, pointsIn(t, n, "default", "requests_total[1h]"))
+}
+
+func TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries(t *testing.T) {
+	t.Parallel()
+	n, began, l := start(t, 1).Nodes[0], time.Now().Unix()-200, likenesses()["buckets"]
+	l.configure(t, n)
+	l.takeTurns(t, n, began, 0, 150)
+	l.settings = `{"influx_bucket_label": true}`
+	l.configure(t, n)
+	l.takeTurns(t, n, began, 150, 180)
+	require.Equal(t, 2.0, instantValue(t, n.URL, "count(requests_total)"))
+}
+
+func TestASenderWithoutAScopeIsNotNamedByItsNeighbours(t *testing.T) {
+	t.Parallel()
+	n, began := start(t, 1).Nodes[0], time.Now().Unix()-200
+	for i := range int64(12) {
+		counter := func(name string) string {
+			return fmt.Sprintf(`"metrics": [{"name": %q, "sum": {"aggregationTemporality": 2, "isMonotonic": true,
+				"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}]`, name, (began+10*i)*1e9, i)
+		}
+		require.True(t, exportJSON(t, n, fmt.Sprintf(`{"resourceMetrics": [
+			{"scopeMetrics": [{"scope": {"name": "lib", "version": "%d"}, %s}]}, {"scopeMetrics": [{%s}]}]}`,
+			i%2, counter("other"), counter("jobs"))))
+	}
+	require.Equal(t, 11.0, instantValue(t, n.URL, "sum(jobs)"))
 }
 
 // A restart or an upgrade must not rename a series, even if the old process's last request is sent again.
@@ -102,42 +153,33 @@ func TestASenderThatFollowsAnotherGoesOnWithItsSeries(t *testing.T) {
 	}
 }
 
-// keepToOwnNodes has no node see both senders.
-func keepToOwnNodes(t *testing.T, l likeness) {
-	nodes, began := start(t, 3).Nodes, time.Now().Unix()-400
-	l.configure(t, nodes...)
-	l.takeTurns(t, nodes[0], nodes[1], began, 0, 210)
-	requireBothRates(t, nodes[0], began+200)
+func (l likeness) requireApart(t *testing.T) {
+	n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
+	l.configure(t, n)
+	l.takeTurns(t, n, began, 0, 210)
+	requireBothRates(t, n, began+200)
 }
 
-func TestWorkersThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "T627", "requests a second of both senders") {
-		return
-	}
-	keepToOwnNodes(t, likenesses()["workers"])
-}
-
-func TestVersionsThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+func TestVersionsThatTakeTurnsShareNoSeries(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "Y640", "requests a second of both senders") {
 		return
 	}
-	keepToOwnNodes(t, likenesses()["versions"])
+	likenesses()["versions"].requireApart(t)
 }
 
-func TestBucketsThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+func TestBucketsThatTakeTurnsShareNoSeries(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "A10", "requests a second of both senders") {
 		return
 	}
-	keepToOwnNodes(t, likenesses()["buckets"])
+	likenesses()["buckets"].requireApart(t)
 }
 
-func TestHiddenResourcesThatKeepToTheirOwnNodesShareNoSeries(t *testing.T) {
+func TestHiddenResourcesThatTakeTurnsShareNoSeries(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "T732", "requests a second of both senders") {
 		return
 	}
-	keepToOwnNodes(t, likenesses()["hidden"])
+	likenesses()["hidden"].requireApart(t)
 }

@@ -23,6 +23,9 @@ func exportJSON(t *testing.T, n *localcluster.Node, body string) bool {
 // Each of two workers counts one request a second. They differ only in an attribute that is not promoted.
 func TestTheWorkersOfOneInstanceShareNoSeries(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "T627", "requests a second of both workers") {
+		return
+	}
 	n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
 	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"otlp_promote_resource_attributes": ["k8s.pod.name"]}`)
 	const export = `{"resourceMetrics": [{"resource": {"attributes": [

@@ -30,21 +30,34 @@ func TestASmallNodeTakesALargeRequestInParts(t *testing.T) {
 	require.EqualValues(t, metrics*each, instantValue(t, n.URL, "sum(count_over_time(m[1h]))"))
 }
 
+func TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried(t *testing.T) {
+	t.Parallel()
+	series := make([]prompb.TimeSeries, 150_000)
+	for i := range series {
+		series[i].Labels = []prompb.Label{{Name: "__name__", Value: "m" + strconv.Itoa(i)}}
+		series[i].Samples = []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
+	}
+	n := start(t, 1, "--memory=128MiB").Nodes[0]
+	a := post(n.URL, remoteWrite(series...))
+	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+	require.NotEmpty(t, a.header.Get("Retry-After"))
+}
+
+
+// tooLargeForASmallNode is line protocol that exceeds a request's memory before it is decoded.
+func tooLargeForASmallNode() string {
+	line := fmt.Sprintln("large value=1", time.Now().UnixNano())
+	return strings.Repeat(line, 20<<20/len(line))
+}
+
+// A sender that was asked to retry it would be stuck, and hold its tenant's alerts without end (T1183).
 func TestARequestThatWouldFillASmallNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	n := start(t, 1, "--memory=128MiB").Nodes[0]
 	writeHosts(t, n, "default", "small", 1, time.Now())
-	line := fmt.Sprintln("large value=1", time.Now().UnixNano())
-	body := strings.Repeat(line, 20<<20/len(line))
-	for agent, status := range map[string]int{
-		"influxdb-client-go/2.14": http.StatusServiceUnavailable,
-		"Telegraf/1.33.0 Go/1.23": http.StatusRequestEntityTooLarge,
-	} {
-		eventually(t, func(t *assert.CollectT) {
-			a := call("POST", n.URL+"/api/v2/write", body, "User-Agent", agent)
-			require.Equal(t, status, a.status, a.body)
-			require.Contains(t, a.body, "--memory")
-		})
-	}
+	a := call("POST", n.URL+"/api/v2/write", tooLargeForASmallNode())
+	require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
+	require.Contains(t, a.body, "--memory")
+	require.Empty(t, a.header.Get("Retry-After"))
 	require.Zero(t, pointsIn(t, n, "default", "large_value[1h]"))
 }

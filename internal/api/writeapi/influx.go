@@ -33,11 +33,6 @@ func bucketOf(query url.Values) string {
 	return strings.TrimSuffix(bucket, "/autogen")
 }
 
-// splitsRequests reports whether the sender answers 413 by sending the request again in halves. All others drop it.
-func splitsRequests(r *http.Request) bool {
-	return strings.HasSuffix(r.URL.Path, "/api/v2/write") && strings.HasPrefix(r.UserAgent(), "Telegraf/")
-}
-
 func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string) {
 	err := h.acceptLines(r, tenant)
 	if err == nil {

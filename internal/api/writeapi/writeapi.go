@@ -135,7 +135,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Verbatim: rest.IsVerbatim(r),
-		Backfill: rest.IsBackfill(r) || announcesHost(r), OnlyLabels: announcesHost(r),
+		Backfill: rest.IsBackfill(r) || announcesHost(r), Datadog: isDatadog(r),
 		RuleOutput: rest.IsRuleOutput(r),
 		ReadPrefix: readPrefix, Pace: paceOf(r),
 		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
@@ -228,8 +228,6 @@ func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status i
 	}
 	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
-	case refused && refusal.Reason == limits.NodeTooSmall && splitsRequests(r):
-		return http.StatusRequestEntityTooLarge
 	case refused && !refusal.Final:
 		seconds := min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
 		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))

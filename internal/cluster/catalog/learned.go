@@ -12,7 +12,7 @@ type LearnLabels struct {
 	Tenant     string               `json:"tenant"`
 	Generation uint64               `json:"generation,omitempty"`
 	Labels     tenant.LearnedLabels `json:"labels"`
-	// At is the time by which entries count as unused.
+	// At dates the announcement, and is the time by which entries count as unused.
 	At int64 `json:"at"`
 }
 
@@ -24,7 +24,9 @@ func (s *state) learnLabels(c LearnLabels) error {
 	}
 	all := tenant.LearnedLabels{}
 	maps.Copy(all, record.Learned)
-	maps.Copy(all, c.Labels)
+	for key, announced := range c.Labels {
+		all[key] = all[key].Announce(announced.Tags, c.At)
+	}
 	// The room is asked for twice over, so that the tenant's rules can still grow.
 	isTooLarge := func() bool {
 		size, before := all.Bytes(), record.Learned.Bytes()

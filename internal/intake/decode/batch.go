@@ -63,8 +63,6 @@ type Rules struct {
 	// HostTags adds the tags of Datadog's hosts, which are among Learned.
 	HostTags bool
 	Learned  tenant.LearnedLabels
-	// Turns, if set, finds the senders that share a series.
-	Turns *Turns
 	// Translation is for OTLP.
 	Translation Translation
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
@@ -75,6 +73,8 @@ type Rules struct {
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 
+	// endings is set by EndingsOf.
+	endings *Builder
 	// noShortcuts lets tests compare the shortcuts with the general code.
 	noShortcuts bool
 }
@@ -107,8 +107,6 @@ type Builder struct {
 	copies map[deltaCopy]uint64
 
 	exemplarPairs []pair
-	// unlabelledBucket is the variant of line protocol whose bucket is no label, or 0.
-	unlabelledBucket uint64
 
 	open    pendingSeries
 	symbols [][]byte
@@ -143,8 +141,10 @@ type findings struct {
 	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
 	NamesSDK bool
 
-	// ToLearn is what the request adds to Rules.Learned. Its series may differ if it is decoded again with those.
+	// ToLearn is what the request adds to Rules.Learned.
 	ToLearn tenant.LearnedLabels
+	// Retagged says that a point closely follows a change of its host's tags. See EndingsOf.
+	Retagged bool
 
 	skippedExemplars int
 
@@ -233,9 +233,6 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 
 // finish does what must wait until all of a part's series are there.
 func (b *Builder) finish() {
-	if b.unlabelledBucket != 0 {
-		b.nameBucketsSenders()
-	}
 	b.nameHalves()
 	b.tallyDeltas()
 	if b.rules.Filter != nil {

@@ -28,9 +28,14 @@ type datadogSeries struct {
 	interval     float64 // in seconds
 	tags         []pair
 	ofHost       hostLabels
+	// hostTags are what it gets of those in one period.
+	hostTags []pair
+	period   int
 }
 
-func (s *datadogSeries) reset() { *s = datadogSeries{b: s.b, tags: s.tags[:0], ofHost: s.ofHost} }
+func (s *datadogSeries) reset() {
+	*s = datadogSeries{b: s.b, tags: s.tags[:0], ofHost: s.ofHost, hostTags: s.hostTags[:0]}
+}
 
 func (s *datadogSeries) addLabel(name, value []byte) {
 	if len(name) == 0 || len(value) == 0 || len(s.tags) > maxPairs {
@@ -62,17 +67,27 @@ func (s *datadogSeries) isDelta() bool {
 	return s.kind == datadogCount || (s.kind == datadogRate && s.interval > 0)
 }
 
-// describe must come between a series' tags and its points. Tags are a set, in which a key may have several values.
+// describe must come between a series' tags and its points.
 func (s *datadogSeries) describe(kind model.MetricType) {
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
-	s.addHostTags()
-	if len(s.tags) > maxPairs || sortPairs(s.tags) < 0 {
-		return
-	}
-	compare := func(a, b pair) int { return cmp.Or(bytes.Compare(a.name, b.name), bytes.Compare(a.value, b.value)) }
-	slices.SortFunc(s.tags, compare)
-	s.tags = joinValues(slices.CompactFunc(s.tags, func(a, b pair) bool { return compare(a, b) == 0 }), ',')
+	s.tags = joinTags(s.tags)
+	s.findHost()
 }
+
+// joinTags gives each key one label. Tags are a set, in which a key may have several values.
+func joinTags(tags []pair) []pair {
+	if len(tags) > maxPairs || sortPairs(tags) < 0 {
+		return tags
+	}
+	slices.SortFunc(tags, compareTags)
+	return joinValues(slices.CompactFunc(tags, isSameTag), ',')
+}
+
+func compareTags(a, b pair) int {
+	return cmp.Or(bytes.Compare(a.name, b.name), bytes.Compare(a.value, b.value))
+}
+
+func isSameTag(a, b pair) bool { return compareTags(a, b) == 0 }
 
 func (s *datadogSeries) open(delta bool) {
 	s.b.Label(metricName, s.metric)
@@ -80,6 +95,9 @@ func (s *datadogSeries) open(delta bool) {
 		s.b.Label(temporalityLabel, deltaTemporality)
 	}
 	for _, tag := range s.tags {
+		s.b.Label(tag.name, tag.value)
+	}
+	for _, tag := range s.hostTags {
 		s.b.Label(tag.name, tag.value)
 	}
 }
@@ -105,17 +123,33 @@ func (s *datadogSeries) endPoints() {
 func (s *datadogSeries) point(seconds, v float64) {
 	t, origin := datadogTime(seconds)
 	if !s.isDelta() {
-		s.b.Point(t, v)
+		s.gaugePoint(t, v)
 		return
 	}
 	if s.kind == datadogRate {
 		v = countOf(v, s.interval)
 	}
 	if s.b.err == nil {
+		s.tagAsOf(t)
+		s.noteFormer(t, true)
 		s.open(true)
 		s.b.Point(t, v)
 		s.b.endDelta(origin)
 	}
+}
+
+// gaugePoint goes on in another series if the host had other tags at the point's time.
+func (s *datadogSeries) gaugePoint(t int64, v float64) {
+	if s.kind > datadogGauge {
+		return // endPoints drops it.
+	}
+	if s.ofHost.PeriodOf(t) != s.period {
+		s.b.End()
+		s.tagAsOf(t)
+		s.open(false)
+	}
+	s.noteFormer(t, false)
+	s.b.Point(t, v)
 }
 
 // datadogTime keeps the fraction of a second, by which two equal counts of one sender differ from a retry.

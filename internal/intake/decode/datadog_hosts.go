@@ -2,11 +2,15 @@ package decode
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/mailru/easyjson/jlexer"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // An Agent does not put the tags of its configuration on its series. It announces them as it starts, and now and then
@@ -28,10 +32,11 @@ func DatadogHost(body []byte, b *Builder) error {
 	announced := false
 	in := jsonReader{Lexer: jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}
 	readTags := func(source string) {
-		if source != "system" { // The others are a cloud's.
+		if source != "system" { // The others are a cloud's, or another program's, and say nothing of the Agent's.
 			in.SkipRecursive()
 			return
 		}
+		announced = true
 		in.list(func() {
 			if tag := in.UnsafeBytes(); len(tags) < maxHostTags && len(tag) <= maxHostTagBytes && utf8.Valid(tag) {
 				tags = append(tags, string(tag))
@@ -43,7 +48,6 @@ func DatadogHost(body []byte, b *Builder) error {
 		case "internalHostname":
 			host = in.String()
 		case "host-tags":
-			announced = true
 			in.object(readTags)
 		default:
 			in.SkipRecursive()
@@ -56,50 +60,104 @@ func DatadogHost(body []byte, b *Builder) error {
 	tags = slices.Compact(tags)
 	key := hostKeyPrefix + host
 	if known, ok := b.rules.Learned[key]; !slices.Equal(known.Tags, tags) || (ok && known.NeedsRenewal(b.rules.Now)) {
-		b.learn(key, tags)
+		b.ToLearn = tenant.LearnedLabels{key: {Tags: tags, UsedAt: b.rules.Now}}
 	}
 	return nil
 }
 
 // hostLabels are those of the tags of the last host that a request has named.
 type hostLabels struct {
-	host  []byte
-	pairs []pair
+	host []byte
+	tenant.Learned
+	// byPeriod has the labels that have been asked for.
+	byPeriod map[int][]pair
 }
 
-// of leaves out the tags that would make a series invalid, or give it another meaning.
-func (h *hostLabels) of(host []byte, rules *Rules) []pair {
-	if bytes.Equal(host, h.host) {
-		return h.pairs
+// of leaves out the labels that would make a series invalid, or give it another meaning.
+func (h *hostLabels) of(period int, rules *Rules) []pair {
+	pairs, ok := h.byPeriod[period]
+	if ok || len(h.TagsOf(period)) == 0 {
+		return pairs
 	}
-	h.host, h.pairs = host, h.pairs[:0]
-	for _, tag := range rules.Learned[hostKeyPrefix+string(host)].Tags {
-		p := splitTag([]byte(tag))
-		tooLong := rules.MaxLabelBytes > 0 && max(len(p.name), len(p.value)) > rules.MaxLabelBytes
-		if tag != "" && !tooLong && !strings.HasPrefix(tag, "__") && string(p.name) != rules.ReplicaLabel {
-			h.pairs = append(h.pairs, p)
+	for _, tag := range h.TagsOf(period) {
+		if p := splitTag([]byte(tag)); tag != "" && !strings.HasPrefix(tag, "__") && string(p.name) != rules.ReplicaLabel {
+			pairs = append(pairs, p)
 		}
 	}
-	return h.pairs
+	isTooLong := func(p pair) bool {
+		return rules.MaxLabelBytes > 0 && max(len(p.name), len(p.value)) > rules.MaxLabelBytes
+	}
+	pairs = slices.DeleteFunc(joinTags(pairs), isTooLong)
+	if h.byPeriod == nil {
+		h.byPeriod = map[int][]pair{}
+	}
+	h.byPeriod[period] = pairs
+	return pairs
 }
 
-// addHostTags adds those whose keys the series lacks, as far as it has room. They must not cost it its points.
-func (s *datadogSeries) addHostTags() {
+// findHost sets s.ofHost, and gives the series its host's latest tags.
+func (s *datadogSeries) findHost() {
+	var host []byte
+	if i := s.find(hostLabel); i >= 0 && s.b.rules.HostTags {
+		host = s.tags[i].value
+	}
+	if !bytes.Equal(host, s.ofHost.host) && len(s.b.rules.Learned) > 0 {
+		s.ofHost = hostLabels{host: host, Learned: s.b.rules.Learned[hostKeyPrefix+string(host)]}
+	}
+	s.period = len(s.ofHost.Former)
+	s.hostTags = s.appendHostTags(s.hostTags[:0], s.period)
+}
+
+func (s *datadogSeries) find(name []byte) int {
+	return slices.IndexFunc(s.tags, func(p pair) bool { return bytes.Equal(p.name, name) })
+}
+
+// appendHostTags fills an empty list with those whose keys the series lacks, as far as it has room. They must not cost
+// it its points.
+func (s *datadogSeries) appendHostTags(to []pair, period int) []pair {
 	const nameAndTemporality = 2
-	if !s.b.rules.HostTags || len(s.b.rules.Learned) == 0 {
-		return
-	}
-	own := s.tags
-	find := func(name []byte) int {
-		return slices.IndexFunc(own, func(p pair) bool { return bytes.Equal(p.name, name) })
-	}
-	host := find(hostLabel)
-	if host < 0 {
-		return
-	}
-	for _, p := range s.ofHost.of(own[host].value, &s.b.rules) {
-		if len(s.tags)+nameAndTemporality < s.b.mostLabels() && find(p.name) < 0 {
-			s.tags = append(s.tags, p)
+	for _, p := range s.ofHost.of(period, &s.b.rules) {
+		if len(s.tags)+len(to)+nameAndTemporality < s.b.mostLabels() && s.find(p.name) < 0 {
+			to = append(to, p)
 		}
+	}
+	return to
+}
+
+// tagAsOf gives the series the tags that its host had at a point's time. No series may be open.
+func (s *datadogSeries) tagAsOf(t int64) {
+	if period := s.ofHost.PeriodOf(t); period != s.period {
+		s.period, s.hostTags = period, s.appendHostTags(s.hostTags[:0], period)
+	}
+}
+
+// noteFormer must follow tagAsOf. It finds the series that would count beside a point under its host's earlier tags.
+func (s *datadogSeries) noteFormer(t int64, delta bool) {
+	for period, former := range s.ofHost.Former[:s.period] {
+		if t-former.Until >= tenant.RenamingLasts.Milliseconds() {
+			continue
+		}
+		s.b.Retagged = true
+		if s.b.rules.endings == nil {
+			return
+		}
+		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
+		if ended.b.Size() < s.b.rules.PartBytes && !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag) {
+			ended.open(delta)
+			ended.b.Point(t, math.Float64frombits(value.StaleNaN))
+			ended.b.End()
+		}
+	}
+}
+
+// EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
+// series. The marker is in the former series, at the point's time. It gives about partBytes of them at most.
+func EndingsOf(decode Decoder, partBytes int) Decoder {
+	return func(body []byte, endings *Builder) error {
+		var points Builder
+		rules := endings.rules
+		rules.endings, rules.PartBytes, rules.PartSize = endings, partBytes, partBytes
+		points.Reset(rules)
+		return decode(body, &points)
 	}
 }

@@ -64,8 +64,8 @@ func (s *datadogSketches) read(message []byte) error {
 }
 
 func (s *datadogSketches) readSketch(message []byte) error {
-	s.open(true)
 	if len(message) > maxHistogramBytes {
+		s.open(true)
 		s.b.Drop("it has a sketch of %d bytes, and the limit is %d", len(message), maxHistogramBytes)
 		return s.b.err
 	}
@@ -89,12 +89,15 @@ func (s *datadogSketches) readSketch(message []byte) error {
 			f.skip(1, 2, 6, 7, 8)
 		}
 	}
+	t, origin := datadogTime(float64(seconds))
+	s.tagAsOf(t)
+	s.open(true)
 	if len(s.keys) != len(s.counts) {
 		s.b.Drop("its sketch must have one count for each bin")
 		return cmp.Or(f.err, s.b.err)
 	}
 	s.fill(&h)
-	t, origin := datadogTime(float64(seconds))
+	s.noteFormer(t, true)
 	s.b.Histogram(t, &h)
 	s.b.endDelta(origin)
 	return cmp.Or(f.err, s.b.err)

@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
-	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -41,8 +40,6 @@ func LineProtocol(precision, bucket string) (Decoder, error) {
 		l := line{unit: nanoseconds}
 		if b.rules.BucketLabel {
 			l.bucket = []byte(bucket)
-		} else if b.rules.Turns != nil {
-			b.unlabelledBucket = xxh3.HashString(bucket)
 		}
 		l.readAll(bytes.TrimPrefix(body, byteOrderMark), b)
 		if l.firstString != "" && !l.hasNumbers && b.bad == 0 {

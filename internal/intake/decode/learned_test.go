@@ -3,7 +3,6 @@ package decode
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,54 +14,7 @@ import (
 type pupil struct{ rules Rules }
 
 func newPupil() *pupil {
-	return &pupil{Rules{MaxT: 1 << 50, HostTags: true, Turns: new(Turns), Learned: tenant.LearnedLabels{}}}
-}
-
-func (p *pupil) senderOf(variant, start uint64, t int64) string {
-	var b Builder
-	for {
-		b.Reset(p.rules)
-		sender := b.senderOf(nil, turn{series: 77, variant: variant, start: start, t: t})
-		if b.ToLearn == nil {
-			return string(sender)
-		}
-		maps.Copy(p.rules.Learned, b.ToLearn)
-	}
-}
-
-func TestAnyNumberOfSendersEndUpApartAndOneKeepsTheSeries(t *testing.T) {
-	for seed := range uint64(200) {
-		p, senders, at := newPupil(), 2+rand.New(rand.NewPCG(seed, 0)).IntN(15), int64(seed)<<26
-		names := map[string]bool{}
-		for range senders + 3 {
-			clear(names)
-			for sender := range uint64(senders) {
-				at += 100
-				names[p.senderOf(1+sender, sender, at)] = true
-			}
-		}
-		require.Len(t, names, senders, "seed %d", seed)
-		require.True(t, names[""], "seed %d", seed)
-	}
-}
-
-func TestOnlyTurnsShowTwoSenders(t *testing.T) {
-	// Each write has a variant, a start and a time in seconds.
-	for name, writes := range map[string][][3]int{
-		"one follows another":            {{1, 0, 1}, {2, 0, 2}, {2, 0, 3}, {3, 0, 4}},
-		"an ending process flushes once": {{1, 0, 1}, {2, 0, 2}, {1, 0, 3}, {2, 0, 4}, {2, 0, 5}},
-		"a retry comes late":             {{1, 0, 1}, {2, 0, 3}, {1, 0, 2}, {2, 0, 4}},
-		"a backlog comes late":           {{2, 0, 9}, {1, 0, 1}, {2, 0, 10}, {1, 0, 2}, {2, 0, 11}},
-		"a process's id is used again":   {{1, 1, 1}, {2, 2, 2}, {1, 3, 3}, {2, 4, 4}, {1, 5, 5}},
-		"an upgrade is rolled back":      {{1, 0, 1}, {2, 0, 400}, {1, 0, 401}, {2, 0, 402}, {1, 0, 403}},
-		"two buckets get the same data":  {{1, 0, 1}, {2, 0, 1}, {2, 0, 2}, {1, 0, 2}, {1, 0, 3}, {2, 0, 3}, {1, 0, 4}},
-		"each of those misses points":    {{1, 0, 1}, {2, 0, 1}, {2, 0, 2}, {1, 0, 3}, {2, 0, 4}, {1, 0, 5}},
-	} {
-		p := newPupil()
-		for _, w := range writes {
-			require.Empty(t, p.senderOf(uint64(w[0]), uint64(w[1]), int64(w[2])*1000), name)
-		}
-	}
+	return &pupil{Rules{MaxT: 1 << 50, HostTags: true, Learned: tenant.LearnedLabels{}}}
 }
 
 func TestAHostsTagsCostItsSeriesNothing(t *testing.T) {

@@ -61,8 +61,6 @@ func (d *otlpDecoder) scopeMetrics(message []byte) error {
 			return err
 		}
 	}
-	d.ofScope = namedPart{}
-	_ = each(message, 1, d.noteScope) // The walk over its metrics reports a message that is malformed.
 	return each(message, 2, d.metric)
 }
 

@@ -30,7 +30,6 @@ const (
 	ClockAhead         = "clock_ahead"
 	Overload           = "overload"
 	Memory             = "memory"
-	NodeTooSmall       = "node_too_small"
 	Unavailable        = "unavailable"
 	Uncompared         = watermark.HoldUncompared
 )

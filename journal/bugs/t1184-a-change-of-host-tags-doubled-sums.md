@@ -1,0 +1,36 @@
+# T1184: a change of a Datadog host's tags doubled its sums
+
+Area: Queries, the UI and the commands
+
+Harm: False pages
+
+**A part of this bug is open.** An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
+
+## Known issue
+
+If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. A change of tags also needs room under `max_series` for both sets of the host's series, or its points get 503 for about 20 minutes. `datadog_host_tags=false` avoids both.
+
+## How it showed
+
+`queue` was always 50. After a deploy changed `version:1` to `version:2` in `DD_TAGS`, `sum(queue) > 80` paged. A tenant with 70 series and a `max_series` of 100 got 503 from the change on.
+
+## The cause
+
+The fix of [T104](t104-datadog-host-tags-are-discarded.md) renamed the host's series, and the former ones counted for five more minutes. **The rule:** whatever renames a series ends the former one, at the time of its successor's point.
+
+## The fix
+
+The catalog keeps a host's former tags. For ten minutes after a change, by the points' own times, each point also writes a stale marker to the series that those tags gave it. If a limit keeps out a new series, the former ones of its metric go on, and the others end.
+
+It costs a second decoding and a second write for such requests. It also covers a tenant that has just set `datadog_host_tags`, whose series are renamed only at each host's next announcement.
+
+## What is left
+
+A marker creates no series, so one that comes before its series' first point is lost. Letting it create one would double every new host's series. Ending the former series at the time of the change would leave a gap of up to 15 s, in which absences page.
+An ended series counts against `max_series` until it is idle, as after any change of a sender's labels.
+
+We kept the tags all the same, since without them every alert that selects on one never fires.
+
+## The tests
+
+`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` is marked as expected to fail.

@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// announceTags returns the second in which it had its answer.
+func announceTags(t *testing.T, n *localcluster.Node, source string, tags ...string) int64 {
+	sendAsAgent(t, n, "/intake/", fmt.Sprintf(`{"internalHostname": "a", "host-tags": {%q: ["%s"]}}`, source, strings.Join(tags, `", "`)))
+	return time.Now().Unix()
+}
+
+// flushOfHost sends the gauge queue, of 50, and the count orders, of 7, at each of some times.
+func flushOfHost(t *testing.T, n *localcluster.Node, seconds ...int64) {
+	var points []string
+	for _, at := range seconds {
+		points = append(points, fmt.Sprintf("[%d, #]", at))
+	}
+	of := func(value string) string { return strings.ReplaceAll(strings.Join(points, ","), "#", value) }
+	sendAsAgent(t, n, "/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "queue", "host": "a", "points": [%s]},
+		{"metric": "orders", "host": "a", "type": "count", "points": [%s]}]}`, of("50"), of("7")))
+}
+
+func TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, 3).Nodes
+	began := time.Now().Unix()
+	flushOfHost(t, nodes[0], began)
+	last := began
+	for i, version := range []string{"1", "2", "1"} {
+		previous := last
+		last = announceTags(t, nodes[i], "system", "version:"+version)
+		flushOfHost(t, nodes[(i+1)%3], previous, last) // The first of them is a retry.
+		require.Equal(t, 50.0, instantValue(t, nodes[0].URL, fmt.Sprintf("queue{version=%q}", version), fmt.Sprint("time=", last)))
+	}
+	for at := began; at <= last+1; at++ {
+		require.Equal(t, 50.0, instantValue(t, nodes[0].URL, "sum(queue)", fmt.Sprint("time=", at)), "after %d s", at-began)
+	}
+	require.Equal(t, 4.0, instantValue(t, nodes[0].URL, "sum(count_over_time(queue[1h]))"))
+	require.Equal(t, 28.0, instantValue(t, nodes[0].URL, "sum(increase(orders[1h]))"))
+}
+
+func TestTagsThatAreTooLongTogetherCostAHostOnlyTheirLabel(t *testing.T) {
+	t.Parallel()
+	n, tags := start(t, 1).Nodes[0], []string{"region:eu"}
+	for i := range 80 {
+		tags = append(tags, fmt.Sprintf("role:%063d", i))
+	}
+	announceTags(t, n, "system", tags...)
+	requireTaggedLoad(t, n)
+}
+
+func TestAnotherProgramsAnnouncementLeavesTheAgentsTags(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	announceTags(t, n, "system", "region:eu")
+	announceTags(t, n, "otel", "team:x")
+	requireTaggedLoad(t, n)
+}
+
+func TestAFirstFlushThatComesAfterTheSecondDoublesNoSum(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T1184", "both series count") {
+		return
+	}
+	n, first := start(t, 1).Nodes[0], time.Now().Unix()
+	second := announceTags(t, n, "system", "version:1")
+	flushOfHost(t, n, second)
+	flushOfHost(t, n, first)
+	require.Equal(t, 50.0, instantValue(t, n.URL, "sum(queue)", fmt.Sprint("time=", second)), "both series count")
+}
+
+func TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"max_series": 100}`)
+	flush := func(at int64) string {
+		var series []string
+		for i := range 70 {
+			series = append(series, fmt.Sprintf(`{"metric": "m%d", "host": "a", "points": [[%d, 1]]}`, i, at))
+		}
+		return `{"series": [` + strings.Join(series, ",") + "]}"
+	}
+	sendAsAgent(t, n, "/api/v1/series", flush(announceTags(t, n, "system", "version:1")))
+	retagged := flush(announceTags(t, n, "system", "version:2"))
+	eventually(t, func(t *assert.CollectT) {
+		a := call("POST", n.URL+"/datadog/api/v1/series", retagged, "Content-Type", "application/json")
+		require.True(t, a.status == http.StatusAccepted || strings.Contains(a.body, "max_series"), a.body)
+	})
+	require.Equal(t, 70.0, instantValue(t, n.URL, `sum({host="a"})`))
+}
