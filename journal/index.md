@@ -55,6 +55,7 @@
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [A fifth attack: on the defences that were rewritten](fifth-attack.md)
 - [The figures of 0.3](figures-of-0.3.md)
+- [Finding sites](finding-sites.md)
 - [Finishing the wait by sources](finishing-the-wait-by-sources.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Who founds a cluster?](founding.md)
@@ -62,6 +63,7 @@
 - [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
 - [Harborlight on 96 cores](harborlight.md)
+- [How can thousands of tenants be held without feeding the overload?](heartbeats-in-stages.md)
 - [Hedging on silence](hedging.md)
 - [Native histograms in columns](histograms-in-columns.md)
 - [Where does history live?](history.md)
@@ -96,7 +98,7 @@
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
-- [Opening version 10, and what is left of version 8](opening-version-10.md)
+- [Opening version 10, and deleting the writers of version 8](opening-version-10.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
@@ -114,6 +116,7 @@
 - [The promise check at version 7](promise-check-at-version-7.md)
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [The promise check at version 9](promise-check-at-version-9.md)
+- [Checking the promises after the first fixes of 0.4](promise-check-of-0.4.md)
 - [The promise check with real senders](promise-check-with-real-senders.md)
 - [The promise check with sweeps](promise-check-with-sweeps.md)
 - [PromQL where the data is](push-down.md)
@@ -131,6 +134,7 @@
 - [Restores and later edits](restores-and-edits.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
+- [Comparing rules with Prometheus's rule manager](rules-against-prometheus.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
 - [Rules that read rules](rules-that-read-rules.md)
 - [The date alone decides nothing for good](running-time.md)
@@ -141,6 +145,7 @@
 - [Attacking the safety fixes afresh](second-attack.md)
 - [Telling a sender that its value was not kept](second-values.md)
 - [How does a team change its settings without raising its own limits?](self-service.md)
+- [Senders that take turns](senders-that-take-turns.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
@@ -157,6 +162,7 @@
 - [Serving small writes in sweeps](sweeps.md)
 - [Taking stock](taking-stock.md)
 - [Deltas that add up, and retries that do not](tallies-of-deltas.md)
+- [The assumptions that are left](the-assumptions-that-are-left.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [The coordinator's part of a query](the-coordinator.md)
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
@@ -178,5 +184,6 @@
 - [A UI that shows how far to trust it](web-ui.md)
 - [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
 - [Which known limits of pages are faults?](what-is-left-of-pages.md)
+- [Who votes on the date](who-votes-on-the-date.md)
 - [Widening a tenant without moving data](widening.md)
 - [Less work for each write](write-path.md)

@@ -98,6 +98,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T840: a restore deleted a team's corrected records, and put the wrong ones back](t840-a-restore-undid-corrected-records.md)
 - [T841: a restore deleted recorded points, and did not record them again](t841-a-restore-left-records-deleted.md)
 - [T842: a restore recorded the past by a rule's later text](t842-a-restore-recorded-by-a-later-rule.md)
+- [T940: after a repeated `recover`, a restore passed over lost tenants and rule groups](t940-a-repeated-recovery.md)
+- [T941: a catalog that went on from an intake took no layouts from the bucket](t941-a-catalog-on-an-intake.md)
+- [T942: a survivor that went down before a partition's first block did not go on from the bucket](t942-a-survivor-without-a-block.md)
+- [T943: after `recover --reset`, recording rules write their whole past again **(open)**](t943-a-reset-records-the-past-again.md)
+- [T1160: a restore deleted right records whose raw series a team had deleted](t1160-a-restore-deleted-records-of-deleted-input.md)
+- [T1161: a restore recorded anew a deleted series that no backup had](t1161-a-restore-recorded-a-deleted-series.md)
+- [T1165: a restore recorded the lost time by a rule's former text](t1165-a-restore-recorded-by-a-former-rule.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -113,7 +120,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P21: a tenant's settings were shown from two versions of the catalog](p21-settings-from-two-versions.md)
 - [S2: history was dropped, or left out, by a retention that had been raised](s2-old-retention.md)
 - [T375: one paused node delays changes of the catalog at the others](t375-a-paused-replica-delays-revocations.md)
-- [T770: nodes that are cut off with a partition's majority take a deleted tenant's tokens **(open)**](t770-a-deleted-tenants-tokens-behind-a-cut.md)
+- [T770: nodes that are cut off with a partition's majority take a deleted tenant's tokens](t770-a-deleted-tenants-tokens-behind-a-cut.md)
+- [T1071: the shipped alerts miss an outage of one cluster among several](t1071-an-outage-hides-from-the-shipped-alerts.md)
+- [T1203: `TidemarkUnreachable` pages for a cluster whose scrape has moved](t1203-a-moved-scrape-pages-unreachable.md)
 - [U8: the lists of tokens, tenants and usage were short, and said nothing](u8-short-lists.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](w15-overtaken-group.md)
 - [Z1: settings were read from an old copy, and writing them back lowered the retention](z1-old-settings.md)
@@ -165,12 +174,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A28: a pod that moves to a silent source pages in aggregates **(open)**](a28-a-pod-that-moves-to-a-silent.md)
 - [A29: a sender that repeats a request that got 400 pages **(open)**](a29-a-sender-that-repeats-a-request-that.md)
 - [A30: a source that is silent for over two hours pages **(open)**](a30-a-source-that-is-silent-for-over.md)
-- [A32: an OTLP sender without a `User-Agent` pages for the gap of an outage **(open)**](a32-an-otlp-sender-without-a-useragent-pages.md)
+- [A32: an OTLP sender without a `User-Agent` pages for the gap of an outage](a32-an-otlp-sender-without-a-useragent-pages.md)
 - [A47: series that fell silent with a dark zone are awaited with no timer **(open)**](a47-series-that-fell-silent-with-a-dark.md)
 - [A58: hosts that are a whole source and stop hold their tenant for two hours **(open)**](a58-hosts-that-are-a-whole-source-and.md)
 - [A59: one stuck sender holds its tenant's `absent` and wide aggregates without end **(open)**](a59-one-stuck-sender-holds-its-tenants-absent.md)
 - [A60: further cases of late pages **(open)**](a60-further-cases-of-late-pages.md)
-- [A61: a release just as a majority returns does not end the wait **(open)**](a61-a-release-just-as-a-majority-returns.md)
+- [A61: a release just as a majority returns does not end the wait](a61-a-release-just-as-a-majority-returns.md)
 - [A66: false and missed pages on crowded cores have no known cause **(open)**](a66-false-and-missed-pages-on-crowded-cores.md)
 - [A68: a page took 298 s after a node was killed for 40 s **(open)**](a68-a-page-took-298-s-after-a.md)
 - [A71: fresh seeds keep finding faults in two simulations **(open)**](a71-fresh-seeds-keep-finding-faults-in-two.md)
@@ -227,7 +236,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F692: new senders that take the nodes in turn are held until their series show it **(open)**](f692-new-senders-that-rotate-are-held-briefly.md)
 - [F865: `tidemark node dead` went on waiting for the sources that had died with the zone](f865-sources-of-a-zone-declared-dead.md)
 - [F921: a zone that came within reach without its node got less than a retry horizon](f921-a-zone-reached-again-without-its-node.md)
-- [F1080: a node's pause of five seconds held some tenants for a whole retry horizon **(open)**](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
+- [F1080: a node's pause of five seconds held some tenants for a whole retry horizon](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
 - [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
 - [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
@@ -270,9 +279,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T346: a rule with `smoothed` did not wait for the point after its window](t346-smoothed-did-not-wait-for-the-next-point.md)
 - [T494: one node's restart holds a third of the tenants' aggregate alerts for two hours](t494-a-restart-holds-aggregates-for-two-hours.md)
 - [T495: a single host that reports its pods is taken for a site, and pages two hours late](t495-a-host-that-reports-its-pods.md)
-- [T620: a stale marker that is a histogram makes a pair look complete, so its alerts page and resolve on late data **(open)**](t620-a-histograms-stale-marker-vouches-for-a-pair.md)
-- [T621: a new target's `up` of 0 does not wait for the pair's late half, and pages **(open)**](t621-a-new-targets-up-does-not-wait.md)
-- [T623: an SDK's gap resolves every `histogram_quantile` alert, and pages for a low `histogram_count` **(open)**](t623-an-sdks-gap-ends-latency-alerts.md)
+- [T620: a stale marker that is a histogram makes a pair look complete, so its alerts page and resolve on late data](t620-a-histograms-stale-marker-vouches-for-a-pair.md)
+- [T621: a new target's `up` of 0 does not wait for the pair's late half, and pages](t621-a-new-targets-up-does-not-wait.md)
+- [T623: an SDK's gap resolves every `histogram_quantile` alert, and pages for a low `histogram_count`](t623-an-sdks-gap-ends-latency-alerts.md)
 - [T624: an SDK's gap resolves a firing alert whose range is longer than twice the gap **(open)**](t624-an-sdks-gap-resolves-a-long-range.md)
 - [T625: an SDK's gap pages if its process was replaced in the outage, or was idle just before **(open)**](t625-a-deploy-in-an-outage-pages.md)
 - [T630: one dead or stuck half holds pages that the other half has all the points for **(open)**](t630-one-dead-half-holds-the-pairs-pages.md)
@@ -284,7 +293,19 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T722: hosts under one name that differ only in port and job pass for one host **(open)**](t722-hosts-that-differ-only-in-port-and-job.md)
 - [T860: hosts that share the name in `instance` pass for one, and a cut pages for all](t860-hosts-with-pods-pass-for-one.md)
 - [T861: a single host's labels pass for a site, so its death pages two hours late **(open)**](t861-one-hosts-labels-pass-for-a-site.md)
-- [T862: three tenants that lag hold a punctual tenant's pages for as long as their lag grows **(open)**](t862-three-lagging-tenants-hold-all-others.md)
+- [T862: three tenants that lag hold a punctual tenant's pages for as long as their lag grows](t862-three-lagging-tenants-hold-all-others.md)
+- [T904: after an outage, a gateway that drains its backlog slowly pages every team](t904-a-draining-gateway-pages.md)
+- [T1120: after an SDK's gap an ended alert was kept for its whole range, so two blips met a `for`](t1120-a-kept-alert-joined-two-blips.md)
+- [T1121: an SDK's gap resolved a firing alert that has a difference or a guard](t1121-an-sdks-gap-resolved-a-difference.md)
+- [T1123: a series of deltas that began after an outage held a true page, though nothing was lost](t1123-a-new-series-of-deltas-held-a-page.md)
+- [T1140: what sites left of the common source fell silent, and held pages](t1140-what-sites-leave-behind-holds-the-tenant.md)
+- [T1141: one host becomes a site, so its death is awaited for two hours **(open)**](t1141-one-host-of-a-fleet-becomes-a-site.md)
+- [T1142: a site that wrote through three or more addresses paged when it was cut off](t1142-a-pool-of-addresses-is-not-awaited.md)
+- [T1143: a scraper that moved while some targets were replaced held its tenant](t1143-a-scrapers-old-address-is-awaited.md)
+- [T1144: a host with its own agent paged when its whole site was cut off](t1144-a-sites-last-host-pages.md)
+- [T1146: a job that posted the same result again, with one bad series, stopped other hosts' pages](t1146-a-job-with-one-bad-line-holds-its-tenant.md)
+- [T1147: a sender that shared its count with nobody was awaited, because two others shared another](t1147-a-lone-counter-waits-for-others-sums.md)
+- [T1148: a site that had once used its spare uplink was no longer a site](t1148-a-failback-unmakes-a-site.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -302,7 +323,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A36: after `recover` an alert pages again, or is never resolved **(open)**](a36-after-recover-an-alert-pages-again-or.md)
 - [A37: a notification comes twice at a change of leader **(open)**](a37-a-notification-comes-twice-at-a-change.md)
 - [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
-- [A40: the usage series have a gap after an outage, so `absent` on them pages **(open)**](a40-the-usage-series-have-a-gap-after.md)
+- [A40: the usage series have a gap after an outage, so `absent` on them pages](a40-the-usage-series-have-a-gap-after.md)
 - [A46: a window that a recorder can never finish holds its readers **(open)**](a46-a-window-that-a-recorder-can-never.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
 - [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
@@ -322,10 +343,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [N21: a redirect to a login counted as a notification](n21-a-redirect-counts-as-notified.md)
 - [N22: a clean stop repeated a slow notification](n22-a-clean-stop-repeats-a-notification.md)
 - [T101: a recording rule sampled deltas, and kept them marked as deltas](t101-recorded-deltas-were-sampled.md)
-- [T143: the history says that it is complete, and lacks alerts that fired **(open)**](t143-history-misses-pages.md)
+- [T143: the history says that it is complete, and lacks alerts that fired](t143-history-misses-pages.md)
 - [T144: moving from a Prometheus with `external_labels` splits recorded series in two, so sums double and page falsely **(open)**](t144-recorded-series-doubled-by-the-move.md)
-- [T145: rules that are moved unchanged from Prometheus stop firing, or fire falsely, with no warning **(open)**](t145-moved-rules-mean-something-else.md)
-- [T146: after resharding, a tenant's usage nearly doubles, and the documented alert on it pages falsely **(open)**](t146-resharding-doubles-usage.md)
+- [T145: rules that are moved unchanged from Prometheus stop firing, or fire falsely, with no warning](t145-moved-rules-mean-something-else.md)
+- [T146: after resharding, a tenant's usage nearly doubles, and the documented alert on it pages falsely](t146-resharding-doubles-usage.md)
 - [T261: removing a rule just after an outage loses the page for a breach in it](t261-a-removed-rule-loses-a-late-page.md)
 - [T262: if nodes fail during a tenant's deletion, its alerts go on firing](t262-a-deleted-tenants-alerts-go-on-firing.md)
 - [T293: when 15,000 pods breached a rule together, it sent no page and no notice](t293-a-large-incident-paged-nobody.md)
@@ -339,11 +360,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T377: groups that share a recorded metric's name hardly ran **(open)**](t377-groups-of-one-metric-took-turns.md)
 - [T492: the pager refuses alerts and silences whose times Alertmanager takes](t492-times-that-alertmanager-takes.md)
 - [T493: `pager apply` refuses a template file that begins with a tab](t493-a-template-that-begins-with-a-tab.md)
-- [T629: one 429 after a stand-in leaves all of a group's alerts unnamed, and they count as told **(open)**](t629-a-429-leaves-alerts-unnamed.md)
-- [T631: for an Alertmanager that refuses dots, alerts that differ only in `host.name` merge if they also have `host_name` **(open)**](t631-classic-names-merge-alerts.md)
-- [T644: a retention rule deletes the `target_info` that a running rule reads by `info()` **(open)**](t644-retention-deletes-what-info-reads.md)
-- [T645: the history lacks the alerts that a retention rule has deleted, and does not warn **(open)**](t645-history-is-short-after-a-retention-rule.md)
-- [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage **(open)**](t647-info-does-not-wait-for-a-recorded-target-info.md)
+- [T629: one 429 after a stand-in leaves all of a group's alerts unnamed, and they count as told](t629-a-429-leaves-alerts-unnamed.md)
+- [T631: for an Alertmanager that refuses dots, alerts that differ only in `host.name` merge if they also have `host_name`](t631-classic-names-merge-alerts.md)
+- [T644: a retention rule deletes the `target_info` that a running rule reads by `info()`](t644-retention-deletes-what-info-reads.md)
+- [T645: the history lacks the alerts that a retention rule has deleted, and does not warn](t645-history-is-short-after-a-retention-rule.md)
+- [T647: an alert with `info()` does not wait for the rule that records `target_info`, and pages falsely after an outage](t647-info-does-not-wait-for-a-recorded-target-info.md)
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
 - [T712: an outside Alertmanager swallows a late page that cannot be left firing **(open)**](t712-a-late-page-that-cannot-be-left-firing.md)
@@ -357,6 +378,19 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T821: a rule with `or vector(0)` recorded two series by turns](t821-a-default-of-zero-split-a-recorded-series.md)
 - [T822: the zeros between recorded deltas kept an alert from firing](t822-recorded-zeros-kept-an-alert-from-firing.md)
 - [T827: a recorded sum gained a label, so a join on it found nothing](t827-a-recorded-sum-gained-a-label.md)
+- [T900: a recorder that was turned to a new recorded input stored its default, and paged **(open)**](t900-a-refactored-recorder-paged-falsely.md)
+- [T901: a recorder over 8 MiB stayed owed after it was aggregated, and its alerts never paged](t901-an-aggregated-recorder-owed-for-ever.md)
+- [T902: renaming a group, or changing its interval, loses or doubles recorded deltas **(open)**](t902-a-renamed-group-miscounts-recorded-deltas.md)
+- [T903: a series that ends as its recorder's group is renamed is never marked stale, and pages **(open)**](t903-a-moved-recorder-leaves-ended-series.md)
+- [T920: a fault loses the late page that is kept for a silence](t920-a-fault-loses-a-page-kept-for-a-silence.md)
+- [T921: a late page that on-call silences at once pages again when the silence ends](t921-a-page-silenced-at-once-comes-again.md)
+- [T922: a rule whose result had an empty label name stopped its whole group](t922-an-empty-label-name-stopped-its-group.md)
+- [T1020: renaming a slow recorder that had yet to begin stalled its readers' groups](t1020-a-renamed-recorder-stalled-its-readers.md)
+- [T1021: a deleted recorder's series lingers, and its readers stall, until a new and slow neighbour begins **(open)**](t1021-a-new-slow-recorder-holds-a-deleted-ones-readers.md)
+- [T1100: a running recorder with a default stopped when it was given a new input](t1100-a-recorder-with-a-default-stopped.md)
+- [T1102: `rules apply` gave a new recorder an external label that its input never had](t1102-apply-labelled-a-rule-of-another-sender.md)
+- [T1103: `rules apply` copied a hand-written label to another rule of the metric](t1103-apply-copied-a-namesakes-label.md)
+- [T1106: undoing a recorder's move to a slow group made `absent` page](t1106-an-undone-move-paged-for-absence.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -542,39 +576,44 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S16: a restore did not replace settings, and could refuse a deleted tenant](s16-restore-keeps-settings.md)
 - [S17: a version 1 bucket could give a later tenant a deleted one's points](s17-version-1-bucket.md)
 - [T100: a replay lost a point whenever a series passed between two rules of one name](t100-replay-between-two-rules.md)
-- [T140: `tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read **(open)**](t140-used-metrics-called-unused.md)
+- [T140: `tidemark metrics --unused` lists metrics that a firing alert and a saved dashboard read](t140-used-metrics-called-unused.md)
 - [T141: `rules replay --record` reported points as added that the tenant's `keep` rule had thrown away](t141-replay-counts-dropped-points.md)
-- [T142: a replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file **(open)**](t142-replay-ignores-the-files-own-rules.md)
+- [T142: a replay says "No alert would have fired" when an alert reads an edited recording rule or another alert of the file](t142-replay-ignores-the-files-own-rules.md)
 - [T160: a replay's output met the rules that are meant for senders](t160-replay-meets-senders-rules.md)
 - [T163: a retention rule for one half of a pair deleted both, or neither](t163-a-retention-rule-for-one-half.md)
 - [T200: a deletion of one half of a pair changed its meaning when it was purged](t200-a-deletion-of-one-half-changes-its-meaning.md)
 - [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
 - [T231: a restore in the manual's order stored live series under two names **(open)**](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
-- [T235: the migration from b60e70b renames every OTLP and InfluxDB series, and pages **(open)**](t235-migration-renames-series.md)
+- [T235: the migration from b60e70b renamed every OTLP and InfluxDB series, and paged **(open)**](t235-migration-renames-series.md)
 - [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)
 - [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
 - [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
-- [T402: a backup with churn cannot be restored into a cluster of the size that it came from **(open)**](t402-restore-of-churn-never-ends.md)
-- [T403: a node that starts just before its bucket is mounted takes itself for a copy, so it seals nothing and deleted data stays **(open)**](t403-late-mount-stops-sealing-and-purging.md)
-- [T404: a retention rule that matches more series than `max_query_series` is never carried out **(open)**](t404-retention-rule-obeys-the-query-limit.md)
-- [T406: `export` cannot copy a tenant with many active series, though it is within its limits **(open)**](t406-a-large-tenant-cannot-be-exported.md)
+- [T402: a backup with churn could not be restored into a cluster of the size that it came from **(open)**](t402-restore-of-churn-never-ends.md)
+- [T403: a node that started just before its bucket was mounted took itself for a copy](t403-late-mount-stops-sealing-and-purging.md)
+- [T404: a retention rule that matches more series than `max_query_series` is never carried out](t404-retention-rule-obeys-the-query-limit.md)
+- [T406: `export` could not copy a tenant with many active series, though it was within its limits](t406-a-large-tenant-cannot-be-exported.md)
 - [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
 - [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
-- [T409: with fewer than three replicas, a removal that leaves under three nodes is accepted and never ends **(open)**](t409-a-small-cluster-never-finishes-a-removal.md)
+- [T409: with fewer than three replicas, a removal that left under three nodes never ended](t409-a-small-cluster-never-finishes-a-removal.md)
 - [T605: after a lost block is given up, answers have a value that got 400 **(open)**](t605-a-refused-value-is-answered.md)
 - [T640: behind a stock nginx, an archive that broke off passed for a backup](t640-a-cut-archive-passed.md)
 - [T642: a restore changed the settings of tenants that were not in the backup](t642-restore-changed-other-tenants.md)
-- [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order **(open)**](t643-replay-record-stores-wrong-values.md)
-- [T646: backups that are taken `--since` a link cannot be restored once the link has moved **(open)**](t646-since-a-link-cannot-be-restored.md)
+- [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order](t643-replay-record-stores-wrong-values.md)
+- [T646: backups that were taken `--since` a link could not be restored once the link had moved](t646-since-a-link-cannot-be-restored.md)
 - [T648: a restore that stalled among its rule groups paged for series whose recorders it had yet to load](t648-readers-before-recorders.md)
-- [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps **(open)**](t649-a-kept-half-loses-its-exemplars.md)
+- [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps](t649-a-kept-half-loses-its-exemplars.md)
 - [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
 - [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
 - [T750: a delta that got 400 counts after a merge **(open)**](t750-a-refused-delta-counts-after-a-merge.md)
 - [T843: a restore ended a series that nothing had renamed](t843-a-restore-ended-a-jobs-series.md)
 - [T844: a restore copied misnamed series, and left the originals](t844-a-half-done-renaming.md)
 - [T845: a restore merged the old series of a tenant of the same name](t845-a-restore-merged-old-series.md)
+- [T945: `rules replay --record` stored partial values of a range over a metric that it was filling in](t945-a-replay-recorded-ranges-that-it-had-not-filled.md)
+- [T1101: `rules replay --record --from 1h` doubled recorded sums of four hours ago](t1101-a-replay-doubled-the-past-before-from.md)
+- [T1104: before `--from`, a replay recorded from `ALERTS` that were not stored](t1104-a-replay-recorded-unstored-alerts-before-from.md)
+- [T1164: an export could not cut by a label that some series lack](t1164-an-export-could-not-cut-by-a-missing-label.md)
+- [T1240: a damaged replica put off its repair though a good copy was back](t1240-a-repair-sleeps-though-a-good-copy-is-back.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -625,10 +664,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K504: a neighbour that was five minutes fast stopped a relay for an hour](k504-a-fast-neighbour-stops-a-relay.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
 - [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
-- [T601: nodes without senders believe a wrong step of the clocks, outvote the node that has senders, and page **(open)**](t601-idle-nodes-believe-a-wrong-step.md)
-- [T602: with roles, two intakes that start with a wrong clock outvote all the storage nodes **(open)**](t602-two-intakes-outvote-the-cluster.md)
-- [T603: while a node's clock is slow, its pager resolves alerts with an `endsAt` before their `startsAt` **(open)**](t603-a-slow-clock-ends-an-alert-before-it-began.md)
-- [T604: after a small step back of the clock, a query lacks the line that was just acknowledged **(open)**](t604-a-small-step-back-hides-new-points.md)
+- [T601: nodes without senders believe a wrong step of the clocks, outvote the node that has senders, and page](t601-idle-nodes-believe-a-wrong-step.md)
+- [T602: with roles, two intakes that start with a wrong clock outvote all the storage nodes](t602-two-intakes-outvote-the-cluster.md)
+- [T603: while a node's clock is slow, its pager resolves alerts with an `endsAt` before their `startsAt`](t603-a-slow-clock-ends-an-alert-before-it-began.md)
+- [T604: after a small step back of the clock, a query lacks the line that was just acknowledged](t604-a-small-step-back-hides-new-points.md)
+- [T1050: an intake without replicas trusts a date that is behind the logs **(open)**](t1050-an-intake-without-replicas-trusts-an-old-date.md)
+- [T1220: one slow node keeps two right ones out of service](t1220-one-slow-node-shuts-out-two-right-ones.md)
+- [T1221: a fast agent that writes to two tenants stops its relay's queue](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md)
+- [T1222: after a true stop, one tenant's late exporter marks other tenants' queries](t1222-a-late-exporter-marks-other-tenants-queries.md)
+- [T1223: one agent that shares a wrong clock confirms it for every tenant **(open)**](t1223-one-agent-ends-the-trial-for-all-tenants.md)
 
 ## Tenants, strangers and overload
 
@@ -643,10 +687,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
 - [A56: writes failed for over 10 s as a mute node came back to 512 partitions **(open)**](a56-writes-failed-for-over-10-s-as.md)
 - [A57: with deletions and power cuts on small nodes, queries take over 10 s **(open)**](a57-with-deletions-and-power-cuts-on-small.md)
-- [A63: the UI can save a rule twice **(open)**](a63-the-ui-can-save-a-rule-twice.md)
+- [A63: the UI can save a rule twice](a63-the-ui-can-save-a-rule-twice.md)
 - [A64: four of six runs at a sixth of Harborlight did not finish **(open)**](a64-four-of-six-runs-at-a-sixth.md)
 - [A67: some failures of fault tests have no known cause **(open)**](a67-some-failures-of-fault-tests-have-no.md)
-- [A73: of two saves of a rule group or of receivers at one moment, one is lost **(open)**](a73-of-two-saves-of-a-rule-group.md)
+- [A73: of two saves of a rule group or of receivers at one moment, one is lost](a73-of-two-saves-of-a-rule-group.md)
 - [A76: a stored histogram makes Prometheus's arithmetic panic](a76-bucket-indexes-that-overflow.md)
 - [C1: with TLS, a fleet that reconnected never got in again](c1-rush-of-handshakes.md)
 - [C3: with TLS, a node at its budget of connections failed writes with no fault](c3-tls-not-in-keep-alive.md)
@@ -661,7 +705,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
 - [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
 - [F1120: a team could get past the administrator's limits **(open)**](f1120-a-team-passed-its-ceilings.md)
-- [F1121: a replay missed an alert that keep_firing_for was holding **(open)**](f1121-a-replay-missed-a-kept-alert.md)
+- [F1121: a replay missed an alert that keep_firing_for was holding](f1121-a-replay-missed-a-kept-alert.md)
 - [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
@@ -670,7 +714,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [N7: forty seconds after a start, a backlog shut the window for writes](n7-window-shuts-after-a-start.md)
 - [N8: after a start, the largest tenant's queries were paced for time that they never had](n8-paced-for-time-never-had.md)
 - [N9: a large tenant that returned at its old rate was refused for minutes](n9-returning-tenant-paced.md)
-- [N23: a read does not wait for a replica whose cut has just ended **(open)**](n23-a-mended-cut-is-not-waited-for.md)
+- [N23: a read does not wait for a replica whose cut has just ended](n23-a-mended-cut-is-not-waited-for.md)
 - [Q2: one query for each core stopped every tenant's rules for 45 minutes](q2-planning-at-every-level.md)
 - [Q11: reading a series that was written out of order stopped all of a node's queries](q11-sorting-cannot-pause.md)
 - [S1: one tenant's long labels ran every leader out of memory](s1-long-labels-in-blocks.md)
@@ -682,21 +726,26 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T294: a burst that was stopped grows on with its next points, and shuts out every neighbour](t294-a-bursts-next-points-shut-out-neighbours.md)
 - [T295: 11,000 tenants on one core do not recover from a minute without the load balancer **(open)**](t295-no-recovery-after-a-minutes-outage.md)
 - [T340: two small writes of one tenant crash a majority of the nodes](t340-two-small-writes-crash-most-nodes.md)
-- [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still **(open)**](t347-a-remote-read-takes-every-core.md)
+- [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still](t347-a-remote-read-takes-every-core.md)
 - [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions **(open)**](t349-delta-histograms-take-the-slowest-path.md)
-- [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop **(open)**](t350-reading-back-deltas-burns-the-cores.md)
+- [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop](t350-reading-back-deltas-burns-the-cores.md)
 - [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series` **(open)**](t371-drop-rules-and-max-series.md)
-- [T372: a team's limit vanishes, or becomes the administrator's **(open)**](t372-a-teams-limit-vanishes.md)
+- [T372: a team's limit vanishes, or becomes the administrator's](t372-a-teams-limit-vanishes.md)
 - [T373: a token that the provider issued to another client signs in](t373-another-clients-token-signs-in.md)
-- [T376: one team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series **(open)**](t376-external-labels-burst-every-replica.md)
+- [T376: one team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series](t376-external-labels-burst-every-replica.md)
 - [T378: a read of several tenants dropped the warning that points are late](t378-several-tenants-lose-their-warnings.md)
-- [T405: two replicas that each meet one bad page both give up their whole shard, and the partition stops **(open)**](t405-two-bad-pages-stop-a-partition.md)
-- [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority **(open)**](t600-a-later-tenant-reads-the-deleted-ones-points.md)
-- [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids **(open)**](t606-influxdb-1-names-the-nodes.md)
-- [T641: restored or imported history fills `max_series_per_metric`, so a live new pod gets 400 and never pages **(open)**](t641-restored-history-shuts-out-live-series.md)
+- [T405: two replicas that each meet one bad page both give up their whole shard, and the partition stops](t405-two-bad-pages-stop-a-partition.md)
+- [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority](t600-a-later-tenant-reads-the-deleted-ones-points.md)
+- [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids](t606-influxdb-1-names-the-nodes.md)
+- [T641: restored or imported history takes the room of live series **(open)**](t641-restored-history-shuts-out-live-series.md)
 - [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
-- [T880: while the bucket is down, one old point holds its tenant's alerts on live points **(open)**](t880-one-old-point-holds-every-alert.md)
-- [T881: a restore over a lost block stalls, and does not say why **(open)**](t881-a-restore-hangs-on-a-lost-block.md)
+- [T880: while the bucket is down, one old point holds its tenant's alerts on live points](t880-one-old-point-holds-every-alert.md)
+- [T881: a restore over a lost block stalled, and did not say why](t881-a-restore-hangs-on-a-lost-block.md)
+- [T1070: a blocked query also blocks one whose strings differ by spaces](t1070-a-block-ignores-spaces-in-strings.md)
+- [T1200: a query holds a core in the check for blocks](t1200-a-query-holds-a-core-in-the-block-check.md)
+- [T1201: a tenant's queries wait because a neighbour is at its limit](t1201-a-tenant-waits-for-a-neighbours-queue.md)
+- [T1202: an apostrophe in a comment makes a block depend on spaces](t1202-an-apostrophe-in-a-comment-lifts-a-block.md)
+- [T1204: a repeated `PUT` makes a team's limits the administrator's](t1204-a-repeated-put-gives-the-teams-limits-away.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -721,7 +770,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [X27: a stranger's short bursts of handshakes held every tenant](x27-a-burst-holds-every-tenant.md)
 - [X28: a panic in a listing or a search kept the index's lock](x28-an-index-listing-keeps-its-lock.md)
 - [X29: a rule that crashed another node in its scan was never set aside](x29-another-nodes-rule-crashes-again.md)
-- [X30: a rule whose scan panicked stopped its whole group **(open)**](x30-a-panic-in-a-scan-stopped-its-group.md)
+- [X30: a rule whose scan panicked stopped its whole group](x30-a-panic-in-a-scan-stopped-its-group.md)
 - [X31: a scan that every replica had set aside stopped its rule's group](x31-a-scan-that-is-set-aside-stops-its-group.md)
 - [X32: a panic before the reading still stopped a rule's group](x32-a-panic-before-the-reading.md)
 - [X33: handshakes from ever new addresses shut out one that came again](x33-new-addresses-shut-out-an-old-one.md)
@@ -730,7 +779,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Queries, the UI and the commands
 
 - [A2: current points get 400 while most nodes' clocks are slow **(open)**](a2-current-points-get-400-while-most-nodes.md)
-- [A3: in its first second a node acknowledges points that have expired **(open)**](a3-in-its-first-second-a-node-acknowledges.md)
+- [A3: in its first second a node acknowledges points that have expired](a3-in-its-first-second-a-node-acknowledges.md)
 - [A5: invalid exemplars, strings and service checks get 2xx and are dropped **(open)**](a5-invalid-exemplars-strings-and-service-checks-get.md)
 - [A7: with name translation, two spellings in separate requests become one series **(open)**](a7-with-name-translation-two-spellings-in-separate.md)
 - [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
@@ -739,10 +788,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A11: the warning of rejected series is missing at a node that is behind, and in remote read **(open)**](a11-the-warning-of-rejected-series-is-missing.md)
 - [A12: uneven or late halves of a pair are mixed in one answer **(open)**](a12-uneven-or-late-halves-of-a-pair.md)
 - [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
-- [A16: a lone node that is told to join another cluster serves its own data for a moment **(open)**](a16-a-lone-node-that-is-told-to.md)
+- [A16: a lone node that was told to join another cluster served its own data for a moment](a16-a-lone-node-that-is-told-to.md)
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
 - [A69: 13 second values in an upgrade were not traced **(open)**](a69-13-second-values-in-an-upgrade-were.md)
-- [A72: points that expire just after a retention was raised stay in a cached panel **(open)**](a72-points-that-expire-just-after-a-retention.md)
+- [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
 - [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
@@ -779,32 +828,33 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T104: The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing **(open)**](t104-datadog-host-tags-are-discarded.md)
 - [T161: an alert on one half of a pair fires falsely, while its replay says that it would not](t161-replay-reads-halves.md)
 - [T201: when a label changed, a healthy pair showed the old series beside the new](t201-a-pair-shows-both-labels.md)
-- [T263: for ten seconds after a link is mended, one paused node marks every answer **(open)**](t263-a-mended-link-is-not-used.md)
+- [T263: for ten seconds after a link is mended, one paused node marks every answer](t263-a-mended-link-is-not-used.md)
 - [T341: an attribute called `instance` put all of a service's processes into one series](t341-an-attribute-called-instance.md)
 - [T344: with `anchored` or `smoothed`, deltas counted several times](t344-anchored-deltas-count-several-times.md)
 - [T345: with `anchored` or `smoothed`, a pair's rate lacked one interval](t345-an-anchored-rate-of-a-pair-is-short.md)
-- [T370: without a majority, a read of several tenants waits for each in turn, and takes 46 seconds **(open)**](t370-several-tenants-wait-in-turn.md)
+- [T370: without a majority, a read of several tenants waits for each in turn, and takes 46 seconds](t370-several-tenants-wait-in-turn.md)
 - [T491: an OTLP histogram without its last bucket was refused for good](t491-a-histogram-without-its-last-bucket.md)
 - [T500: Enter adds a completion to a query instead of running it](t500-enter-spoils-a-query.md)
 - [T501: a refused deletion of a dashboard offers to overwrite it](t501-delete-offers-to-replace.md)
 - [T502: a mistake in a dashboard's JSON loses the edit or the draft](t502-a-mistake-in-json-loses-a-draft.md)
-- [T503: typing a time applies each keystroke **(open)**](t503-typing-a-time-applies-each-keystroke.md)
-- [T504: a table becomes another panel on a dashboard **(open)**](t504-a-table-becomes-another-panel-on-a.md)
-- [T505: a variable without a name repeats a row **(open)**](t505-a-variable-without-a-name-repeats-a.md)
-- [T506: `label_values` with a space is taken as a list **(open)**](t506-labelvalues-with-a-space-is-taken-as.md)
+- [T503: typing a time applies each keystroke](t503-typing-a-time-applies-each-keystroke.md)
+- [T504: a table becomes another panel on a dashboard](t504-a-table-becomes-another-panel-on-a.md)
+- [T505: a variable without a name repeats a row](t505-a-variable-without-a-name-repeats-a.md)
+- [T506: `label_values` with a space is taken as a list](t506-labelvalues-with-a-space-is-taken-as.md)
 - [T507: a graph from a paused node looks current](t507-a-frozen-graph-looks-current.md)
-- [T508: the banner of an outage outlasts it **(open)**](t508-the-banner-of-an-outage-outlasts-it.md)
+- [T508: the banner of an outage outlasts it](t508-the-banner-of-an-outage-outlasts-it.md)
 - [T510: the rule editor saves a rule without its severity](t510-a-rule-loses-its-severity.md)
 - [T511: a rule tried on 14 days fires less often than on one hour](t511-a-longer-trial-finds-fewer-firings.md)
 - [T512: a second rule in the group `.` erases the first](t512-a-group-named-dot.md)
 - [T513: Back after a deletion opens the next rule](t513-back-opens-another-rule.md)
-- [T514: the UI names wrong causes for a wait **(open)**](t514-the-ui-names-wrong-causes-for-a.md)
-- [T515: the history misreads names and dates **(open)**](t515-the-history-misreads-names-and-dates.md)
-- [T516: a limit that is typed in Settings is lost **(open)**](t516-a-limit-that-is-typed-in-settings.md)
+- [T514: the UI names wrong causes for a wait](t514-the-ui-names-wrong-causes-for-a.md)
+- [T515: the history misreads names and dates](t515-the-history-misreads-names-and-dates.md)
+- [T516: a limit that is typed in Settings is lost](t516-a-limit-that-is-typed-in-settings.md)
 - [T517: the rule `up[5m]` is stored, and always fails](t517-a-rule-that-can-never-run.md)
-- [T607: a graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus **(open)**](t607-a-quantile-of-zeros-has-the-other-sign.md)
-- [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would **(open)**](t622-a-failed-scrapes-report-beside-up-1.md)
-- [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error **(open)**](t626-increase-of-summed-deltas-is-zero.md)
+- [T518: lesser faults of the UI](t518-lesser-faults-of-the-ui.md)
+- [T607: a graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus](t607-a-quantile-of-zeros-has-the-other-sign.md)
+- [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would](t622-a-failed-scrapes-report-beside-up-1.md)
+- [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error](t626-increase-of-summed-deltas-is-zero.md)
 - [T627: with promoted attributes, the workers of one instance share a series **(open)**](t627-workers-of-one-instance-share-a-series.md)
 - [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
@@ -817,8 +867,28 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T829: an anchored range took a half that lacked its anchor](t829-an-anchored-range-takes-the-half-with-a-gap.md)
 - [T830: a replica label made a panel of changing series 11 times slower](t830-a-replica-label-slows-panels.md)
 - [T831: finalizing refused a series at the limit on labels](t831-finalizing-refused-a-series-at-the-label-limit.md)
-- [T832: a burst falls between two anchored windows at a takeover **(open)**](t832-a-burst-falls-between-anchored-windows.md)
-- [T833: while releases are mixed, a matcher on the replica label selects only some of its series **(open)**](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
+- [T832: a burst falls between two anchored windows at a takeover](t832-a-burst-falls-between-anchored-windows.md)
+- [T833: while releases are mixed, a matcher on the replica label selects only some of its series](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
+- [T923: one odd series in Datadog's JSON lost the whole request](t923-one-odd-series-loses-its-request.md)
+- [T924: `changes` counted a native histogram's empty buckets **(open)**](t924-changes-counted-empty-buckets.md)
+- [T925: a stale marker does not give way to a later value **(open)**](t925-a-stale-marker-stays.md)
+- [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
+- [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)
+- [T944: once a retention is lengthened, answers over the points that it deleted no longer warn **(open)**](t944-a-longer-retention-ends-the-warning.md)
+- [T1040: a `keep` rule on `__meta_tenant_id` dropped every write](t1040-a-keep-rule-on-mimirs-tenant-label.md)
+- [T1041: the order of an OTLP map's keys split a series](t1041-the-order-of-a-maps-keys.md)
+- [T1122: an `==` or `!=` anywhere in a query changed its native histograms](t1122-an-equality-changed-other-histograms.md)
+- [T1162: a change of naming did not end a parted sender's series](t1162-a-renaming-left-a-parted-series.md)
+- [T1180: two Collectors of different versions doubled a rate](t1180-two-collector-versions-doubled-a-rate.md)
+- [T1181: a mirrored Influx bucket was stored twice behind a balancer](t1181-a-mirrored-bucket-was-stored-twice.md)
+- [T1182: a draining process doubled a sum, and paged](t1182-a-draining-process-doubled-a-sum.md)
+- [T1183: a request that could never fit held other senders' alerts](t1183-a-request-that-never-fits-held-alerts.md)
+- [T1184: a change of a Datadog host's tags doubled its sums **(open)**](t1184-a-change-of-host-tags-doubled-sums.md)
+- [T1185: a Datadog count that was retried across an announcement counted twice](t1185-a-count-retried-across-an-announcement.md)
+- [T1186: the sender's label took a valid series over its limit](t1186-the-senders-label-broke-a-limit.md)
+- [T1187: a sender without a scope took its neighbour's version](t1187-a-missing-scope-inherited-a-version.md)
+- [T1188: a host's joined tags got all of its points rejected](t1188-joined-host-tags-rejected-points.md)
+- [T1189: another program's announcement wiped a host's tags](t1189-another-announcement-wiped-host-tags.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)
@@ -911,4 +981,4 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q515: a rule can miss a burst as a late half catches up](q515-a-late-half-catches-up.md)
 - [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
 - [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
-- [T147: statements in the documents that are false **(open)**](t147-false-statements-in-the-documents.md)
+- [T147: statements in the documents that are false](t147-false-statements-in-the-documents.md)

@@ -5,10 +5,14 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
+- [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
+- [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
+- [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
+- [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
 - [Real agents in a rolling restart](agents-in-a-rolling-restart.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
@@ -21,6 +25,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of an SDK's gap](held-and-not-excused.md)
 - [The tests of a verdict for each sender](judging-the-date.md)
 - [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
+- [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
@@ -30,6 +35,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [Points that are sent over a lost block](points-sent-over-a-lost-block.md)
 - [The count of queries for an alert that no late point can undo](queries-of-the-complete-series.md)
+- [What a restore does to records after a recovery](records-after-a-recovery.md)
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
@@ -39,9 +45,12 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
 - [When a removed rule's pages end](the-ends-of-removed-rules.md)
 - [The harness of CI](the-harness-of-ci.md)
+- [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
+- [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
+- [A test that waited for usage to double](usage-after-a-resharding.md)
 - [Waiting by sources](waiting-by-sources.md)
 - [The test of a rule's series on a full node](who-is-refused-on-a-full-node.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)
