@@ -43,7 +43,6 @@ func TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried(t *testing.T
 	require.NotEmpty(t, a.header.Get("Retry-After"))
 }
 
-
 // tooLargeForASmallNode is line protocol that exceeds a request's memory before it is decoded.
 func tooLargeForASmallNode() string {
 	line := fmt.Sprintln("large value=1", time.Now().UnixNano())
