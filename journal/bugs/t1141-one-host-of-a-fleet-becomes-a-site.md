@@ -31,6 +31,10 @@ A site needs three machines of its own in one job. A name that keeps coming from
 
 The requests are the same bytes from one address. 1a1dfa2e answered both as the first, which was A20. The pair does not cover senders whose metrics, such as `node_boot_time_seconds`, show how many machines there are. That has not been tried.
 
+## The second reader's verdict
+
+A second reader found that the histories hold where the series name their targets only by `instance`, and say nothing of the machine: the requests and the silence are the same, and the answers must differ. They do not show that no fix is possible for the whole known issue, since a machine's own metrics are evidence, as the page admits. Nor do they justify the number three, since the same pair can be written with two names, which get the opposite answer. So the threshold is a choice between late pages and false ones, and for this host it is worse than 1a1dfa2e.
+
 ## The tests
 
 `TestOneMachineStaysInTheCommonSource` has each case, also with more names. `TestAHostWithThreeContainersOfItsOwnIsNoSite` is marked.

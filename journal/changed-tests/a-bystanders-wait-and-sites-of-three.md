@@ -3,4 +3,8 @@
 | Tests | Change | Why |
 |---|---|---|
 | `TestOthersLagHoldsABystanderForAHorizonAtMost` | A tenant at a laggard's address waits for a horizon, where it waited without bound | [T862](../bugs/t862-three-lagging-tenants-hold-all-others.md), whose page has the second reader's verdict. The lower bound that the reader asked for has been added |
-| `TestOneOfTwoPrometheusServersBehindALoadBalancerIsAwaited`, and those of `heartbeat/sites_test.go` | A site has three hosts, where it had two | [T1141](../bugs/t1141-one-host-of-a-fleet-becomes-a-site.md). A site of two is now part of A20's known issue. No release had these tests, and no second reader has seen the change |
+| `TestOneOfTwoPrometheusServersBehindALoadBalancerIsAwaited`, and those of `heartbeat/sites_test.go` | A site has three hosts, where it had two | [T1141](../bugs/t1141-one-host-of-a-fleet-becomes-a-site.md). A site of two is now part of A20's known issue. No release had these tests |
+
+## The second reader's verdict
+
+A second reader found the tests as strict for a site of three hosts as they were for one of two, and saw that the bystander's lower bound is there. But the old tests were not wrong: the promise was narrowed, as docs/watermark.md and A20 say, and the cut of a site of two pages falsely again. That case has no marked test, since A20's went to three hosts too, and is about sites without an address or a label. It needs one, with two hosts that are plainly machines, because T1141's histories cover only names that could be containers.

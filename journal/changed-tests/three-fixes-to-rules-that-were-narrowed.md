@@ -8,3 +8,7 @@ Each fix had caused a regression. None of these tests was in a release.
 | `TestAReplayFillsInAllThatItsRangesRead` | Replaced by `TestAReplayLeavesOutTheRangesThatReachBeforeWhatIsRecorded`, which also allows no partial sum | It required points before `--from`: [T1101](../bugs/t1101-a-replay-doubled-the-past-before-from.md) |
 | `TestMovedRulesGoOnWithTheSeriesOfPrometheus` | Marked as T144. Its checks of the warnings and of `diff` are in two unmarked tests | `apply` adds no labels: [T1103](../bugs/t1103-apply-copied-a-namesakes-label.md) |
 | `TestWhichRulesGetTheLabelAndWhichAreNamed` | Now `TestWhichRulesAreNamed`. A rule whose stored series would split must be named | The same |
+
+## The second reader's verdict
+
+A second reader found that the marked tests of T900 and T144 keep their assertions, and that `TestWhichRulesAreNamed` is as strict about what is now promised, which is less: both false pages are known issues again. The replay's new test is stricter about `--from`, and still allows no partial sum. But it has dropped the rule `b offset 30m`, so no test of the replay has a reader that reaches before `--from` by an offset. Nor does it count the windows of `short` and `long`, so one right point of each would pass, where the old test required all eleven of its last rule; it is as strict only once both checks are back.

@@ -1,0 +1,13 @@
+# The tests of three fixes that were undone in part
+
+Each fix had caused a regression. The assertions for the part that was undone moved into a marked test.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges` | Its rates, except those after a starting zero, moved to the marked `TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges` | Skipped scrapes passed for a slow rhythm: [T628](../bugs/t628-a-healthy-pair-counts-twice-near-a-new-interval.md) |
+| `TestEmptyBucketsMakeNoHistogramsUnequal` | It is marked as T924, and keeps two comparisons. Its other three expressions are in the unmarked `TestEmptyBucketsAreNoChange` | [T1122](../bugs/t1122-an-equality-changed-other-histograms.md) |
+| `TestTheGapOfIdleDeltasIsThePartOfTheirSilenceInTheOutage` | The case with no point before the outage moved to `TestDeltasThatWereLongIdleHaveAGapToo`, which is marked as T625 | [T1123](../bugs/t1123-a-new-series-of-deltas-held-a-page.md) |
+
+## The second reader's verdict
+
+A second reader found that every assertion of the three tests survives with the same data and expected answers, and that each marked part is a known issue. The old tests were not wrong, so these are bugs that are open again, and nothing here shows that they have no fix. The marked test of rates stops at its first failure and accepts an error of any size, so nothing holds the rates of its five histories to the sixth that T628 admits; an unmarked test should. The same commit also took the three rate expressions out of the marked `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown`, so no test has them from 600 to 970 s of that slowdown, and they should be put back.
