@@ -74,7 +74,7 @@ Short of that, we have no proof, and **fixes are left to try.** For X24, deletio
 All three stay, and none acknowledges a point that it drops.
 
 - **400 for rejected series** is what the tenant asked for, in place of the default 503, which keeps a sender stuck behind those series. Two bugs that refused series wrongly, [P4](bugs/p4-resharding-locks-series-out.md) and [P17](bugs/p17-account-of-deleted-tenant.md), are fixed.
-- **413 for a request over an eighth of `--memory`** is shown by `TestARequestThatWouldFillASmallNodeIsRefused`. A 503 would keep its sender stuck for as long as the node is that small. **A fix is left to try:** decode and store such a request in parts.
+- **413 for a request over an eighth of `--memory`** is shown by `TestARequestThatWouldFillASmallNodeIsRefused`. A 503 would keep its sender stuck for as long as the node is that small. Such a request has since been [stored in parts](bugs/a74-an-expired-token-or-a-small-nodes.md) where that helps.
 - **401 for an expired token** makes senders drop their data. It is neither overload nor a limit, and a wrong clock [no longer causes it](bugs/k5-step-expires-tokens.md). **A fix is left to try:** answer 503 for some hours after the expiry, so that senders keep their points until the token is replaced.
 
 ## X27: what an acknowledged request can lose

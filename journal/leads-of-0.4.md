@@ -12,11 +12,8 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Late data | `influence.safe` takes a shared `instance` for one sender | Read |
 | Late data | A health check that only shakes hands by TLS, in a pause of 2 s, may freeze all watermarks | Read |
 | Late data | A retention rule in a cut may end the wait for the site, as a deletion did | Read |
-| Queries | `changes` counts a native histogram's empty buckets: 9, where Prometheus gives 0 | Once |
-| Writes | A quoted number or a null tag from Datadog gets 400, and the valid series beside it are not stored | Once |
 | Writes | An Influx string that is not UTF-8 has its whole line refused | Once |
 | Backups | A standby of 1a1dfa2e, restored into by the new command, takes an earlier restore's rules for later edits | Once |
-| Rules | A retention rule does not spare what only a template's `query` reads | Once, with no control |
 | Rules | `replay --record` before a group's first window leaves series that linger and page. The manual says to wait | Once, with no control |
 | Backups | A restore puts back a `max_series` that was raised meanwhile, says so, and exits with 0 | Once |
 | Backups | A second restore reports a later edit of a dashboard that nobody made | Twice |

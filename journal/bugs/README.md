@@ -882,7 +882,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1180: two Collectors of different versions doubled a rate](t1180-two-collector-versions-doubled-a-rate.md)
 - [T1181: a mirrored Influx bucket was stored twice behind a balancer](t1181-a-mirrored-bucket-was-stored-twice.md)
 - [T1182: a draining process doubled a sum, and paged](t1182-a-draining-process-doubled-a-sum.md)
-- [T1183: a request that could never fit held other senders' alerts](t1183-a-request-that-never-fits-held-alerts.md)
+- [T1183: a request that could never fit held other senders' alerts **(open)**](t1183-a-request-that-never-fits-held-alerts.md)
 - [T1184: a change of a Datadog host's tags doubled its sums **(open)**](t1184-a-change-of-host-tags-doubled-sums.md)
 - [T1185: a Datadog count that was retried across an announcement counted twice](t1185-a-count-retried-across-an-announcement.md)
 - [T1186: the sender's label took a valid series over its limit](t1186-the-senders-label-broke-a-limit.md)

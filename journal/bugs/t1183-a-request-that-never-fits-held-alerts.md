@@ -2,7 +2,13 @@
 
 Area: Queries, the UI and the commands
 
-An outside test of the fixes to the intake found it. No release had it.
+Harm: Lost pages
+
+**A part of this bug is open.** An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
+
+## Known issue
+
+One request with more new series than a small node can hold gets 503 at every try, which probably holds its tenant's aggregates and absences for as long. 150,000 new metrics at 128 MiB did so in four tries of four, where 0.3.0 answered 413. The hold was not run. No test shows it yet.
 
 ## How it showed
 

@@ -25,4 +25,4 @@ A retry can still be named differently if the first attempt was dated ahead of t
 
 ## The tests
 
-`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAHostsTagsApplyRightAfterACrashOfAllNodes` in `test/cluster`.
+`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` in `test/cluster`. No test covers the refresh after a crash.

@@ -47,6 +47,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The harness of CI](the-harness-of-ci.md)
 - [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
+- [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
 - [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
