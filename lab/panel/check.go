@@ -110,8 +110,9 @@ type Expectation struct {
 }
 
 const (
-	checkBudget = 240  // about how many hosts times steps a check works out
-	rounding    = 1e-9 // relative; it covers only the order of additions
+	checkBudget = 240   // about how many hosts times steps a check works out
+	rounding    = 1e-9  // relative; it covers only the order of additions
+	tie         = 1e-13 // how far that order can move a quantile's rank
 )
 
 // Check reports the first way in which an answer is wrong. Every series must be in order and
@@ -136,7 +137,13 @@ func (p Panel) Check(a Answer, r Range, k Expectation) error {
 	steps := append([]int{newest}, rand.Perm(newest)...)
 	for _, step := range steps[:min(len(steps), max(3, checkBudget/p.hosts))] {
 		t := r.Start + int64(step)*r.Step
-		if err := a.compare(names, t, p.expr.eval(k.Origin, t), max(k.Tolerance, rounding)); err != nil {
+		differs := func(e expr) error { return a.compare(names, t, e.eval(k.Origin, t), max(k.Tolerance, rounding)) }
+		err := differs(p.expr)
+		// A rank that ties with a bucket's count jumps across the empty buckets above, by its last bits alone.
+		if q, ok := p.expr.(quantile); ok && err != nil && (differs(quantile{q.q - tie, q.scope}) == nil || differs(quantile{q.q + tie, q.scope}) == nil) {
+			continue
+		}
+		if err != nil {
 			return fmt.Errorf("at %d (%d ms before the settled time): %w", t, k.Settled-t, err)
 		}
 	}
