@@ -255,7 +255,18 @@ func (n *Node) Try(ctx context.Context, binary string) (string, error) {
 }
 
 // Pause freezes the process.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP, false) }
+func (n *Node) Pause() {
+	// On a busy machine, the other threads run on until the one that has the signal gets a processor.
+	for sent := n.signal(syscall.SIGSTOP, false); sent && !n.isStopped(); sent = n.Running() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// isStopped reports true where there is no /proc to tell.
+func (n *Node) isStopped() bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+	return err != nil || strings.Contains(string(status), "(stopped)")
+}
 
 // Resume wakes a paused process.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT, false) }
