@@ -29,8 +29,21 @@ The fixes that held add a fact which a node knows for certain, such as what a ru
 ## What nobody has checked
 
 - No outside test has tried the mends of these regressions. Their own scripts pass, but for T1204's, which wants success where it now gets 409.
-- A second reader found five changed tests less strict, as their pages in [changed-tests](changed-tests/README.md) say. Nobody has read [that of the clocks](changed-tests/marks-after-a-restart-with-fast-clocks.md).
+- A second reader found six changed tests less strict, as their pages in [changed-tests](changed-tests/README.md) say.
 - Several new tests of rules, tools and late data were not seen to fail without their fix.
+
+## Tests that failed now and then
+
+Two runs of the 681 tests of real processes had four failures, each once.
+
+| Test | Cause |
+|---|---|
+| `TestEveryFormatGivesTheSameAnswers` | Very probably [a quantile that ties](changed-tests/a-quantile-that-ties.md) |
+| `TestAWriteThatAProxyKeepsOpenBringsNoDeletedPointBack` | The write got 204, and its point did not come back. By reading, it was served before the node's pause began. The harness now waits for that |
+| `TestOwedWindowsAreMadeUpOnceThereIsRoom` | Starved. In the second run its node had under half a core, went on steadily, and passed after 165 s. Alone it takes 40 s |
+| `TestAPairIsTimedBesideAPeerAndProfiled` | Its history was not sealed in two minutes. Not traced, so a stall is not ruled out |
+
+The load was about 150 on 32 cores. The tests took half as much processor time again as `costs.txt` says, so the pool overfilled the machine. We don't know how much of that is the fixes' and how much the machine's. The pool now gives tests of nodes half as much room again. No test's limit was changed.
 
 ## The cost in good health
 

@@ -82,7 +82,7 @@ func (table costs) coresFor(t test) float64 {
 	busy := c.coreSeconds / c.seconds
 	if t.startsNodes() {
 		// Nodes work in bursts and against deadlines, so they get room to spare.
-		return max(0.5, 1.5*busy)
+		return max(0.75, 2.25*busy)
 	}
 	// A test that was starved while its cost was recorded looks like one that idles. Giving it less than a core would
 	// crowd the machine more with each recording.
