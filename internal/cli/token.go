@@ -11,8 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func tokenCommand(c *invocation) *cobra.Command {
@@ -111,10 +114,30 @@ func (c *invocation) importTokens(args []string) error {
 	if c.tenantFlag {
 		tokens = slices.DeleteFunc(tokens, func(t catalog.Token) bool { return t.Tenant != c.cluster.Tenant })
 	}
+	named := map[string]bool{"": true}
 	for _, token := range tokens {
+		if !named[token.Tenant] && slices.Contains(token.Scopes, string(rest.Write)) {
+			if err := c.keepOldestNames(token.Tenant); err != nil {
+				return fmt.Errorf("the settings of tenant %s: %w", token.Tenant, err)
+			}
+			named[token.Tenant] = true
+		}
 		if _, err := call[catalog.Token](c, http.MethodPost, "/admin/tokens/import", token); err != nil {
 			return fmt.Errorf("token %s: %w", token.ID, err)
 		}
 	}
 	return c.show(map[string]int{"imported": len(tokens)}, func(t table) { t.printf("Tokens imported: %d.", len(tokens)) })
+}
+
+// keepOldestNames must precede the import of a tenant's tokens, since its senders may come before the restore.
+func (c *invocation) keepOldestNames(id string) error {
+	path := "/admin/tenants/" + pathSegment(id)
+	t, err := get[adminapi.Tenant](c, path)
+	if hasStatus(err, http.StatusNotFound) {
+		t.Settings, err = get[tenant.Settings](c, "/admin/tenants/"+tenant.Template)
+	}
+	if changes := t.OldestNames(t.Overridden); err == nil && len(changes) > 0 {
+		_, err = call[adminapi.Tenant](c, http.MethodPut, path, changes)
+	}
+	return err
 }

@@ -127,13 +127,15 @@ func (c Cluster) Send(ctx context.Context, method, path string, body []byte, hea
 // Call sends a request, if there is one, as JSON, and decodes the answer.
 func (c Cluster) Call(ctx context.Context, method, path string, request, answer any) (err error) {
 	var data []byte
+	var headers []string
 	if request != nil {
+		headers = []string{"Content-Type", "application/json"}
 		data, err = json.Marshal(request)
 		if err != nil {
 			return err
 		}
 	}
-	data, err = c.Send(ctx, method, path, data)
+	data, err = c.Send(ctx, method, path, data, headers...)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package tenant
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // RenamingLasts is how long after a change of its Naming a tenant's senders end their former series. It is twice the
 // time for which a series counts after its last point.
@@ -43,4 +46,16 @@ func (t Tenant) WithNaming(n Naming) *Tenant {
 	s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes = n.OTLPExactLabels, n.OTLPTranslationStrategy, n.OTLPPromoteResourceAttributes
 	s.DatadogHostTags = n.DatadogHostTags
 	return &t
+}
+
+// OldestNames returns the changes by which a tenant with these settings names its series as b60e70b did. They spare what
+// has been set for the tenant itself.
+func (s *Settings) OldestNames(overridden []string) Overrides {
+	changes := Overrides{}
+	for _, name := range []string{"otlp_scope_labels", "influx_bucket_label", "otlp_exact_labels"} {
+		if s.Has(name, []byte("true")) && !slices.Contains(overridden, name) {
+			changes[name] = []byte("false")
+		}
+	}
+	return changes
 }

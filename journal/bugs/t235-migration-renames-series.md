@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-**This bug is open** in part.
-
-## Known issue
-
-A migration from b60e70b that skips the command in the manual's step 4 renames every OTLP and InfluxDB series, and can page. The defaults of a new cluster add labels that b60e70b did not, and nothing refuses or warns of a restore into such a cluster. The steps below, which lack that command, still show it.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 2 of 2 runs with b60e70b's program; the control, with both labels off for `_default`, passed 1 of 1.
@@ -24,12 +16,21 @@ Got: the live series gain `otel_scope_name` or `influx_bucket`, and part from th
 
 Only the new program's `restoreSettings` (`internal/backup/settings.go`) turns those labels off, and this migration must use the old program.
 
-## The fix so far
+## The first fix
 
-*A moved tenant's series keep their names.* The migration in docs/upgrading.md lacked a step, and now turns the three newer kinds of label off for `_default` before any sender comes. Whoever takes that step late gets no doubled sum either, by the fix of [T231](t231-senders-before-a-restore.md).
+The manual got a step that turned the three newer kinds of label off for `_default`. It could be skipped, and it renamed the series of tenants that were in the new cluster already.
 
-The node does not do it unasked. The old program's restore sets tenants and sends backfill just as an operator and an import do, with no header of its own. So to guess would rename the series of a cluster that was never migrated.
+## The fix
 
-## The test
+*A moved tenant's series keep their names.* Both steps that bring a tenant now turn those labels off for it, unless it has set them itself.
 
-`TestTheDataOfB60e70bIsMigrated` takes the manual's steps, and requires that an InfluxDB sender gains no label. `TestAMigrationFromB60e70bKeepsSeriesNamesWithDefaultSettings` leaves out the command, and is marked as expected to fail.
+- `token import` reads only b60e70b's folders, and does so before it lets a tenant's senders in.
+- The old program's restore can no longer change, and begins each tenant with the same request: Go's own `User-Agent`, no `Content-Type`, and all six write limits set to 0. The node knows it by that (`adminapi/migration.go`). Today's commands send a `Content-Type`, so they are never taken for it.
+
+## What it cost
+
+An older `tidemark tenant set` that lifts those same six limits in one command is taken for that restore. Senders without a tenant's token that come before the restore have the newer labels until then, which is [T231](t231-senders-before-a-restore.md).
+
+## The tests
+
+`TestAMigrationFromB60e70bKeepsSeriesNamesWithDefaultSettings` has a sender before the restore, one after it, and a tenant that was not moved. `TestTheDataOfB60e70bIsMigrated` has the labels off for `_default`, and then no tenant gets a setting.
