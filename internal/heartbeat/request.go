@@ -309,6 +309,19 @@ func (r Request) spannedPause(now int64) bool {
 // points, more of their backlog may.
 func (r Request) Rejected() { r.Accepted() }
 
+// AnswerLost reports, after Accepted or Rejected, that the sender has not got its answer. For the sender the request
+// has failed, so it is awaited like any that has.
+func (r Request) AnswerLost() {
+	s, f := r.sender, r.active
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tracker.retries.forget(f.upload)
+	s.tracker.fail(f, "unavailable", "the answer to its write did not reach the sender", s.now())
+}
+
 func (r Request) end(outcome func(t *tracker, now int64)) {
 	s := r.sender
 	if s == nil {

@@ -63,6 +63,16 @@ func (r *retries) accept(u watermark.Retry, now int64) {
 	*latest = append(*latest, u)
 }
 
+// forget keeps an accepted request from passing for its own retry.
+func (r *retries) forget(u watermark.Upload) {
+	for i, some := range r.accepted {
+		if at := slices.IndexFunc(some, func(a watermark.Retry) bool { return a.Upload == u }); at >= 0 {
+			r.accepted[i] = slices.Delete(some, at, at+1)
+			return
+		}
+	}
+}
+
 // age reuses the oldest list for each second that has begun.
 func (r *retries) age(now int64) {
 	for range min(max(now/second-r.second, 0), int64(len(r.accepted))) {

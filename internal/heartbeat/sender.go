@@ -262,16 +262,6 @@ func (s *Sender) Missed(how string) {
 	s.missed = how
 }
 
-// Deserted reports that the load balancer has stopped coming here. Unless it was told to stay
-// away, requests may be hanging on their way, and that is as if they had been turned away.
-func (s *Sender) Deserted() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ready && !s.leaving {
-		s.missed = "health checks and writes have stopped coming here together, so the load balancer may be unable to reach it"
-	}
-}
-
 // HungUp reports that a client went away before its first request, as in a TLS handshake. Strangers do that at any time.
 // But after a pause it may have been a sender that gave up, and watermarks then freeze.
 func (s *Sender) HungUp() { s.hungUpAt.Store(s.mono()) }

@@ -134,9 +134,11 @@ func (r *request) report(ctx context.Context, err error) error {
 		r.watch.Abandoned(refusal.Reason, refusal.Detail)
 	case err == nil:
 		r.watch.Accepted()
+		r.followAnswer(ctx)
 		return nil
 	case !refused || refusal.Final:
 		r.watch.Rejected()
+		r.followAnswer(ctx)
 		return err
 	case refusal.Reason == limits.Uncompared:
 		r.watch.Failed(refusal.Reason, refusal.Detail)
@@ -148,6 +150,13 @@ func (r *request) report(ctx context.Context, err error) error {
 	capped := *refusal
 	capped.RetryAfter = min(capped.RetryAfter, r.tenant.Settings.RetryHorizon()/3)
 	return &capped
+}
+
+// followAnswer is for a request that will not be sent again, provided that its sender gets the answer.
+func (r *request) followAnswer(ctx context.Context) {
+	if r.IfAnswerIsLost != nil && !r.Backfill {
+		r.IfAnswerIsLost(ctx, r.watch.AnswerLost)
+	}
 }
 
 // reportLate keeps back a refusal that has been reported. It reports it again after the delay, because the time in

@@ -69,6 +69,8 @@ type Request struct {
 	// context if the sender has hung up, since that sender will back off and try again, even if its points are stored.
 	// Several goroutines may call it at once.
 	CancelIfGone func(context.Context)
+	// IfAnswerIsLost, unless nil, has a function called if the sender turns out not to get its answer.
+	IfAnswerIsLost func(context.Context, func())
 	// Age, unless nil, says how long ago the request's latest bytes reached the machine.
 	Age func(context.Context) time.Duration
 	// FirstAge, if set, is Age for the part of a large request that had come before any of it was read.

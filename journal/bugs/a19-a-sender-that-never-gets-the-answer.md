@@ -4,18 +4,35 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-A sender that never gets the 2xx of a stored request backs off with newer points, and pages. The remedy offered is `lateness_seconds=40`. No test shows it yet.
+A sender pages if the answer to its stored request is lost beyond a proxy, and it backs off for longer than the lateness. So does one that resets its connection, or asked for it to be closed after the answer.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. On a real node, a sender whose socket got no more packets paged while its host lived.
 
-The reviewer's opinion: No fix if it is lost beyond a load balancer. Otherwise fixable: hold when the answer meets a reset or gets no TCP acknowledgement.
+## The cause
 
-## What has been tried
+A request counted as over once its answer was written, though the kernel knew that the answer had not arrived.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The fix
+
+`conntrack` follows the answer to each live write. It is lost if it has been sent three more times in vain, or if the client closes an HTTP/1 connection without having acknowledged it. The request then counts as failed, and is awaited until its retry is stored, or for a horizon.
+
+**The cost:** one system call for a write whose connection then rests for 2 s. A host that loses power between its request and the answer pages a horizon later, as one does that is killed then. Only Linux tells.
+
+## What is left, and why
+
+1. A proxy has acknowledged the answer, and fails to pass it on. The sender waits 30 s for it.
+2. The sender got it, and its host died.
+
+The node gets the same packets in both, until a retry that comes after the page is due. The same holds for a starved sender that leaves the answer in its socket, and resets the connection. A proxy resets it too, as soon as it has read the answer, and often before its kernel has acknowledged that.
+
+No such pair covers `Connection: close`. The node closes that socket at once, and would have to keep it to ask.
+
+## The tests
+
+`TestASenderThatNeverGetsItsAnswerPagesOnlyOnceItsHostDies` in test/cluster fails without the fix. `TestAnAnswerIsLostOnlyIfItsClientDidNotGetIt` has the ways in which a client leaves, with and without TLS. `TestAnAnswerThatItsClientResetsUnreadIsLost` is marked.

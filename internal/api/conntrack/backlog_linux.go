@@ -34,3 +34,18 @@ func mayBeFull(socket int32) bool {
 	unread, err := unix.IoctlGetUint32(int(socket), unix.SIOCINQ)
 	return err == nil && unread >= leastSocketBytes
 }
+
+// timeoutsInARow returns how often the kernel has sent a connection's oldest unacknowledged bytes again.
+func timeoutsInARow(socket int32) int {
+	info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Retransmits)
+}
+
+// hasUnacknowledged reports whether the other end has yet to acknowledge something that was written to a socket.
+func hasUnacknowledged(socket int32) bool {
+	bytes, err := unix.IoctlGetUint32(int(socket), unix.SIOCOUTQ)
+	return err == nil && bytes > 0
+}

@@ -15,3 +15,7 @@ func backlog(listener int32) (length, capacity int) { return pollBacklog(listene
 func sinceLastData(int32) time.Duration { return 0 }
 
 func mayBeFull(int32) bool { return false }
+
+func timeoutsInARow(int32) int { return 0 }
+
+func hasUnacknowledged(int32) bool { return false }

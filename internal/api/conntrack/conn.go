@@ -48,6 +48,7 @@ type conn struct {
 	handshaking, hasTurn atomic.Bool
 	// justAnswered says that it has not waited for its client since it last answered.
 	justAnswered atomic.Bool
+	answers      answers
 
 	// charged is changed only under chargeMu, and stays zero once the connection is closed.
 	chargeMu sync.Mutex
@@ -90,7 +91,11 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, err
 	case c.err != nil:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", c.err)}
-	case c.n == 0 && len(p) > 0:
+	case len(p) == 0:
+		return 0, nil
+	}
+	c.noteFarewell(c.n)
+	if c.n == 0 {
 		return 0, io.EOF
 	}
 	c.spoke.Store(true)
@@ -199,6 +204,7 @@ func (c *conn) awaitRequest() {
 // beginRequest replaces the estimate for the headers with what they do take.
 func (c *conn) beginRequest(headerBytes int64) {
 	c.asked.Store(true)
+	c.answers.settle(c.listener.now(), false) // Its client has gone on.
 	c.handshaking.Store(false)
 	c.endTurn()
 	c.resetCharge(headerBytes, 0)

@@ -216,6 +216,10 @@ func (in *Listener) Hurry() <-chan struct{} { return in.hurry }
 // time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	in.hurry.Send()
+	now := in.now()
+	for _, c := range in.openConns() {
+		c.reviewAnswers(now)
+	}
 	if !in.secure.Load() || in.Missed == nil {
 		return in.catchUpWithAll(ctx)
 	}
