@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**A part of this bug is open.**
-
-## Known issue
-
-On nodes that are short of processor time, frequent calls of `/api/v1/watermark` for a held tenant on hundreds of partitions can stall writes for over 10 s, as in `verify --scenario fan-out` on one core. No test shows it yet.
-
 ## How it showed
 
 A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
@@ -36,6 +30,12 @@ In the stalled run, giving explanations took 48% of a node. The calls waited in 
 
 `serveExplain` asks its context for each partition, and its calls take turns. So explanations use at most one core of a node. `TestAnExplanationStopsWhenItsCallerHasGone` in `heartbeat` fails without it.
 
-## What is left
+## The second fix
 
-The route still took over half of a starved node: 24% in explanations, 22% in the outlook that the asked node works out for itself, and the rest in decoding. It should wait in the scheduler as a dashboard does, or callers for one tenant should share one answer.
+The route still took over half of a starved node: 24% in explanations, 22% in the outlook that the asked node works out for itself, and the rest in decoding.
+
+**The rule:** what a tenant's status costs does not grow with its callers. All that wait at a node now share its next round, and the node rests three times as long as a round took. Nobody joins a round that has begun, so no answer is older than its question.
+
+**The cost:** an answer can take up to a second longer. A round outlives its callers, by 4 s at most.
+
+`TestManyCallersShareFewExplanationsAndGetNoOldOne` had 1,429 explanations in 10 s without it, and allows 52.

@@ -7,6 +7,7 @@ package watermarkapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,10 +53,13 @@ type Config struct {
 	Clock      clock.Clock
 	// Metrics, if set, gets the metrics of delay.
 	Metrics prometheus.Registerer
+
+	rounds *rounds
 }
 
 // Routes returns the endpoints.
 func Routes(cfg Config) []rest.Route {
+	cfg.rounds = new(rounds)
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(newCollector(cfg))
 	}
@@ -94,7 +98,8 @@ type Awaited struct {
 }
 
 // anonymize takes out the names of nodes.
-func (s Status) anonymize() {
+func (s *Status) anonymize() {
+	s.HeldBy = slices.Clone(s.HeldBy) // Other callers have the same.
 	for i, c := range s.HeldBy {
 		s.HeldBy[i].Detail = rpc.Anonymize(c.Detail)
 	}
@@ -147,7 +152,12 @@ func (cfg Config) lookUp(w http.ResponseWriter, r *http.Request, id string) (Sta
 		t = tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions)
 		return statusOf(r.Context(), t, cfg.Watermarks.Preview), true
 	}
-	return cfg.status(r.Context(), t), true
+	return cfg.rounds.share(t, func() Status {
+		if latest, ok := cfg.Tenants.Tenant(id); ok && latest.Generation == t.Generation {
+			t = latest // A later caller may have changed its settings.
+		}
+		return cfg.status(context.WithoutCancel(r.Context()), t)
+	}), true
 }
 
 // find returns nil for a tenant that is known not to exist.
