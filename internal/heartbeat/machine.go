@@ -14,7 +14,7 @@ import (
 // and a source of several is awaited. So a mistake pages falsely, or two hours late.
 //
 // A target is no machine: one machine has several exporters and pods, and each of many may call its exporter
-// localhost:9100. Where the labels leave a doubt, the answer is "several", since that wait comes with a notice.
+// localhost:9100. Where the labels and machine_facts.go leave a doubt, the answer is "several", since that wait comes with a notice.
 
 // sampledSeries is how many series of every request are read. The rest are only if the source still seems one machine.
 const sampledSeries = 6
@@ -39,6 +39,9 @@ type machineNames [namings][]byte
 func (n *machineNames) hasHost() bool {
 	return slices.ContainsFunc(n[:byInstance], func(name []byte) bool { return name != nil })
 }
+
+// hasLabel reports whether a label other than `instance` names the machine.
+func (n *machineNames) hasLabel() bool { return n.hasHost() || n[byNode] != nil }
 
 func machineNamesOf(labels model.Labels) (names machineNames) {
 	hasPod := false
@@ -106,10 +109,28 @@ func (l *lookalikes) machineOf(batch []model.Series, id watermark.Identity, seed
 		return watermark.NoHost
 	}
 	machine := l.judgeSample(batch, id, seed)
-	if machine == watermark.SeveralHosts || l.swap(seed, machine) || hasSeveralMachines(batch) {
+	if machine == watermark.SeveralHosts || l.swap(seed, machine) || hasSeveralMachines(batch) ||
+		mayShareAName(batch, machineFacts{l, seed}) {
 		return watermark.SeveralHosts
 	}
 	return machine
+}
+
+// mayShareAName reports whether a source that names one machine has shown a second system, or a second port of a name
+// that could be a gateway's.
+func mayShareAName(batch []model.Series, facts machineFacts) bool {
+	var otherSystem bool
+	var withOtherPort []byte
+	for i := range batch {
+		labels := batch[i].Labels
+		names := machineNamesOf(labels)
+		otherSystem = facts.note(labels, &names) || otherSystem
+		if name := names[byInstance]; name != nil && !names.hasLabel() &&
+			facts.hints.swap(facts.key("last port", name), uint32(xxh3.Hash(labels.Get("instance")))) {
+			withOtherPort = name
+		}
+	}
+	return otherSystem || (withOtherPort != nil && !facts.isMachine(withOtherPort))
 }
 
 // hasSeveralMachines reads all series, since a gateway may have a few of its hosts' among many of its own.
@@ -175,7 +196,7 @@ func (l *lookalikes) comesFromElsewhere(batch []model.Series, target uint16, add
 	if address == "" || len(batch) == 0 {
 		return false
 	}
-	if names := machineNamesOf(batch[0].Labels); names.hasHost() || names[byNode] != nil {
+	if names := machineNamesOf(batch[0].Labels); names.hasLabel() {
 		return false // Each of a machine's pods has an address of its own.
 	}
 	otherTarget := l.swap(xxh3.HashStringSeed("last target", seed), uint32(target))

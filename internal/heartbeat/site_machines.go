@@ -13,7 +13,7 @@ import (
 // own: each host of a fleet may have a container "app-1", and a sender may take the addresses of a pool in turn.
 
 const (
-	// leastMachines is how many of one job make a site.
+	// leastMachines is how many of one job make a site, unless two in one request report their systems.
 	leastMachines = 3
 	// A name is shared once it has changed address sharedChanges times, each within sharedMinutes of the last.
 	// A failover and its return are only two.
@@ -47,6 +47,8 @@ type survey struct {
 	// takenFrom has the last address of each machine that has just moved here.
 	takenFrom []uint16
 	lastTaken machineID
+	// twoSystems, unless it is nil, are machines of one job that each report their own.
+	twoSystems []machineID
 }
 
 // A surveyedJob has up to leastMachines that are plainly different.
@@ -56,19 +58,36 @@ type surveyedJob struct {
 	ids   []machineID
 	// probes says that its instances are only what the sender tries to reach.
 	probes bool
+	// system is the last of its machines to have reported its own.
+	system reportedSystem
+}
+
+type reportedSystem struct {
+	exporter string
+	names    machineNames
+	id       machineID
 }
 
 func (j surveyedJob) showsSite() bool { return !j.probes && len(j.ids) >= leastMachines }
 
 func (v *survey) address() uint16 { return uint16(v.origin) }
 
+func (v *survey) facts() machineFacts { return machineFacts{v.hints, v.origin} }
+
 // read goes by the sample. It reads all of an origin's series once a minute, since a scraper may have a few of its hosts'
 // among many of its own, and whenever a machine has moved.
 func (v *survey) read(sample []model.Labels, batch []model.Series) {
+	stamp := uint32(v.minute) + 1
+	isDue := v.hints.replace(v.origin, stamp) != stamp
+	if isDue || slices.ContainsFunc(sample, v.facts().noteContainers) {
+		for i := range batch {
+			v.facts().noteContainers(batch[i].Labels)
+		}
+	}
 	for _, labels := range sample {
 		v.add(labels)
 	}
-	if stamp := uint32(v.minute) + 1; v.hints.replace(v.origin, stamp) != stamp || len(v.takenFrom) > 0 {
+	if isDue || len(v.takenFrom) > 0 {
 		for i := range batch {
 			v.add(batch[i].Labels)
 		}
@@ -77,13 +96,20 @@ func (v *survey) read(sample []model.Labels, batch []model.Series) {
 
 func (v *survey) add(labels model.Labels) {
 	names := plainNamesOf(labels)
-	if names.surest() == nil {
+	if v.facts().note(labels, &names); names.surest() == nil {
 		return
 	}
 	key := xxh3.Hash(labels.Get("job"))
 	id := machineIDOf(labels, key, names.surest())
 	if v.claim(id); v.isShared(id) {
 		return
+	}
+	exporter := systemExporterOf(labels)
+	if !names.hasLabel() && v.facts().isContainer(labels) { // All of those count as their one machine.
+		exporter = ""
+		v.hints.mark(v.keyOf(id) ^ v.origin)
+		names[byInstance] = []byte("localhost")
+		id = machineIDOf(labels, key, names[byInstance])
 	}
 	for way := range names { // Only names of one kind can be compared.
 		if names[way] != nil {
@@ -102,6 +128,12 @@ func (v *survey) add(labels model.Labels) {
 		v.hints.mark(key ^ v.origin) // The next sample may have only the job's `up`.
 	}
 	job.probes = v.hints.isMarked(key ^ v.origin)
+	if exporter != "" {
+		if last := job.system; last.exporter == exporter && last.names.isPlainlyNot(&names) {
+			v.twoSystems = []machineID{last.id, id}
+		}
+		job.system = reportedSystem{exporter, names, id}
+	}
 	mayBeIt := func(other machineNames) bool { return !other.isPlainlyNot(&names) }
 	if len(job.ids) < leastMachines && !slices.ContainsFunc(job.names, mayBeIt) {
 		job.names, job.ids = append(job.names, names), append(job.ids, id)
@@ -127,6 +159,11 @@ func (v *survey) isShared(id machineID) bool {
 	return turns > sharedChanges
 }
 
+// isRefuted reports whether a witness has turned out to be no machine of the origin's own.
+func (v *survey) isRefuted(id machineID) bool {
+	return v.isShared(id) || (v.hints.isMarked(v.keyOf(id)^v.origin) && !v.facts().hasSeveralSystems())
+}
+
 // claim notes that a machine has come from the request's address.
 func (v *survey) claim(id machineID) {
 	address, turns := v.lastClaim(id)
@@ -147,6 +184,9 @@ func (v *survey) claim(id machineID) {
 func (v *survey) witnesses(isPlace bool) []machineID {
 	if i := slices.IndexFunc(v.jobs, surveyedJob.showsSite); i >= 0 {
 		return v.jobs[i].ids
+	}
+	if v.twoSystems != nil {
+		return v.twoSystems
 	}
 	if !isPlace || len(v.jobs) == 0 || v.jobs[0].probes {
 		return nil

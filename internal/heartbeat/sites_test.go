@@ -154,8 +154,8 @@ func TestAnExpiredTokenIsReportedForEverySourceThatCouldHaveIt(t *testing.T) {
 
 func TestAddressesTellHostsOfOneNameFromOneHostsExporters(t *testing.T) {
 	for requests, several := range map[string]bool{
-		"A> up instance=x:9101 job=a | B> up instance=x:9102 job=b": true,
-		"A> up instance=x:9101 job=a | A> up instance=x:9102 job=b": false,
+		"A> up instance=x:9100 job=a | B> up instance=x:9102 job=b": true,
+		"A> up instance=x:9100 job=a | A> up instance=x:9102 job=b": false,
 		"A> up instance=x:9101 job=a | B> up instance=x:9101 job=a": false,
 		"A> memory host=a pod=web | B> memory host=a pod=db":        false,
 	} {
@@ -169,7 +169,7 @@ func TestHostsOfOneNameBehindOneSenderAreSeveral(t *testing.T) {
 	if knownbug.Open(t, "T722", "taken for one host") {
 		return
 	}
-	assert.True(t, seemsSeveral("up instance=x:9101 job=a | up instance=x:9102 job=b", false), "taken for one host")
+	assert.True(t, seemsSeveral("node_load1 instance=x:9101 job=a | pg_up instance=x:9102 job=b", false), "taken for one host")
 }
 
 func TestSitesWithoutAnAddressOrASiteLabelAreToldApart(t *testing.T) {

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-One site's cut pages if the load balancer sets no `X-Forwarded-For`, and the sites differ in none of the usual labels, such as `site` or `cluster`. So does that of a site of two hosts, or of one whose hosts each write from an address of their own or keep changing address, as behind a pool or a pair of scrapers. `X-Tidemark-Source` avoids all of these.
+One site's cut pages if the load balancer sets no `X-Forwarded-For`, and the sites differ in none of the usual labels, such as `site` or `cluster`. So does that of a site of two hosts whose system exporters never share a request, or of one whose hosts each write from an address of their own or keep changing address, as behind a pool or a pair of scrapers. `X-Tidemark-Source` avoids all of these.
 
 ## How it showed
 

@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: Lost pages
 
-**This bug is open** for three or more names that no other sender uses.
+**This bug is open** for three or more names that no other sender uses, and that nothing shows to be containers.
 
 ## Known issue
 
-A host that scrapes three or more containers in one job, under names that no other host uses, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
+A host that scrapes three or more containers in one job, under names that no other host uses and that no cAdvisor or agent of its own lists, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ A site needs three machines of its own in one job. A name that keeps coming from
 1. A host scrapes its containers `app-1`, `app-2` and `app-3`. It dies, and must page.
 2. A site's Prometheus scrapes three machines of those names. It is cut off, and nothing must page.
 
-The requests are the same bytes from one address. 1a1dfa2e answered both as the first, which was A20. The pair does not cover senders whose metrics, such as `node_boot_time_seconds`, show how many machines there are. That has not been tried.
+The requests are the same bytes from one address. 1a1dfa2e answered both as the first, which was A20. The pair does not cover senders whose metrics, such as `node_boot_time_seconds`, show how many machines there are.
 
 ## The second reader's verdict
 
@@ -38,3 +38,9 @@ A second reader found that the histories hold where the series name their target
 ## The tests
 
 `TestOneMachineStaysInTheCommonSource` has each case, also with more names. `TestAHostWithThreeContainersOfItsOwnIsNoSite` is marked.
+
+## What a machine's own metrics add
+
+Containers that the runtime of a sender's only system lists now [count as that machine](../one-host-or-many.md). `TestASenderThatListsItsContainersIsASiteOnlyIfItHasSeveralMachines` failed before.
+
+One system alone is not enough. Give the sender in both histories a node_exporter on its own machine, and the bytes are still the same. So that host is awaited, since the other answer pages falsely.

@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open** for hosts that also share a sender's address.
+**This bug is open** for hosts that send just what one machine would.
 
 ## Known issue
 
-A cut site pages if its hosts share the name in `instance`, differ only in port and job or in some series' pods, and are not seen to write from different addresses. Give each host a `host` label.
+A cut site pages if its hosts share the name in `instance` and a sender's address, only one of them has a system exporter, and they differ only in port and job. So it does if at most one has, and they differ only in some series' pods. Give each host a `host` label.
 
 ## How it showed
 
@@ -34,3 +34,9 @@ The requests are the same bytes from the same address. See also [the other assum
 An outside test of the fixes to late data read the histories, at 754a05b2:
 
 > Agreed for one sender whose two targets have different kinds of exporter. Two machines that both have, say, node_boot_time_seconds or node_uname_info differ in those, and the pair leaves out the known issue's case of pods.
+
+## What a machine's own metrics add
+
+Ports are now one machine only if [their name is known as a machine's](../one-host-or-many.md), and two ports or pods that both report a system are two. `TestPortsAreOneMachineOnlyIfTheirNameIsKnownAsOnes` failed before. [Three older cases changed](../changed-tests/ports-of-an-unknown-name.md).
+
+The histories still hold if `x:9101` is a node_exporter and `x:9102` a database's. That pages, because it is what nearly every single host sends, and to await it would undo T495.

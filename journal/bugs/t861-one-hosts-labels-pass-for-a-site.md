@@ -52,3 +52,7 @@ An outside test of the fixes to late data read the histories, at 754a05b2:
 > Agreed for a host that is alone in its named source and uses an unknown metric. But "alone in its source" now understates the bug: A20 can give such a host a source of its own in a healthy fleet (T1141), where the same `host` values from other addresses show that they name no machines.
 
 Since then, neither those names nor a `host` that is scraped from `localhost` make a site.
+
+## What a machine's own metrics add
+
+[Nothing](../one-host-or-many.md). The gateway of the second history may have a node_exporter too, and the machines behind it need not. So the doubt stays, and the host is awaited with a notice, since the other answer pages for every machine behind a gateway.

@@ -8,3 +8,7 @@
 ## The second reader's verdict
 
 A second reader found the tests as strict for a site of three hosts as they were for one of two, and saw that the bystander's lower bound is there. But the old tests were not wrong: the promise was narrowed, as docs/watermark.md and A20 say, and the cut of a site of two pages falsely again. That case has no marked test, since A20's went to three hosts too, and is about sites without an address or a label. It needs one, with two hosts that are plainly machines, because T1141's histories cover only names that could be containers.
+
+## Since then
+
+The sites of two hosts are back, in `TestTwoHostsOfOneSenderAreASite`, with a mark of A20 for each. `TestTwoSystemsInOneRequestAreASite` has those that are found again.
