@@ -53,6 +53,14 @@ func PrepareRecorded(text string, parsed parser.Expr, interval time.Duration) *P
 	return p
 }
 
+// SumsOver returns the time over which a recorded expression adds up its deltas, or 0 if it never does.
+func (p *Prepared) SumsOver() time.Duration {
+	if p.recording == nil {
+		return 0
+	}
+	return p.recording.interval
+}
+
 // keepsMark reports whether some result of an expression may have model.TemporalityLabel from a series that it selects.
 func keepsMark(expr parser.Expr) bool {
 	switch e := withoutParens(expr).(type) {

@@ -128,9 +128,6 @@ func TestASeriesThatEndsAsItsGroupIsRenamedIsMarkedStale(t *testing.T) {
 }
 
 func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T) {
-	if knownbug.Open(t, "T903", "an ended series has paged") {
-		return
-	}
 	renameBusyRecorder(t, `{record: each, expr: "load or 0 * max_over_time(load[5m])"}, {record: busy, expr: each > 5}`)
 }
 

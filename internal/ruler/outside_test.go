@@ -147,11 +147,18 @@ func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, 
 	return w.answer(ctx, query.Request{Expr: p, Start: start, End: end, Step: step}, o)
 }
 
+// summedMetric is the one whose deltas a recording rule adds up here, as the real engine does with all.
+const summedMetric = "sold_items"
+
 func (w *world) prepare(ctx context.Context, r query.Request, source storage.Queryable) (promql.Query, error) {
-	if r.Step == 0 {
-		return w.engine.NewInstantQuery(ctx, source, nil, r.Expr.String(), r.Start)
+	text := r.Expr.String()
+	if over := r.Expr.SumsOver(); over != 0 {
+		text = strings.ReplaceAll(text, summedMetric, fmt.Sprintf("(sum_over_time(%s[%dms]) or 0 * %[1]s)", summedMetric, over.Milliseconds()))
 	}
-	return w.engine.NewRangeQuery(ctx, source, nil, r.Expr.String(), r.Start, r.End, r.Step)
+	if r.Step == 0 {
+		return w.engine.NewInstantQuery(ctx, source, nil, text, r.Start)
+	}
+	return w.engine.NewRangeQuery(ctx, source, nil, text, r.Start, r.End, r.Step)
 }
 
 func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*query.Answer, error) {

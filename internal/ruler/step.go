@@ -334,6 +334,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetCorrector(s)
+	s.work.window.SetSeams(s.seams())
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
 	s.work.window.SetHoles(s.holes())

@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Wrong answers
-
-**This bug is open** in part.
-
-## Known issue
-
-Renaming or moving a group that records deltas usually miscounts up to one interval of them, if one of its own rules reads the result. While the rule is in two groups, as in a move in two steps, it counts them twice. By reading, a move or a new interval in a hold can still miscount one interval, and so can a move to a group that is some seconds behind.
-
 ## How it showed
 
 An outside test of the core found it, in 2 of 2 runs. 90 deltas of 1 are sent, and `sum without (instance) (orders)` is recorded every 10 s. After a renaming of the group, the recorded series added up to between 84 and 96. With a new interval of 30 s it gave 100, and with 3 s it gave 87.
@@ -26,11 +18,9 @@ The window after such a *seam* adds up the deltas since the one before it. After
 
 That costs one more query in such a window, for a rule whose result has deltas.
 
-## What is left
+## The second fix
 
-Two groups that both have the rule each count every delta. Neither can know that the other is about to lose it. By reading, a seam is also missed if its window is recorded ahead in a hold, or if the new group is so far behind that the catalog has forgotten the old.
-
-An outside test of this fix found that the usual case is left too (T1105). It renamed groups on one healthy node, and 50 deltas were recorded as between 43 and 59:
+The first fix left three cases. Two groups that both had the rule each counted every delta. A window that was recorded ahead in a hold knew of no seam. And an outside test of that fix (T1105) renamed groups on one healthy node, and 50 deltas were recorded as between 43 and 59:
 
 | The group has | Wrong |
 |---|---|
@@ -38,10 +28,14 @@ An outside test of this fix found that the usual case is left too (T1105). It re
 | Also a recorder that reads it | 8 of 12 |
 | Also an alert on it | 34 of 48 |
 
-By reading, the new group then depends on the old, and waits until that has handed over. By its first window the catalog has often forgotten the old group, which `previousWindow` needs. `passedByReaders` could keep it until then. That was not tried.
+The new group then waits for the old, and by its first window the catalog had often forgotten that.
 
-The same test found that `rules replay` exited with 3 over a seam that was right. It now leaves out of its comparison a window of deltas that does not come an interval after the one before it.
+Now a rule has one sequence of windows, whichever groups evaluate them. Each window, early or not, adds up the deltas since the last of any group that has the same name, labels and expression. `passedByHeirs` keeps a revision in the catalog until those groups have had a window after it.
+
+It costs this: while two groups have a rule, each point has only a part of an interval's deltas, and each window takes a second query. Rules with different expressions are different rules, so two that write one series at the same time still each count their own.
+
+The same outside test found that `rules replay` exited with 3 over a seam that was right. It now leaves out of its comparison a window of deltas that does not come an interval after the one before it.
 
 ## The tests
 
-`TestEachDeltaIsRecordedOnceAcrossARenamingOrANewInterval` in `test/cluster`. `TestEachDeltaIsRecordedOnceWhileTwoGroupsHaveItsRule` and `TestEachDeltaIsRecordedOnceAcrossTheRenamingOfAGroupThatReadsIt` show what is left. `TestAReplayTakesRecordedDeltasAcrossASeamForItsOwn` has the replay.
+`TestEachDeltaIsRecordedOnceWhereverItsRuleGoes` in `internal/ruler` edits, moves and doubles a rule at random, amid holds. `test/cluster/delta_seams_test.go` has each case on a real node. `TestAReplayTakesRecordedDeltasAcrossASeamForItsOwn` has the replay.

@@ -2,14 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open** in part.
-
-## Known issue
-
-If a recording rule that reads another rule moves to another group, a series of it that ends just then stays for five minutes, and can page.
-
 ## How it showed
 
 An outside test of the core found it, in 2 of 2 runs, and also in 1a1dfa2e. A rule records `load > 5`, and no host is busy for over 3 s. Its group is renamed. The host that was busy in the old group's last window stays in the recorded series, and an alert with `for: 45s` pages.
@@ -22,10 +14,14 @@ The old group left a series unmarked if its heir gave it. But it tried the heir 
 
 A new heir is also tried in its own first window, for which the old group waits anyway. A series that it lacks there ends a millisecond before. That costs one more query for each moved rule.
 
-## What is left
+## The second fix
 
-An heir that reads another rule is not tried, since that may not have written this window yet. Nor is one whose window lies beyond the watermark. At first it was, and `TestAReaderWithAnOffsetSeesNoAbsenceAfterASlowRecorderHasLeft` found a marker that came only after a fault. Marking every series would mend that, but a reader whose window is that very millisecond would find them all absent. Handing the series to the heir's state would be exact, and needs a new entry in another partition's log.
+The old group cannot try an heir that reads another rule, which may not have written that window yet, or one whose window lies beyond the watermark. Nor did it try one that was already running, as in a move in two steps.
+
+Such an heir now marks them itself. In its first window after the old group has lost the rule, it evaluates the rule in that group's last window too, and marks the series that have ended since. The catalog [shows that window](t902-a-renamed-group-miscounts-recorded-deltas.md#the-second-fix), so no entry in another partition's log is needed. It costs one query for each moved rule.
+
+Marking every series would have been simpler, but a reader whose window is that very millisecond would find them all absent.
 
 ## The tests
 
-`TestASeriesThatEndsAsItsGroupIsRenamedIsMarkedStale` in `internal/ruler`. `TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale` shows what is left.
+`TestASeriesThatEndsAsItsGroupIsRenamedIsMarkedStale`, `TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale` and `TestASeriesThatEndsAsItsRuleLeavesTheSecondOfTwoGroupsIsMarkedStale` in `internal/ruler`.

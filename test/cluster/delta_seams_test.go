@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A seam says how a recorder passes from one group to another.
@@ -92,16 +90,10 @@ func TestEachDeltaIsRecordedOnceAcrossARenamingOrANewInterval(t *testing.T) {
 
 func TestEachDeltaIsRecordedOnceWhileTwoGroupsHaveItsRule(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T902", "deltas are miscounted") {
-		return
-	}
 	countDeltasAcross(t, "renamed", "700ms", groupsOverlap)
 }
 
 func TestEachDeltaIsRecordedOnceAcrossTheRenamingOfAGroupThatReadsIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T902", "deltas are miscounted") {
-		return
-	}
 	countDeltasAcross(t, "renamed", "4s", oldGroupIsForgotten)
 }

@@ -59,6 +59,7 @@ type EarlyPass struct {
 	EndedAt int64
 	Lasting map[rulestate.RuleKey]bool
 	Holes   Holes
+	Seams   Seams
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.

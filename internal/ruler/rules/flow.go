@@ -67,6 +67,15 @@ func (f Flow) ReadsSeries() bool { return len(f.reads) > 0 }
 // RecordedMetrics returns the metrics that the group records.
 func (f Flow) RecordedMetrics() []string { return f.records }
 
+// Recorders yields the key and the metric of each recording rule.
+func (f Flow) Recorders(yield func(rulestate.RuleKey, string) bool) {
+	for i, metric := range f.records {
+		if !yield(f.keys[i], metric) {
+			return
+		}
+	}
+}
+
 // HasAlert reports whether the group has an alerting rule of a name.
 func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
 

@@ -215,26 +215,21 @@ func (e *estate) try(ctx context.Context, r *Rule, first int64) (*heir, error) {
 	return h, nil
 }
 
-// findDrops evaluates an heir in its own first window, since it will mark only the series that it has recorded itself.
-// That needs complete input. Another rule may not have written that window yet.
+// findDrops evaluates an heir in its own first window, to find the series that end before it.
+// That needs complete input. If another rule has yet to write that, the heir marks them itself: see seams.go.
 func (e *estate) findDrops(ctx context.Context, r *Rule, h *heir) error {
 	isComplete := !slices.ContainsFunc(r.reads, func(s selector) bool { return h.first+s.ahead.Milliseconds() >= e.Watermark })
 	if h.first <= e.Written || len(h.gives) == 0 || h.drops != nil || !isComplete || e.Graph.readsRules(r.reads) {
 		return nil
 	}
-	vector, err := instant(ctx, e.store, r.Expr, h.first)
-	if isFault(err) || Owe.owes(err, true) {
-		return nil // Its series go on, as those of a failing rule do.
-	} else if err != nil {
-		return err
-	}
-	if change, err := r.record(vector, rulestate.Rule{}, &output{at: h.first}); err == nil {
+	kept, ok, err := r.seriesAt(ctx, e.store, h.first)
+	if ok {
 		h.drops = maps.Clone(h.gives)
-		for _, ls := range change.Appeared {
+		for _, ls := range kept {
 			delete(h.drops, string(ls))
 		}
 	}
-	return nil
+	return err
 }
 
 // findStored sets stored, which stays empty if the metric has too many series for a query.

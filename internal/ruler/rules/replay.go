@@ -429,6 +429,10 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 			}
 			continue
 		}
+		vector, err := e.Seams.at(e.Group, e.State, e.rule, out.at).countOnce(ctx, e.store, vector)
+		if err != nil {
+			return err
+		}
 		change, err := e.rule.record(vector, rulestate.Rule{Outputs: outputs}, &out)
 		if err != nil {
 			continue // The group's own window will record nothing either.

@@ -1,46 +1,221 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
-// A recorder adds up deltas over its interval, so that each is in one window. A new interval, or a move to another group,
-// leaves a *seam*: two windows that are not an interval apart. The window after it adds up the deltas since the one before.
+// A recording rule has one sequence of windows, whichever groups evaluate them. A new interval, or a move to another
+// group, leaves a *seam* in it: two windows that are not an interval apart. The window after a seam carries on from the
+// one before. It adds up the deltas since that, and marks the series that have ended since.
+//
+// The other groups' windows follow from the catalog, so it does not matter which group is behind.
+
+// A Tenure is the time for which one revision of a group records a metric.
+type Tenure struct {
+	Group uint64
+	Flow  *Flow
+	// From is when the revision was made, and Until when it was superseded, or 0.
+	From, Until int64
+	// Definitions may have to parse the group.
+	Definitions func() Definitions
+}
+
+// Definitions are hashes of some recording rules, each with its name, its labels and its expression.
+type Definitions map[uint64]bool
+
+// Definitions returns those of the group's recording rules.
+func (g *Group) Definitions() Definitions {
+	all := Definitions{}
+	for _, r := range g.Rules {
+		if r.Recording {
+			all[r.definition()] = true
+		}
+	}
+	return all
+}
+
+func (r *Rule) definition() uint64 {
+	return xxh3.HashString(fmt.Sprintf("%q %s %s", r.Name, r.Labels, r.plainExpr()))
+}
+
+// plainExpr returns the expression without its author's spaces and comments.
+func (r *Rule) plainExpr() string {
+	expr, _ := query.Parse(r.Expr.String()) // It was parsed with its group.
+	return expr.String()
+}
+
+// lastBefore returns the tenure's last window before a time, or 0.
+func (t Tenure) lastBefore(at int64) int64 {
+	last := (&Group{Interval: t.Flow.Interval}).WindowFrom(t.Group, min(at, cmp.Or(t.Until, at))) - t.Flow.Interval.Milliseconds()
+	if last < t.From {
+		return 0
+	}
+	return last
+}
+
+// Seams tell a group of the others that record its metrics. The zero value knows of none.
+type Seams struct {
+	// Tenures are those of each metric that several groups record. A group's lie together, oldest first.
+	Tenures map[string][]Tenure
+	// Lateness is the tenant's. Changes that are no further apart count as one.
+	Lateness int64
+}
+
+// A seamSide is a recording rule in one of its lane's windows.
+type seamSide struct {
+	Seams
+	rule     *Rule
+	state    *rulestate.Group
+	interval time.Duration
+	window   int64
+}
+
+func (s Seams) at(g *Group, state *rulestate.Group, r *Rule, window int64) seamSide {
+	return seamSide{Seams: s, rule: r, state: state, interval: g.Interval, window: window}
+}
+
+// isFirst reports whether the rule has had no window in this group.
+func (s seamSide) isFirst() bool {
+	before := s.state.Rule(s.rule.Key)
+	return s.window == s.state.Next && len(before.Outputs) == 0 && before.Since > s.state.Last
+}
+
+// ownPrevious returns the group's window before this one.
+func (s seamSide) ownPrevious() int64 {
+	usual, last := s.window-s.interval.Milliseconds(), s.state.Last
+	// Windows that are further apart come from a wrong date.
+	if s.window == s.state.Next && !s.isFirst() && last < s.window && last > usual-longestHold.Milliseconds() {
+		return last
+	}
+	return usual
+}
+
+// lastElsewhere returns the rule's latest earlier window in a group that still had it after some time, or 0.
+// With onlyLost, that group must have lost the rule by this window.
+func (s seamSide) lastElsewhere(after int64, onlyLost bool) int64 {
+	definition := sync.OnceValue(s.rule.definition)
+	hasRule := func(t Tenure) bool { return t.Definitions()[definition()] }
+	hasKey := func(t Tenure) bool { return slices.Contains(t.Flow.keys, s.rule.Key) }
+	var same, edited int64
+	tenures := s.Tenures[s.rule.Name]
+	for i, t := range tenures {
+		switch hasEnded := t.Until != 0 && t.Until <= s.window; {
+		case t.Group == s.state.GroupID(), hasEnded && t.Until <= after, onlyLost && !hasEnded:
+		case hasRule(t):
+			if !onlyLost || !goesOn(tenures[i:], hasRule) {
+				same = max(same, t.lastBefore(s.window))
+			}
+		case hasEnded && s.isFirst() && hasKey(t) && !goesOn(tenures[i:], hasKey):
+			edited = max(edited, t.lastBefore(s.window)) // Its expression may have changed as it moved.
+		}
+	}
+	return cmp.Or(same, edited)
+}
+
+// goesOn reports whether the first of some tenures is followed by one of its group for which has holds.
+func goesOn(tenures []Tenure, has func(Tenure) bool) bool {
+	return len(tenures) > 1 && tenures[1].Group == tenures[0].Group && tenures[1].From == tenures[0].Until && has(tenures[1])
+}
+
+// arrival returns the time after which another group must have lost the rule for this window to be the first since.
+func (s seamSide) arrival() int64 {
+	if s.isFirst() {
+		return s.state.Rule(s.rule.Key).Since - s.Lateness
+	}
+	return s.ownPrevious()
+}
+
+// previous returns the rule's window before this one, in whichever group.
+func (s seamSide) previous() int64 {
+	own := s.ownPrevious()
+	other := s.lastElsewhere(min(own, s.arrival()), false)
+	if s.isFirst() {
+		return cmp.Or(other, own)
+	}
+	return max(other, own)
+}
+
+// countOnce takes the rule's result as its group's interval gives it, and returns the one to record.
+func (s seamSide) countOnce(ctx context.Context, store Querier, usual promql.Vector) (promql.Vector, error) {
+	isDelta := func(s promql.Sample) bool { return s.Metric.Has(model.TemporalityLabel) }
+	if s.rule.Expr.SumsOver() == 0 || !slices.ContainsFunc(usual, isDelta) {
+		return usual, nil
+	}
+	since := time.Duration(s.window-s.previous()) * time.Millisecond
+	if since == s.rule.Expr.SumsOver() {
+		return usual, nil
+	}
+	expr, _ := query.Parse(s.rule.Expr.String()) // It was parsed with its group.
+	return instant(ctx, store, query.PrepareRecorded(s.rule.Expr.String(), expr, since), s.window)
+}
+
+// inherited returns the series that the rule had in the last window of a group which has just lost it. That group has
+// left them unmarked. Where it can, it has marked those that end before a new heir's first window: see findDrops.
+func (s seamSide) inherited(ctx context.Context, store Querier, graph *Graph) ([]model.Labels, error) {
+	last := s.lastElsewhere(s.arrival(), true)
+	if last == 0 || (s.isFirst() && graph.outlastEdits([]*Rule{s.rule})) {
+		return nil, nil
+	}
+	series, _, err := s.rule.seriesAt(ctx, store, last)
+	return series, err
+}
+
+// seriesAt returns the series that a recording rule gives in a window, unless it fails there or would owe it.
+func (r *Rule) seriesAt(ctx context.Context, store Querier, window int64) (_ []model.Labels, ok bool, _ error) {
+	vector, err := instant(ctx, store, r.Expr, window)
+	if isFault(err) || Owe.owes(err, true) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	change, err := r.record(vector, rulestate.Rule{}, &output{at: window})
+	return change.Appeared, err == nil, nil
+}
+
+// SetSeams must be called before each Run.
+func (w *Window) SetSeams(s Seams) { w.seams = s }
+
+func (w *Window) seamOf(r *Rule) seamSide { return w.seams.at(w.group, w.state, r, w.state.Next) }
 
 // queryRecorder is query for a recording rule, whose window may follow a seam.
 func (w *Window) queryRecorder(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	vector, err := w.query(ctx, store, r)
-	since := time.Duration(w.state.Next-w.previousWindow(r)) * time.Millisecond
-	isDelta := func(s promql.Sample) bool { return s.Metric.Has(model.TemporalityLabel) }
-	if err != nil || since == w.group.Interval || r.setsTemporality() || !slices.ContainsFunc(vector, isDelta) {
-		return vector, err
+	if err != nil {
+		return nil, err
 	}
-	expr, _ := query.Parse(r.Expr.String()) // It was parsed with its group.
-	return instant(ctx, store, query.PrepareRecorded(r.Expr.String(), expr, since), w.state.Next)
+	return w.seamOf(r).countOnce(ctx, store, vector)
 }
 
-// previousWindow returns the last window of a recording rule, in this group or in the one that it has just left.
-func (w *Window) previousWindow(r *Rule) int64 {
-	usual := w.state.Next - w.group.Interval.Milliseconds()
-	if len(w.state.Rule(r.Key).Outputs) > 0 {
-		// Windows that are further apart come from a wrong date.
-		if w.state.Last < w.state.Next && w.state.Last > usual-longestHold.Milliseconds() {
-			return w.state.Last
-		}
-		return usual
+// endInherited marks the inherited series that a recording rule's result lacks.
+func (w *Window) endInherited(ctx context.Context, store Store, r *Rule, result promql.Vector, out *output) error {
+	if len(w.seams.Tenures[r.Name]) == 0 {
+		return nil
 	}
-	for _, id := range w.out.graph.records[r.Name] {
-		f := w.out.graph.flows[id]
-		if until, ends := f.until[r.Key]; ends && id != w.state.GroupID() && usual < until && until <= w.state.Next {
-			return (&Group{Interval: f.Interval}).WindowFrom(id, until) - f.Interval.Milliseconds()
+	series, err := w.seamOf(r).inherited(ctx, store, w.out.graph)
+	if len(series) == 0 {
+		return err
+	}
+	own, others := w.state.Rule(r.Key).Outputs, rulestate.Rule{Outputs: map[string]struct{}{}}
+	for _, ls := range series {
+		if _, isOwn := own[string(ls)]; !isOwn {
+			others.Outputs[string(ls)] = struct{}{}
 		}
 	}
-	return usual
+	change, err := r.record(result, others, &output{at: out.at})
+	for _, ls := range change.Vanished {
+		out.stale(ls)
+	}
+	return err
 }

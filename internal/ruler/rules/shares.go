@@ -28,16 +28,18 @@ func (s *Shares) Add(g *Group) {
 // TellApart has the graph go by labels too, for the metrics that several groups record. Call it before the graph is used.
 // sharesOf may return nil, for a group that could read and write any series of its metrics.
 func (g *Graph) TellApart(sharesOf func(group uint64) *Shares) {
-	isShared := func(metric string) bool {
-		ids := g.records[metric] // A group's entries lie together.
-		return len(ids) > 1 && ids[0] != ids[len(ids)-1]
-	}
 	g.shares = map[uint64]*Shares{}
 	for id, f := range g.flows {
-		if slices.ContainsFunc(f.records, isShared) || slices.ContainsFunc(f.reads, func(s selector) bool { return isShared(s.name) }) {
+		if slices.ContainsFunc(f.records, g.IsShared) || slices.ContainsFunc(f.reads, func(s selector) bool { return g.IsShared(s.name) }) {
 			g.shares[id] = sharesOf(id)
 		}
 	}
+}
+
+// IsShared reports whether several groups record a metric.
+func (g *Graph) IsShared(metric string) bool {
+	ids := g.records[metric] // A group's entries lie together.
+	return len(ids) > 1 && ids[0] != ids[len(ids)-1]
 }
 
 // suppliers returns the groups that may record a series of a metric which a reader asks for by name.

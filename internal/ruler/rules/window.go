@@ -95,6 +95,7 @@ type Window struct {
 	logged     int
 	beginnings *Beginnings
 	succession Succession
+	seams      Seams
 	policy     Policy
 	lags       []Lag
 	arrears    arrears
@@ -345,6 +346,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		if limit := w.group.Limit; limit > 0 && len(vector) > limit {
 			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
+		}
+		if err := w.endInherited(ctx, store, r, vector, out); err != nil {
+			return rulestate.Change{}, err
 		}
 		change, err := r.record(vector, before, out)
 		fitChange(&change, before, w.roomForChange())
