@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAggregatingARecorderWhoseResultIsTooLargeMakesUpItsWindows(t *testing.T) {
@@ -31,10 +30,38 @@ func TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace(t *testing.T
 }
 
 func TestARecorderWithOtherInputsRecordsNoDefaultInPlaceOfANewOne(t *testing.T) {
-	if knownbug.Open(t, "T900", "a default has paged") {
-		return
-	}
 	turnRecordersToANewInput(t, "0 * up unless %s", "%s or up * 0")
+}
+
+// The oracle is a recorder that is never edited, and says the same without recorded inputs.
+func TestARecorderThatIsTurnedToANewInputRecordsWhatItDidBefore(t *testing.T) {
+	const base = `{name: base, interval: 5m, rules: [{record: healthy, expr: up == 1, labels: {by: $probe}},
+		{record: chained, expr: healthy * 2}, {record: one, expr: "1"}, {record: broken, expr: "up + on () up"}]}`
+	for after, before := range map[string]string{
+		`up unless on (host) healthy`:                               `up unless up == 1`,
+		`up unless on (host) chained`:                               `up unless up == 1`,
+		`up unless on (host) healthy{host!="b", by="$probe"}`:       `up unless up{host!="b"} == 1`,
+		`up unless on (host) {__name__="healthy", host=~"a|c"}`:     `up unless up{host="a"} == 1`,
+		`up unless on (host) max_over_time(healthy{host="b"}[10m])`: `up{host="a"}`,
+		`up or absent(healthy{host="a"})`:                           `up or up{host="a"} + 1 == 1`,
+		`sum(up) + (one or vector(7))`:                              `sum(up) + 1`,
+		`up unless broken`:                                          `up`,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			const group = `{name: g, interval: 5s, rules: [{record: got, expr: '%s'}, {record: want, expr: '%s'}]}`
+			w := newWorld(t, "http://a")
+			w.send(`up{host="a"} 0-50=1 50-65=0 65-200=1` + "\n" + `up{host="b"} 0-200=1`)
+			w.load(fmt.Sprintf(group, before, before), 0)
+			w.load(`{name: other, interval: 10s, rules: [{alert: Other, expr: up > 5}]}`, 1)
+			w.runTo(30)
+			w.load(base, 1)
+			w.load(fmt.Sprintf(group, after, before), 0)
+			w.runTo(100)
+			require.Empty(t, w.points("healthy"), "the slow group must not have begun")
+			require.Regexp(t, ` 5\ds=`, w.points("want"))
+			assert.Equal(t, strings.ReplaceAll(w.points("want"), "want", "got"), w.points("got"), after)
+		})
+	}
 }
 
 func turnRecordersToANewInput(t *testing.T, exprs ...string) {

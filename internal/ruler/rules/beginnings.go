@@ -20,7 +20,7 @@ import (
 //
 // Passing a rule over also blinds it to the series that are there. So a running recorder that is given a new input is
 // evaluated all the same, unless it reads nothing else and would record a default. So is a new rule whose every output
-// depends on one series. Their readers still know that a part of their output has not begun.
+// depends on one series. Their readers still know that a part of their output has not begun. See also stand_ins.go.
 //
 // Nobody waits for a group that is slower than the lookback, whose series are absent most of the time, or for one in
 // its own cycle, since one of them must begin.
@@ -74,6 +74,7 @@ type reader struct {
 // An input is a recording rule that a selector may read.
 type input struct {
 	recipe
+	group     uint64
 	key       rulestate.RuleKey
 	changedAt int64
 	// hasRun says that it has had a window.
@@ -88,12 +89,22 @@ func (b *Beginnings) precedesInput(ctx context.Context, store Querier, state *ru
 	if b == nil {
 		return false, nil
 	}
-	own, err := b.PastOf(ctx, state.GroupID(), state.Next)
+	reader, err := b.readerOf(ctx, state, r)
 	if err != nil {
 		return false, err
 	}
+	return b.passesOver(ctx, store, reader)
+}
+
+func (b *Beginnings) readerOf(ctx context.Context, state *rulestate.Group, r *Rule) (reader, error) {
+	own, err := b.PastOf(ctx, state.GroupID(), state.Next)
 	at := ruleWindow{state.GroupID(), r.Key, state.Next, r.Recording, r.analysis.keepsSeriesApart()}
-	return b.passesOver(ctx, store, reader{ruleWindow: at, reads: r.lookups(), addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt})
+	return reader{ruleWindow: at, reads: r.lookups(), addedAt: state.Rule(r.Key).Since, changedAt: own.ChangedAt}, err
+}
+
+// cameBy reports whether a reader's first window after some change already knew of an input.
+func (b *Beginnings) cameBy(in input, r reader, change int64) bool {
+	return in.changedAt <= change+b.Graph.flows[r.group].Interval.Milliseconds()+b.Lateness
 }
 
 func (b *Beginnings) passesOver(ctx context.Context, store Querier, r reader) (bool, error) {
@@ -124,8 +135,6 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 	if err != nil {
 		return false, err
 	}
-	// A reader came with an input if its first window already knew of that.
-	firstWindowKnows := b.Graph.flows[r.group].Interval.Milliseconds() + b.Lateness
 	for _, p := range in.pending {
 		isSame := func(other input) bool { return other.hasRun && other.key == p.key && other.expr == p.expr }
 		lacks := false
@@ -134,13 +143,13 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 		case slices.ContainsFunc(in.ceased, isSame):
 			// The input is between two groups. What it lacked before it moved is really absent.
 			lacks, err = b.hasLapsed(ctx, store, s, p.fixed, p.changedAt, r.window)
-		case p.changedAt <= r.addedAt+firstWindowKnows:
+		case b.cameBy(p, r, r.addedAt):
 			// Both are new. The reader awaits each such input, unless a sender or an older rule has been writing its series.
 			if !r.keepsSeriesApart {
 				lacks, err = b.isAbsent(ctx, store, s, p.fixed, min(p.changedAt-1, r.window), r.window)
 			}
 		case len(in.running) > 0:
-		case p.changedAt <= r.changedAt+firstWindowKnows && (!r.isRecorder || s.leavesOnlyDefault):
+		case b.cameBy(p, r, r.changedAt) && (!r.isRecorder || s.leavesOnlyDefault):
 			// The reader may have been turned to a new input.
 			lacks, err = b.isAbsent(ctx, store, s, nil, r.window)
 		default:
@@ -154,8 +163,12 @@ func (b *Beginnings) lacks(ctx context.Context, store Querier, r reader, s looku
 	return false, nil
 }
 
-func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lookup) (all inputs, _ error) {
-	for _, id := range b.Graph.suppliers(r.group, s.name) {
+func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lookup) (inputs, error) {
+	return b.inputsAmong(ctx, store, r, s, b.Graph.suppliers(r.group, s.name))
+}
+
+func (b *Beginnings) inputsAmong(ctx context.Context, store Querier, r reader, s lookup, groups []uint64) (all inputs, _ error) {
+	for _, id := range groups {
 		if id != r.group && !b.Graph.awaitsBeginning(r.group, id) {
 			all.running = append(all.running, input{})
 			continue
@@ -169,7 +182,7 @@ func (b *Beginnings) inputsOf(ctx context.Context, store Querier, r reader, s lo
 			if f.records[i] != s.name || !past.Recipes()[key].fixed.mayMatch(s) {
 				continue
 			}
-			in := input{recipe: past.Recipes()[key], key: key, changedAt: past.ChangedAt}
+			in := input{recipe: past.Recipes()[key], group: id, key: key, changedAt: past.ChangedAt}
 			in.hasRun = past.First != 0 && max(past.First, past.Added[key]) <= r.window
 			if until, ends := f.until[key]; ends && r.window > until-f.Interval.Milliseconds() {
 				all.ceased = append(all.ceased, in)

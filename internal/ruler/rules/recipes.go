@@ -80,6 +80,7 @@ type recipe struct {
 	reads []lookup
 	// expr is a hash of the expression.
 	expr uint64
+	rule *Rule
 }
 
 // Recipes say for each recording rule of a group what its Flow says only of the whole group.
@@ -90,7 +91,7 @@ func (g *Group) Recipes() Recipes {
 	recipes := Recipes{}
 	for _, r := range g.Rules {
 		if r.Recording {
-			recipes[r.Key] = recipe{fixed: r.fixedLabels(), reads: r.lookups(), expr: xxh3.HashString(r.Expr.String())}
+			recipes[r.Key] = recipe{fixed: r.fixedLabels(), reads: r.lookups(), expr: xxh3.HashString(r.Expr.String()), rule: r}
 		}
 	}
 	return recipes

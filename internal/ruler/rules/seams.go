@@ -147,13 +147,17 @@ func (s seamSide) previous() int64 {
 	return max(other, own)
 }
 
+func (s seamSide) sincePrevious() time.Duration {
+	return time.Duration(s.window-s.previous()) * time.Millisecond
+}
+
 // countOnce takes the rule's result as its group's interval gives it, and returns the one to record.
 func (s seamSide) countOnce(ctx context.Context, store Querier, usual promql.Vector) (promql.Vector, error) {
 	isDelta := func(s promql.Sample) bool { return s.Metric.Has(model.TemporalityLabel) }
 	if s.rule.Expr.SumsOver() == 0 || !slices.ContainsFunc(usual, isDelta) {
 		return usual, nil
 	}
-	since := time.Duration(s.window-s.previous()) * time.Millisecond
+	since := s.sincePrevious()
 	if since == s.rule.Expr.SumsOver() {
 		return usual, nil
 	}
@@ -191,9 +195,13 @@ func (w *Window) seamOf(r *Rule) seamSide { return w.seams.at(w.group, w.state, 
 
 // queryRecorder is query for a recording rule, whose window may follow a seam.
 func (w *Window) queryRecorder(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
+	// The rule's own result is asked for in any case, so that it fails or owes as it would without stand-ins.
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
 		return nil, err
+	}
+	if whole, ok, err := w.queryWithStandIns(ctx, store, r); ok || err != nil {
+		return whole, err
 	}
 	return w.seamOf(r).countOnce(ctx, store, vector)
 }
