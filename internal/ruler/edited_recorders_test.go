@@ -159,12 +159,12 @@ func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T
 }
 
 // deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s.
-func deleteBesideANewSlowRecorder(t *testing.T) *world {
+func deleteBesideANewSlowRecorder(t *testing.T, addedAt int) *world {
 	w := newWorld(t, "http://a")
 	w.send(`load 0-40=0 40-900=1`)
 	w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 	w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 0}, {alert: Gone, expr: absent(slo)}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
-	w.runTo(15)
+	w.runTo(addedAt)
 	w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
 	w.runTo(35)
 	w.delete("a")
@@ -173,8 +173,16 @@ func deleteBesideANewSlowRecorder(t *testing.T) *world {
 
 func TestASlowHandoverHoldsOnlyTheReadersOfItsMetric(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t)
+		w := deleteBesideANewSlowRecorder(t, 15)
 		require.Equal(t, "a: Busy{} fires from 40s\n", w.runTo(90))
 		require.Regexp(t, `^a: Burn{slo="b"} fires from 16\ds\n$`, w.runTo(400))
+	})
+}
+
+func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := deleteBesideANewSlowRecorder(t, 15)
+		w.runTo(400)
+		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
 	})
 }

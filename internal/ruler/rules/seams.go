@@ -3,13 +3,11 @@ package rules
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
-	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -21,57 +19,6 @@ import (
 // one before. It adds up the deltas since that, and marks the series that have ended since.
 //
 // The other groups' windows follow from the catalog, so it does not matter which group is behind.
-
-// A Tenure is the time for which one revision of a group records a metric.
-type Tenure struct {
-	Group uint64
-	Flow  *Flow
-	// From is when the revision was made, and Until when it was superseded, or 0.
-	From, Until int64
-	// Definitions may have to parse the group.
-	Definitions func() Definitions
-}
-
-// Definitions are hashes of some recording rules, each with its name, its labels and its expression.
-type Definitions map[uint64]bool
-
-// Definitions returns those of the group's recording rules.
-func (g *Group) Definitions() Definitions {
-	all := Definitions{}
-	for _, r := range g.Rules {
-		if r.Recording {
-			all[r.definition()] = true
-		}
-	}
-	return all
-}
-
-func (r *Rule) definition() uint64 {
-	return xxh3.HashString(fmt.Sprintf("%q %s %s", r.Name, r.Labels, r.plainExpr()))
-}
-
-// plainExpr returns the expression without its author's spaces and comments.
-func (r *Rule) plainExpr() string {
-	expr, _ := query.Parse(r.Expr.String()) // It was parsed with its group.
-	return expr.String()
-}
-
-// lastBefore returns the tenure's last window before a time, or 0.
-func (t Tenure) lastBefore(at int64) int64 {
-	last := (&Group{Interval: t.Flow.Interval}).WindowFrom(t.Group, min(at, cmp.Or(t.Until, at))) - t.Flow.Interval.Milliseconds()
-	if last < t.From {
-		return 0
-	}
-	return last
-}
-
-// Seams tell a group of the others that record its metrics. The zero value knows of none.
-type Seams struct {
-	// Tenures are those of each metric that several groups record. A group's lie together, oldest first.
-	Tenures map[string][]Tenure
-	// Lateness is the tenant's. Changes that are no further apart count as one.
-	Lateness int64
-}
 
 // A seamSide is a recording rule in one of its lane's windows.
 type seamSide struct {
@@ -106,7 +53,7 @@ func (s seamSide) ownPrevious() int64 {
 // With onlyLost, that group must have lost the rule by this window.
 func (s seamSide) lastElsewhere(after int64, onlyLost bool) int64 {
 	definition := sync.OnceValue(s.rule.definition)
-	hasRule := func(t Tenure) bool { return t.Definitions()[definition()] }
+	hasRule := func(t Tenure) bool { return t.Definitions().has(s.rule.Name, definition()) }
 	hasKey := func(t Tenure) bool { return slices.Contains(t.Flow.keys, s.rule.Key) }
 	var same, edited int64
 	tenures := s.Tenures[s.rule.Name]
