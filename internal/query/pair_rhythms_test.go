@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
@@ -23,9 +24,22 @@ var (
 	ratesOfAPair  = map[string]float64{"rate(x%s[2m])": 1, "rate(x%s[1m])": 1, "increase(x%s[5m])": 300}
 )
 
-// requireOneHalfsAnswers compares pairs with their halves from some time on. Each counter rises by 1 a second. A half that
-// has paused for its reload may show less, so a rate that is truer than both will do too.
-func requireOneHalfsAnswers(t *testing.T, truths map[string]float64, from float64, scrapes func(r *rand.Rand, isChosen bool) []float64) {
+// A scrapeHistory returns the scrapes of a half. One half of each pair is chosen.
+type scrapeHistory func(r *rand.Rand, isChosen bool) []float64
+
+// isOneHalfs allows for a half that shows less because it has paused for its reload: a rate that is truer than both will do too.
+func isOneHalfs(got, a, b, truth float64) bool {
+	return math.Abs(got-a) < 1e-3 || math.Abs(got-b) < 1e-3 || math.Abs(got-truth) < min(math.Abs(a-truth), math.Abs(b-truth))
+}
+
+func requireOneHalfsAnswers(t *testing.T, truths map[string]float64, from float64, scrapes scrapeHistory) {
+	compareWithHalves(t, truths, from, scrapes, func(got, a, b, truth float64, where string) {
+		require.True(t, isOneHalfs(got, a, b, truth), "the answer is neither half's: %s", where)
+	})
+}
+
+// compareWithHalves checks the answers of pairs against their halves' from some time on. Each counter rises by 1 a second.
+func compareWithHalves(t *testing.T, truths map[string]float64, from float64, scrapes scrapeHistory, check func(got, a, b, truth float64, where string)) {
 	p, r := newPairedNode(t), rand.New(rand.NewPCG(628, 1))
 	for i := range 40 {
 		for n, half := range []string{"a", "b"} {
@@ -40,24 +54,27 @@ func requireOneHalfsAnswers(t *testing.T, truths map[string]float64, from float6
 		}
 		a, b := graph(`{__replica__="a"}`), graph(`{__replica__="b"}`)
 		for step, got := range graph("") {
-			is := func(want float64) bool { return math.Abs(math.Float64frombits(got)-want) < 1e-3 }
-			off := func(bits uint64) float64 { return math.Abs(math.Float64frombits(bits) - truth) }
-			require.True(t, is(math.Float64frombits(a[step])) || is(math.Float64frombits(b[step])) || off(got) < min(off(a[step]), off(b[step])),
-				"the answer is neither half's: %s at %s", expr, step)
+			check(math.Float64frombits(got), math.Float64frombits(a[step]), math.Float64frombits(b[step]), truth, expr+" at "+step)
 		}
 	}
 }
 
-func requireOneHalfAcrossShortGaps(t *testing.T, truths map[string]float64) {
+func shortGaps() (all []scrapeHistory) {
 	for _, c := range [][2]float64{{60, 15}, {20, 5}, {15, 15}} {
-		requireOneHalfsAnswers(t, truths, 600, func(r *rand.Rand, _ bool) []float64 { return reloaded(r, c[0], c[1]) })
+		all = append(all, func(r *rand.Rand, _ bool) []float64 { return reloaded(r, c[0], c[1]) })
 	}
-	requireOneHalfsAnswers(t, truths, 600, func(r *rand.Rand, moves bool) []float64 {
+	return append(all, func(r *rand.Rand, moves bool) []float64 {
 		if moves {
 			return reloaded(r, 15, 15)
 		}
 		return scrapeTimes(15, 15*r.Float64(), 1200)
 	})
+}
+
+func requireOneHalfAcrossShortGaps(t *testing.T, truths map[string]float64) {
+	for _, scrapes := range shortGaps() {
+		requireOneHalfsAnswers(t, truths, 600, scrapes)
+	}
 }
 
 func TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges(t *testing.T) {
@@ -86,4 +103,22 @@ func TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown(t *testing.T) {
 		return
 	}
 	requireOneHalfsAnswers(t, countsOfAPair, 600, slowedDown)
+}
+
+func TestAHealthyPairHasOneHalfsRateJustAfterItSlowsDown(t *testing.T) {
+	if knownbug.Open(t, "T628", "the answer is neither half's") {
+		return
+	}
+	requireOneHalfsAnswers(t, ratesOfAPair, 600, slowedDown)
+}
+
+func TestAHealthyPairsRateStaysNearItsHalvesWhenItsRhythmChanges(t *testing.T) {
+	// The first history and the last are between 15 s and a minute.
+	lowBy := []float64{0.25, 1.0 / 6, 1.0 / 6, 1.0 / 6, 0.3}
+	for i, scrapes := range append(shortGaps(), slowedDown) {
+		compareWithHalves(t, ratesOfAPair, 600, scrapes, func(got, a, b, truth float64, where string) {
+			assert.GreaterOrEqual(t, got, min(a, b)-truth*lowBy[i], "history %d, %s", i, where)
+			assert.LessOrEqual(t, got, max(a, b, truth)*1.001, "history %d, %s", i, where)
+		})
+	}
 }

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. So they can until the second scrape after a zero at a counter's start time. A rate near any change of interval, or near a reload that moves a half's scrapes, can have an edge of each half, and be a sixth too low.
+For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. So they can until the second scrape after a zero at a counter's start time. A rate near any change of interval, or near a reload that moves a half's scrapes, can have an edge of each half, and be up to three tenths too low.
 
 ## How it showed
 
@@ -60,6 +60,8 @@ We compared 338,655 steps of 720 pairs that skip one, two or three scrapes in a 
 
 The second also mixed the halves when a move happened to divide the interval. So `rate`, `increase`, `delta`, `irate` and `idelta` go by the shortest gap, as in 0.3.0. The other functions keep the rhythm. That costs this: just as one half stops skipping, a count can be that of the half which still skips.
 
+A third try let a rate go by a rhythm only if its range holds two of those, so that no step goes missing for it. In one run of 40 pairs for each history, `rate(x[2m])` was then always one half's after a speedup or a move, and after a slowdown it was neither half's in 83 steps of 4,440, against 111. But from 60 s to 15 s the steps that are over 10% off the truth went from 203 to 402, since one half alone shows less. Where both skip alternate scrapes they went from 66 to 222. We did not keep it.
+
 ## Two histories
 
 Both halves scrape each 15 s until 600 s. Then a has a point at 660 s, and b at 637 s. In one history the interval is now a minute, and a window must have one half's points. In the other both have missed scrapes, and it must have both points, or it hides a measurement. A step may not look ahead, so at 661 s they leave the same points. This does not cover the starting zero, which passes for a target's own stamps.
@@ -70,4 +72,4 @@ An outside test of the fixes to pairs and SDK gaps read the histories. They hold
 
 ## The tests
 
-`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAPairHasARateAsSoonAsOneHalfStopsSkippingScrapes` has the skipped scrapes. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown` and `TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges` are marked as expected to fail.
+`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAPairHasARateAsSoonAsOneHalfStopsSkippingScrapes` has the skipped scrapes. `TestAHealthyPairsRateStaysNearItsHalvesWhenItsRhythmChanges` bounds what is left. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown`, `TestAHealthyPairHasOneHalfsRateJustAfterItSlowsDown` and `TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges` are marked as expected to fail.
