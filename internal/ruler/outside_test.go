@@ -263,6 +263,9 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method != http.MethodPost && w.routes == "" {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
+	if strings.HasSuffix(r.URL.Path, "/silences") {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("[]"))}, nil
+	}
 	if r.Method != http.MethodPost {
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(w.routes))}, nil
 	}

@@ -4,11 +4,11 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-A true alert near an SDK's gap or a recovery comes only as a report for up to two hours, which outside routes by `alertname` miss. A breach that late points reveal comes only as `TidemarkEarlierBreach`.
+A true alert near an SDK's gap or a recovery comes only as a report for up to two hours, which outside routes by `alertname` miss. They also miss a breach that late points reveal, if the Alertmanager does not show its configuration.
 
 ## How it showed
 
@@ -16,12 +16,23 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable in part: give the report its alert's routing.
 
-## What has been tried
+## The fix
 
-The earlier breach was run. A report has its alerts' labels, and their name in `tidemark_alert`, which the tenant's own pager routes by. An outside Alertmanager sees only the report's own name.
+A report has its alerts' labels, and their name in `tidemark_alert`, which the tenant's own pager routes by. An outside Alertmanager sees only the report's own name.
 
-No fix was built. Sending the report under its alert's name would break the routes that the manual has had teams add for the reports' names. And one about missing points would then be the very page that may be false.
+Before it reports an earlier breach, the leader now reads the routes of the tenant's Alertmanagers. The report takes its alert's name if a receiver of that alert would miss it, and no route picks out reports. Always taking that name would break the routes that the manual has had teams add.
 
-## The test
+It costs two requests to each Alertmanager for such a report, which waits for them. No page does.
 
-`TestAnEarlierBreachReachesTheRouteOfItsAlert` in `internal/ruler`.
+## Two histories
+
+These are for the report about missing points. An SDK has no points during an outage of Tidemark's, and `absent_over_time` fires. The Alertmanager sends that alert's name to the person on call, and all else to nobody.
+
+1. The service was down. That person must be paged.
+2. The SDK dropped its points. That person must not be paged.
+
+Tidemark has the same points in both, and only an alert of that name reaches the person.
+
+## The tests
+
+`TestAnEarlierBreachTakesItsAlertsNameOnlyIfItsReceiverWouldMissIt` in `internal/ruler`. `TestAnEarlierBreachReachesTheRouteOfItsAlert` has the Alertmanager that hides its routes, and is marked.

@@ -185,7 +185,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			isNeeded := func(page *rulestate.Page) bool { return stillRepeated(page) || d.mayStraggle(tenant, page) }
 			op, lost := d.Client.discardable(pages, destinations, now, isNeeded)
 			op.Pages = append(op.Pages, spent...)
-			if reports := d.dueReports(tenant, &state.reportTimer, all); len(reports) > 0 {
+			if reports := d.dueReports(ctx, tenant, &state.reportTimer, all); len(reports) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, reports...) })
 			} else if len(op.Pages)+len(op.Settled) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, op, lost) })

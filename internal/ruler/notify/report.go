@@ -1,10 +1,12 @@
 package notify
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -82,10 +84,12 @@ func (d *Dispatcher) sortOut(pages []*rulestate.Page) (sendable []*rulestate.Pag
 type reportTimer struct {
 	unreported      uint64
 	unreportedSince time.Duration
+	// routes is set once they have been asked for, and holds them once they have come.
+	routes *atomic.Pointer[outsideRoutes]
 }
 
 // dueReports returns the reports of a tenant's held pages, if it is time for them.
-func (d *Dispatcher) dueReports(tenant string, t *reportTimer, pages []*rulestate.Page) (reports []rulestate.Op) {
+func (d *Dispatcher) dueReports(ctx context.Context, tenant string, t *reportTimer, pages []*rulestate.Page) (reports []rulestate.Op) {
 	var due []*rulestate.Page
 	bytes, undecided := 0, false
 	for _, page := range pages {
@@ -98,36 +102,44 @@ func (d *Dispatcher) dueReports(tenant string, t *reportTimer, pages []*rulestat
 		return nil
 	}
 	if !slices.ContainsFunc(due, func(p *rulestate.Page) bool { return p.ID == t.unreported }) {
-		t.unreported, t.unreportedSince = due[0].ID, d.Clock.Mono()
+		*t = reportTimer{unreported: due[0].ID, unreportedSince: d.Clock.Mono()}
 	}
+	routes, routesKnown := d.routesForReport(ctx, tenant, t, due)
 	catchingUp := func(g *rulestate.Group) bool { return g.Tenant == tenant && !d.hasPassedRecovery(g, due[0]) }
 	waited := d.Clock.Mono() - t.unreportedSince
 	wouldGrow := waited < gathering || undecided || slices.ContainsFunc(d.State.Groups(), catchingUp)
-	if wouldGrow && waited < longestUnreported && bytes < maxUnreportedBytes {
+	if (wouldGrow || !routesKnown) && waited < longestUnreported && bytes < maxUnreportedBytes {
 		return nil
 	}
 	type kind struct {
-		cause rulestate.Cause
-		route string
+		cause       rulestate.Cause
+		route, name string
 	}
 	var kinds []kind
 	listed := map[kind][]*rulestate.Page{}
 	for _, page := range due {
-		k := kind{page.Hole.Cause, string(d.Route(page))}
-		if page.DoubtedUntil != 0 {
-			k.cause = rulestate.Lost
+		k := kind{causeOf(page), string(d.Route(page)), reportKinds[causeOf(page)].name}
+		if isEarlierBreach(page) && routes.wouldMissReport(ctx, page.Labels, d.Client.externalLabels(tenant)) {
+			k.name = string(page.Labels.Get(labels.AlertName))
 		}
 		if listed[k] = append(listed[k], page); len(listed[k]) == 1 {
 			kinds = append(kinds, k)
 		}
 	}
 	for _, k := range kinds {
-		reports = append(reports, d.reportOf(tenant, k.cause, listed[k]))
+		reports = append(reports, d.reportOf(tenant, k.name, k.cause, listed[k]))
 	}
 	return reports
 }
 
-func (d *Dispatcher) reportOf(tenant string, cause rulestate.Cause, pages []*rulestate.Page) rulestate.Report {
+func causeOf(page *rulestate.Page) rulestate.Cause {
+	if page.DoubtedUntil != 0 {
+		return rulestate.Lost
+	}
+	return page.Hole.Cause
+}
+
+func (d *Dispatcher) reportOf(tenant, name string, cause rulestate.Cause, pages []*rulestate.Page) rulestate.Report {
 	now := d.latestTime()
 	report := rulestate.Report{Tenant: tenant, StartsAt: now - rulestate.LeastReported, EndsAt: now}
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
@@ -149,7 +161,7 @@ func (d *Dispatcher) reportOf(tenant string, cause rulestate.Cause, pages []*rul
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		names, counted = append(names, name), append(counted, fmt.Sprintf("%s (%d)", name, counts[name]))
 	}
-	ls := labels.NewBuilder(labels.FromMap(shared)).Set(labels.AlertName, reportKinds[cause].name)
+	ls := labels.NewBuilder(labels.FromMap(shared)).Set(labels.AlertName, name)
 	ls.Set(model.StandsForLabel, shared[labels.AlertName])
 	// Each report has labels of its own, or a destination would keep only the last list.
 	ls.Set("report", fmt.Sprintf("%d-%d-%d", d.Partition, now, pages[0].ID))
