@@ -105,7 +105,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 		last = ahead.Through
 	}
 	// Without a hold, a rule that is made any later would not be known yet.
-	latest, changedAt := end, s.source.EndedAt
+	latest, changedAt := end, end
 	if g != nil {
 		latest, changedAt = max(end, s.source.UpdatedAt), s.beganAt()
 	}
@@ -122,7 +122,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 				continue
 			}
 			h := s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed)
-			if h.At > end && s.seams().IsNeighbour(id, s.id, metric, changedAt) {
+			if h.At > end && s.seams().IsNeighbour(id, s.id, metric, changedAt, latest) {
 				h = rules.Handover{}
 			}
 			handovers = append(handovers, h)

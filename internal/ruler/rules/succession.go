@@ -121,7 +121,7 @@ func (g *Graph) HandedOverBy(from uint64, metrics []string, end int64, seams Sea
 		for _, id := range g.records[metric] {
 			interval := g.flows[id].Interval
 			first := min(changedAt(id), end) + interval.Milliseconds()
-			if id != from && interval <= lookback && first > latest && !seams.IsNeighbour(id, from, metric, end) {
+			if id != from && interval <= lookback && first > latest && !seams.IsNeighbour(id, from, metric, end, end+seams.Lateness) {
 				latest = first
 			}
 		}

@@ -80,14 +80,16 @@ type Seams struct {
 
 // IsNeighbour reports whether another group has no part in a change, at some time, to how a group records a metric. Its own
 // rules for that are apart from the old ones, and it was not changed along with them. So it takes over none of their series.
-func (s Seams) IsNeighbour(other, group uint64, metric string, changedAt int64) bool {
+// Its revisions count if they were made by the latest time.
+func (s Seams) IsNeighbour(other, group uint64, metric string, changedAt, latest int64) bool {
 	tenures := s.Tenures[metric]
 	old := slices.IndexFunc(tenures, func(t Tenure) bool { return t.Group == group && t.Until == changedAt })
 	mayInherit := func(d definition) bool {
 		return slices.ContainsFunc(tenures[old].Definitions()[metric], func(o definition) bool { return !d.isApartFrom(o) })
 	}
-	return old >= 0 && !slices.ContainsFunc(tenures, func(t Tenure) bool {
-		if t.Group != other || t.From > changedAt+s.Lateness || (t.Until != 0 && t.Until <= changedAt) {
+	wasThere := func(t Tenure) bool { return t.Group == other && t.From < changedAt-s.Lateness }
+	return old >= 0 && slices.ContainsFunc(tenures, wasThere) && !slices.ContainsFunc(tenures, func(t Tenure) bool {
+		if t.Group != other || t.From > latest || (t.Until != 0 && t.Until <= changedAt) {
 			return false
 		}
 		return t.From >= changedAt-s.Lateness || slices.ContainsFunc(t.Definitions()[metric], mayInherit)
