@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,18 +43,18 @@ func TestARecorderThatCatchesUpSeesWhatItWouldHaveOnTime(t *testing.T) {
 	require.Equal(t, recorded(false), recorded(true), "it has seen newer values")
 }
 
-// The silent host breaches from 150 s to 170 s, and the other from 300 s. An outside Alertmanager routes by the alert's name.
 func TestAnEarlierBreachReachesTheRouteOfItsAlert(t *testing.T) {
 	if knownbug.Open(t, "A31", "nothing has the alert's name") {
 		return
 	}
-	bubble.Test(t, func(t *testing.T) {
-		w := withASilentSource(t, `{alert: Full, expr: max(disk) > 5}`)
-		w.send(`disk{host="a"} 0-300=1 300-2000=9` + "\n" + `disk{host="b",late="yes"} 0-150=1 150-170=9 170-2000=1`)
-		w.runTo(400)
-		w.fail("sender", false)
-		require.Contains(t, w.runTo(1000), "a: Full{", "nothing has the alert's name")
-	})
+	require.Contains(t, revealAnEarlierBreach(t, ""), "a: Full{", "nothing has the alert's name")
+}
+
+func TestASelectorWithoutANameIsNotHeldByARecorderWhoseSeriesLackItsLabel(t *testing.T) {
+	if knownbug.Open(t, "A46", "a page is held") {
+		return
+	}
+	require.Contains(t, pagesBesideADebt(t, "costly * 2"), "Own{", "a page is held")
 }
 
 func TestTenantsThatCameFirstLeaveAnotherAnEqualShareOfAlertState(t *testing.T) {
@@ -68,4 +69,14 @@ func TestTenantsThatCameFirstLeaveAnotherAnEqualShareOfAlertState(t *testing.T) 
 		}
 	}
 	require.GreaterOrEqual(t, q.held[fmt.Sprint(tenants-1)], limit/(tenants+1), "its neighbours have taken its share")
+}
+
+// The recorder of each moves three times while it owes its windows, and changes its labels with the last two moves.
+func TestASeriesEndsAtTheSameTimeIfItsRuleMovesTwiceInADebt(t *testing.T) {
+	if knownbug.OpenByChance(t, "T1400", "the points differ") {
+		return
+	}
+	checkFaultsOnlyDelay(t, func(p *play) {
+		(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(4, 1)), faults: recorderFaults}).run()
+	})
 }

@@ -74,12 +74,16 @@ func (s *Scheduler) passedByHeirs(ctx context.Context, tenant string, finished [
 }
 
 // heirsOf returns, for each revision, the other groups that have a recording rule with the name and the labels of one of
-// its own. Its own group counts too if it shares a metric with another, since that has yet to end the series.
+// its own. Its own group counts too if another group records its metric, or some selector names none.
+// Those need the revision until its series have been ended.
 func (s *Scheduler) heirsOf(tenant string, finished []*catalog.RuleGroup) map[*catalog.RuleGroup]map[uint64]*catalog.RuleGroup {
 	byMetric, byKey := map[string][]*catalog.RuleGroup{}, map[rulestate.RuleKey][]*catalog.RuleGroup{}
+	readsAny := false
 	index := sync.OnceFunc(func() {
 		for _, source := range s.cfg.Catalog.RuleRevisions(tenant) {
-			for key, metric := range flowOf(s.cfg.Processors, source).Recorders {
+			flow := flowOf(s.cfg.Processors, source)
+			readsAny = readsAny || flow.ReadsAnyMetric()
+			for key, metric := range flow.Recorders {
 				byMetric[metric], byKey[key] = append(byMetric[metric], source), append(byKey[key], source)
 			}
 		}
@@ -90,7 +94,7 @@ func (s *Scheduler) heirsOf(tenant string, finished []*catalog.RuleGroup) map[*c
 		isOther := func(other *catalog.RuleGroup) bool { return other.Created != source.Created }
 		for key, metric := range flowOf(s.cfg.Processors, source).Recorders {
 			index()
-			if slices.ContainsFunc(byMetric[metric], isOther) {
+			if readsAny || slices.ContainsFunc(byMetric[metric], isOther) {
 				heirs[source][source.Created] = source
 			}
 			for _, other := range byKey[key] {

@@ -2,11 +2,11 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
+**This bug is open** in part.
 
 ## Known issue
 
-A window that a recorder can never finish holds its readers until a person acts. A selector without a metric name is held by any recorder that owes. `rules list` hides a deleted group that owes. No test shows it yet.
+A window that a recorder can never finish holds its readers until a person acts. A selector without a metric name is held by a recorder that owes, unless that rule aggregates away a label which it asks for. `rules list` hides a deleted group that owes.
 
 ## How it showed
 
@@ -14,6 +14,12 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: A notice comes. Fixable in part.
 
-## What has been tried
+## The fix
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+A selector such as `{job="db"}` no longer waits for a rule such as `sum by (host) (x)`, whose series cannot have that label. The catalog keeps an edited revision until its series have been ended, since they may have had it.
+
+A rule that keeps its input's labels could give any, and only the query that it owes can tell. The other two parts have not been tried.
+
+## The tests
+
+`TestASelectorWithoutANameWaitsOnlyForARecorderThatCouldGiveItsLabels` in `internal/ruler`. `TestASelectorWithoutANameIsNotHeldByARecorderWhoseSeriesLackItsLabel` shows what is left of that part, and is marked.

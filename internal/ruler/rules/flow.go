@@ -64,6 +64,11 @@ func (g *Group) Flow() Flow {
 // ReadsSeries reports whether the group has any selector.
 func (f Flow) ReadsSeries() bool { return len(f.reads) > 0 }
 
+// ReadsAnyMetric reports whether one of the group's selectors names no metric.
+func (f Flow) ReadsAnyMetric() bool {
+	return slices.ContainsFunc(f.reads, func(s selector) bool { return s.name == "" })
+}
+
 // RecordedMetrics returns the metrics that the group records.
 func (f Flow) RecordedMetrics() []string { return f.records }
 

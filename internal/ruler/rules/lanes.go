@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -35,7 +36,26 @@ func (g *Group) Lane(m rulestate.Members) *Group {
 }
 
 // Outputs are what some rules write, by the names of those rules. The zero value is empty.
-type Outputs struct{ records, alerts metricNames }
+type Outputs struct {
+	records, alerts metricNames
+	// labels has, for the metrics of which that is known, the names of the labels that their series may have.
+	labels map[string][]string
+}
+
+func (o *Outputs) addLabels(metric string, names []string) {
+	if o.labels == nil {
+		o.labels = map[string][]string{}
+	}
+	o.labels[metric] = append(o.labels[metric], names...)
+}
+
+// lacksLabelOf reports whether a selector asks for a label that no series of a metric can have.
+func (o Outputs) lacksLabelOf(metric string, s selector) bool {
+	names, known := o.labels[metric]
+	return known && !slices.Contains(names, anyLabel) && slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool {
+		return m.Name != model.MetricName && !slices.Contains(names, m.Name) && !m.Matches("")
+	})
+}
 
 func (o *Outputs) add(name string, recording bool) {
 	if recording {
@@ -75,7 +95,7 @@ func (o Outputs) seenBy(s selector) bool {
 		return o.records.has(s.name)
 	}
 	for name, recording := range o.all {
-		if s.sees(name, recording) {
+		if s.sees(name, recording) && !(recording && o.lacksLabelOf(name, s)) {
 			return true
 		}
 	}
@@ -88,8 +108,11 @@ func (g *Graph) OutputsOf(id uint64, lanes []rulestate.Members) (o Outputs) {
 	for i, name := range slices.Concat(f.records, f.alerts) {
 		recording := i < len(f.records)
 		hash := laneName(name, recording)
-		if slices.ContainsFunc(lanes, func(m rulestate.Members) bool { return m.Has(hash) }) {
-			o.add(name, recording)
+		if !slices.ContainsFunc(lanes, func(m rulestate.Members) bool { return m.Has(hash) }) {
+			continue
+		}
+		if o.add(name, recording); recording {
+			o.addLabels(name, f.labels[i])
 		}
 	}
 	return o

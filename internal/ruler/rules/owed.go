@@ -84,7 +84,9 @@ type arrears struct {
 }
 
 func (a *arrears) add(r *Rule) {
-	a.outputs.add(r.Name, r.Recording)
+	if a.outputs.add(r.Name, r.Recording); r.Recording {
+		a.outputs.addLabels(r.Name, r.recordedLabels)
+	}
 	a.reads.add(r.reads)
 }
 

@@ -150,6 +150,9 @@ func (w *Window) placeMarkers(series []model.Labels) {
 	w.retiring = map[*Rule][]model.Labels{}
 	for _, ls := range series {
 		if r := lastRecorder[string(ls.Get(prommodel.MetricNameLabel))]; r != nil {
+			if w.retiring[r] == nil {
+				w.arrears.outputs.addLabels(r.Name, []string{anyLabel}) // If it stays behind, so do these markers.
+			}
 			w.retiring[r] = append(w.retiring[r], ls)
 		} else {
 			w.out.stale(ls)
