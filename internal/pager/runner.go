@@ -39,6 +39,7 @@ type runner struct {
 	store  store
 	tenant string
 	wake   wakeup.Signal
+	since  int64
 	// source is the configuration that the latest plan went by.
 	source atomic.Pointer[catalog.Pager]
 	// finished takes the outcome of each attempt that is over.
@@ -61,7 +62,7 @@ type outcome struct {
 
 func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
-		Service: s, store: store, tenant: tenant, wake: wakeup.New(),
+		Service: s, store: store, tenant: tenant, wake: wakeup.New(), since: s.Now(),
 		finished: make(chan outcome, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
 	}
 }
@@ -200,7 +201,7 @@ func (r *runner) load(source *catalog.Pager) error {
 	}
 	r.config = parsed
 	r.planner = plan.New(parsed, source.UpdatedAt)
-	r.planner.Revision = source.Revision
+	r.planner.Revision, r.planner.TookOverAt = source.Revision, r.since
 	return nil
 }
 

@@ -255,6 +255,9 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	if !w.reached(max(due, w.retryAt(r.Failure), w.planner.postponed[key])) {
 		return
 	}
+	if in.SendResolved {
+		w.doubtRefired(r, due, members, told)
+	}
 	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
 	review.sort(ctx, n, members, told, due)
 	if !review.putOff(n, told, due) {
@@ -281,6 +284,19 @@ func toldOf(r *pagerstate.Record) map[uint64]bool {
 		told[id] = true
 	}
 	return told
+}
+
+// doubtRefired takes the alerts that have ended and fired again out of told, if an attempt at the flush that was due at a
+// time may have resolved them. One that has failed may have arrived all the same, and so may one of the last leader's.
+func (w *planning) doubtRefired(r *pagerstate.Record, due int64, members []*Alert, told map[uint64]bool) {
+	if r.Failure == nil && (r.FlushedAt > w.planner.TookOverAt || due > w.planner.TookOverAt+leadersApart.Milliseconds()) {
+		return
+	}
+	for _, a := range members {
+		if a.ReceivedAt > r.FlushedAt && a.FiresAt(w.now) {
+			delete(told, a.id)
+		}
+	}
 }
 
 // sort picks the alerts that a flush which was due at a time has to report as firing and as resolved.

@@ -43,6 +43,8 @@ const reachPerAlert, spareReach = 32, 4096
 type Planner struct {
 	// Revision is that of the configuration in the catalog.
 	Revision uint64
+	// TookOverAt is when this node began to notify. An attempt of the node before it may have left no record.
+	TookOverAt int64
 	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.
 	AlertBytes int64
 	// Unproven is how far ahead the time may be. Silences are kept that much longer.
