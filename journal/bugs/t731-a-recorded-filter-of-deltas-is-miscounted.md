@@ -20,6 +20,8 @@ It is what is left of [T101](t101-recorded-deltas-were-sampled.md), and 0.3.0 ha
 | Filter the interval's sums | It changes what a threshold means, and so who is paged. |
 | Fail the rule | An alert on its bare name is right today, and would stop paging. |
 | Sum the deltas that pass the filter | A subquery cannot visit each stored point, so it needs a new operation on the nodes. And it meets the two histories below. |
+| Store each delta that passes at its own time | It serves both readers. But the points lie before their window, so a reader in another group would see them only if it is late. |
+| Store them in the milliseconds just before the window | That would serve both, for a filter of single series. It is not built: early passes, `rules replay` and a restore's mending all take each recorded point for a window. |
 
 ## Two histories
 

@@ -64,6 +64,13 @@ func countDeltasAcross(t *testing.T, name, interval string, how seam) {
 		m.must("DELETE", "/prometheus/config/v1/rules/n/g", "")
 	}
 	deleted := float64(time.Now().UnixMilli()) / 1000
+	if overlaps {
+		// Either group may be behind the other. A reader's window waits for both.
+		m.must("POST", "/prometheus/config/v1/rules/n", `{name: witness, interval: 1s, rules: [{record: seen, expr: count(total)}]}`)
+		eventually(t, func(t *assert.CollectT) {
+			require.NotEmpty(t, decode[struct{ Data struct{ Result []any } }](t, m.call("GET", "/api/v1/query?query=seen", "")).Data.Result)
+		})
+	}
 	awaitPoints(4)
 	for i, p := range points[1:] {
 		at, since := p[0].(float64), p[0].(float64)-points[i][0].(float64)
