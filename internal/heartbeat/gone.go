@@ -40,6 +40,8 @@ type inquiry struct {
 	unheard []rpc.NodeID
 	// undisputed says that every witness has answered, or that one saw it end.
 	undisputed bool
+	// credit is for how many more calls its last answer to a client counts. Only the one call under way uses it.
+	credit int
 }
 
 // findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
@@ -77,6 +79,9 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, in *inquiry) {
 	defer cancel()
 	_, err := p.cfg.Network.Call(call, id, rpc.Control, methodPing, nil)
 	found := fateOf(err)
+	if found != unknown && p.isKnownToClients(ctx, id, in) {
+		found = unknown
+	}
 	var seen sighting
 	var unheard []rpc.NodeID
 	if found == refusing {
@@ -91,6 +96,18 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, in *inquiry) {
 		found = unknown
 	}
 	in.fate = found
+}
+
+// isKnownToClients reports whether an intake that refuses other nodes has lately answered at its clients' address. A proxy
+// between the nodes that has stopped closes and refuses connections just as the machine of an ended process does.
+func (p *Proposer) isKnownToClients(ctx context.Context, id rpc.NodeID, in *inquiry) bool {
+	const countsFor = 10
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	if in.credit--; p.cfg.AnswersClients != nil && p.cfg.AnswersClients(ctx, id) {
+		in.credit = countsFor
+	}
+	return in.credit > 0
 }
 
 // askAgain calls the witnesses that have not answered, but for the intakes among them that are absent themselves. p.mu must be held.

@@ -37,6 +37,8 @@ type ProposerConfig struct {
 	Intakes func() []rpc.NodeID
 	// Members lists those of every role. If it is nil, all are intakes.
 	Members func() []rpc.NodeID
+	// AnswersClients reports whether a member answers at the address that clients use. If it is nil, none does.
+	AnswersClients func(context.Context, rpc.NodeID) bool
 	// Tenants lists them all. If it is nil, none has a long retry horizon.
 	Tenants func() []*tenant.Tenant
 	// Tenant finds one. If it is nil, all have the default patience.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
@@ -93,4 +94,42 @@ func TestAWitnessThatAnswersLateIsStillHeard(t *testing.T) {
 	takenForEnded()
 	network[3] = sighting{MayBeRunning: true}
 	assert.False(t, takenForEnded(), "the witness was not asked again")
+}
+
+// A stoppedProxy has closed its connections in good order, and refuses new ones.
+type stoppedProxy struct{ sightings }
+
+func (stoppedProxy) Call(context.Context, rpc.NodeID, rpc.Class, rpc.Method, []byte) ([]byte, error) {
+	return nil, rpc.ErrConnectionRefused
+}
+
+// roundOfEnd returns in which of 100 rounds an intake behind such a proxy is taken for ended, or -1.
+func roundOfEnd(t *testing.T, answersClients func(round int) bool) int {
+	var i int
+	p := NewProposer(ProposerConfig{
+		Network: stoppedProxy{}, Clock: clock.System(),
+		AnswersClients: func(context.Context, rpc.NodeID) bool { return answersClients(i) },
+	})
+	p.leaders = map[model.Partition]*leaderState{0: {}}
+	for i = range 100 {
+		r := &round{absent: []rpc.NodeID{2}}
+		p.findGone(t.Context(), r)
+		if p.pings.Wait(); len(r.gone) > 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+func TestAnIntakeThatAnswersClientsHasNotEnded(t *testing.T) {
+	assert.Equal(t, -1, roundOfEnd(t, func(round int) bool { return round%5 == 0 }), "it is busy")
+	assert.Equal(t, 31, roundOfEnd(t, func(round int) bool { return round <= 20 }), "it ends later")
+	assert.Equal(t, 1, roundOfEnd(t, func(int) bool { return false }), "it has ended")
+}
+
+func TestAnIntakeWithBothPortsBehindAStoppedProxyHasNotEnded(t *testing.T) {
+	if knownbug.Open(t, "A23", "taken for ended") {
+		return
+	}
+	assert.Equal(t, -1, roundOfEnd(t, func(int) bool { return false }), "it is taken for ended")
 }

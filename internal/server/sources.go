@@ -32,7 +32,29 @@ func newProbe(externalURL string) heartbeat.Probe {
 	if externalURL == "" {
 		return nil
 	}
-	target, _ := url.JoinPath(externalURL, "/-/ready") // An address that does not parse fails every probe.
+	ask := newReadinessCheck(externalURL)
+	return func(ctx context.Context, keptConnection bool) rpc.NodeID {
+		if node, admits := ask(ctx, keptConnection); admits {
+			return node
+		}
+		return 0
+	}
+}
+
+// answersClients reports whether a member answers at its own URL, ready or not.
+func (n *node) answersClients(ctx context.Context, id rpc.NodeID) bool {
+	for _, m := range n.catalog.Members() {
+		if m.ID == id {
+			node, _ := newReadinessCheck(m.URL)(ctx, false)
+			return node == id
+		}
+	}
+	return false
+}
+
+// newReadinessCheck returns a function that finds which node answers at a URL, if any, and whether that would admit a write.
+func newReadinessCheck(address string) func(ctx context.Context, keptConnection bool) (_ rpc.NodeID, admits bool) {
+	target, _ := url.JoinPath(address, "/-/ready") // An address that does not parse fails every probe.
 	clients := map[bool]*http.Client{
 		false: {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}},
 		true: {
@@ -43,15 +65,15 @@ func newProbe(externalURL string) heartbeat.Probe {
 			},
 		},
 	}
-	return func(ctx context.Context, keptConnection bool) rpc.NodeID {
+	return func(ctx context.Context, keptConnection bool) (rpc.NodeID, bool) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 		if err != nil {
-			return 0
+			return 0, false
 		}
 		request.Header.Set(api.ProbeHeader, "true")
 		response, err := clients[keptConnection].Do(request)
 		if err != nil {
-			return 0
+			return 0, false
 		}
 		const longestAnswer = 4 << 10
 		_, _ = io.CopyN(
@@ -61,10 +83,10 @@ func newProbe(externalURL string) heartbeat.Probe {
 		) // A connection is kept only once its answer has been read.
 		_ = response.Body.Close()
 		node, err := rpc.ParseID(response.Header.Get("X-Tidemark-Node"))
-		if err != nil || (response.StatusCode != http.StatusOK && response.Header.Get(api.AdmitsHeader) == "") {
-			return 0
+		if err != nil {
+			return 0, false
 		}
-		return node
+		return node, response.StatusCode == http.StatusOK || response.Header.Get(api.AdmitsHeader) != ""
 	}
 }
 

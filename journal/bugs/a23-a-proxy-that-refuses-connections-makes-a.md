@@ -4,18 +4,33 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-A proxy between nodes that closes and refuses connections (or a firewall that rejects everything) makes a split-off zone's only node seem ended, and its hosts page. No test shows it yet.
+A proxy that closes and refuses other nodes' connections to both of a node's ports makes a split-off zone's only node seem ended, and its hosts page.
 
 ## How it showed
 
-A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
+A review of the documents of 1a1dfa2e found it. It has not been played on real processes.
 
-The reviewer's opinion: Likely under a service mesh. Fixable: want more proof than a refusal.
+## The cause
 
-## What has been tried
+A lifeline that was closed in good order, and a refusal, counted as proof that a process had ended. A proxy that stops gives both.
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+## The fix
+
+A leader now first asks `/-/ready` at the node's own URL. One that answers with its ID is running, ready or not, and that counts for ten more tries. The leader must trust its certificate, as for a probe.
+
+**The cost:** an end is known up to a second later if the URL hangs, and ten tries later if the node had answered there.
+
+## Two histories, for what is left
+
+1. A proxy before all of a node's ports closes its connections and refuses new ones. The node and its zone's hosts run on.
+2. The node is killed, and a host of its zone dies.
+
+The other nodes get the same packets in both, and a killed process can leave no word. The first must not page, and the second must.
+
+## The tests
+
+`TestAnIntakeThatAnswersClientsHasNotEnded` in `heartbeat`. `TestAnIntakeWithBothPortsBehindAStoppedProxyHasNotEnded` is marked.
