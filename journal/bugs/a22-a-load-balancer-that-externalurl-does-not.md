@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A load balancer that `--external-url` does not name (a second one, an inner one) loses some nodes, or has a one-host source, and pages. One host behind its own proxy does too. 8159ec6b waited. No test shows it yet.
+A load balancer that `--external-url` does not name (a second one, an inner one) loses some nodes, or has a one-host source, and pages. One host behind its own proxy does too. 8159ec6b waited.
 
 ## How it showed
 
@@ -18,4 +18,8 @@ The reviewer's opinion: Fixable: take several URLs, or keep health checks as evi
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestALoadBalancerThatIsNotProbedLosesANode` shows it, and is marked. Three fixes were thought through, and none was built:
+
+- Several URLs would be a setting, so the default would still page.
+- Probing the names in senders' `Host` headers would let any tenant have the nodes call any address.
+- A relayed source that stops at one node and goes on at the others may only have moved its kept connections. Each such move would hold its tenant for a horizon in good health.

@@ -22,7 +22,14 @@ A rejected request counts as a stored one. Its late points hold for a horizon, a
 
 Commit ba34effc took a rejected request that came again for a failure, and awaited it for a horizon after its last try. But a job that posts its last result again sends the same requests, and held its tenant without end ([T1146](t1146-a-job-with-one-bad-line-holds-its-tenant.md)). That was undone.
 
-Not tried: a sender that is stuck had each earlier request accepted, and sent none twice. That would tell it from most such jobs.
+Thought through, and not built: a sender that is stuck had each earlier request accepted, and sent none twice. That would tell it from most such jobs, but not from the one below. And a request that gets 400 gets it for ever, so the wait would have no end, and would hold other hosts' pages as in T1183.
+
+## Two histories
+
+1. A sender posts new points every 10 s. One request gets 400, and it repeats that every 10 s, with its newer points behind it.
+2. A timer posts a job's latest result every 10 s. The job dies as it writes one, which leaves a broken last line. The timer goes on posting that.
+
+The requests are the same bytes at the same times. The first must not page, and the second must.
 
 ## The test
 

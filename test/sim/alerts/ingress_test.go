@@ -79,7 +79,7 @@ func (l *life) newProbe() heartbeat.Probe {
 			switch to := w.balance(); {
 			case to == nil || to.closed || l.blind:
 				answer(0, nil)
-			case w.Now >= to.unreachedUntil:
+			case w.Now >= to.unreachedUntil || to.probedApart:
 				to.after(max(to.starvedUntil-w.Now, 0), func() { answer(to.admitsAs(), nil) })
 			}
 		})

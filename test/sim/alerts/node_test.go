@@ -39,6 +39,7 @@ type node struct {
 	uninformedUntil  time.Duration
 	pagerLostUntil   time.Duration // until when it can't reach Alertmanager
 	unreachedUntil   time.Duration // until when the load balancer's packets to it are lost
+	probedApart      bool          // probes come by another load balancer than the writes
 	droppedUntil     time.Duration // until when the load balancer knows that
 }
 
