@@ -26,6 +26,7 @@ import (
 //	every 1s for 20s LINE          repeat a line
 //	refuse [N], unidentified N         a 503; one before the tenant is known
 //	miss N                         node N turns away it knows not whom
+//	pipelined N                    a request has lain behind another at node N since time zero
 //	starve N, read N               requests lie unread at node N, and no longer do
 //	lag N 8s                       node N takes so long to read each request
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
@@ -108,6 +109,8 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		s.begin(n, nil).Refused("max_series", "2000000 of 2000000 series")
 	case "unidentified":
 		n.sender.BeginUnidentified(s.acme.ID, "10.0.0.7").Refused("unavailable", "the catalog is down")
+	case "pipelined":
+		n.sender.Pipelined(s.acme, "10.0.0.7", time.Since(s.zero))
 	case "miss":
 		n.sender.Missed("it closed a connection")
 	case "starve", "read":

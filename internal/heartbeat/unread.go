@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // This file is about an intake that is slow to read its requests. A heartbeat's time must not pass a request that lies
@@ -108,4 +110,16 @@ func (s *Sender) withAge(m *message) *message {
 	aged := *m
 	aged.age = age
 	return &aged
+}
+
+// Pipelined reports that a request lies unread behind one of a tenant's writes, which has taken so long. Call it before
+// each heartbeat. The hold outlasts the last call by the time that it takes to read the request.
+func (s *Sender) Pipelined(t *tenant.Tenant, sender string, waited time.Duration) {
+	f := &activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.now()
+	s.tracker.late.add(f, watermark.Hold{
+		Kind: watermark.InFlight, From: now - waited.Milliseconds() - f.terms.Lateness, To: now, Seen: now, Until: now + stuck,
+	}, now)
 }

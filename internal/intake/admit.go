@@ -127,6 +127,9 @@ func (in *Intake) readBody(a *bodyBuffer, r *request) error {
 		return err
 	}
 	r.noteBody(&a.body)
+	if r.BodyRead != nil {
+		r.BodyRead()
+	}
 	return nil
 }
 

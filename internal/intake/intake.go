@@ -69,6 +69,8 @@ type Request struct {
 	// context if the sender has hung up, since that sender will back off and try again, even if its points are stored.
 	// Several goroutines may call it at once.
 	CancelIfGone func(context.Context)
+	// BodyRead, unless nil, is called once all of Body has been read.
+	BodyRead func()
 	// IfAnswerIsLost, unless nil, has a function called if the sender turns out not to get its answer.
 	IfAnswerIsLost func(context.Context, func())
 	// Age, unless nil, says how long ago the request's latest bytes reached the machine.

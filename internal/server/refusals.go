@@ -52,6 +52,12 @@ func (n *node) overflowed(id string) {
 	n.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
+func (n *node) pipelined(id, address string, waited time.Duration) {
+	if t, known := n.catalog.Tenant(id); known && n.sender != nil {
+		n.sender.Pipelined(t, address, waited)
+	}
+}
+
 // A refusal is a write that reached a node without the intake role.
 type refusal struct{ Tenant, Sender, Node string }
 

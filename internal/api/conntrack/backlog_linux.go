@@ -31,8 +31,13 @@ func sinceLastData(socket int32) time.Duration {
 // mayBeFull reports whether so much waits in a socket that its sender may have had to stop.
 func mayBeFull(socket int32) bool {
 	const leastSocketBytes = 16 << 10
-	unread, err := unix.IoctlGetUint32(int(socket), unix.SIOCINQ)
-	return err == nil && unread >= leastSocketBytes
+	return unreadBytes(socket) >= leastSocketBytes
+}
+
+// unreadBytes returns how much waits in a socket, or 0 if there is no telling.
+func unreadBytes(socket int32) int {
+	unread, _ := unix.IoctlGetUint32(int(socket), unix.SIOCINQ)
+	return int(unread)
 }
 
 // timeoutsInARow returns how often the kernel has sent a connection's oldest unacknowledged bytes again.

@@ -19,3 +19,5 @@ func mayBeFull(int32) bool { return false }
 func timeoutsInARow(int32) int { return 0 }
 
 func hasUnacknowledged(int32) bool { return false }
+
+func unreadBytes(int32) int { return 0 }

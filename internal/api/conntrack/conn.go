@@ -49,6 +49,8 @@ type conn struct {
 	// justAnswered says that it has not waited for its client since it last answered.
 	justAnswered atomic.Bool
 	answers      answers
+	// wholeSince is when the write that it serves had been read, or 0. readAhead counts the bytes read beyond that.
+	wholeSince, readAhead atomic.Int64
 
 	// charged is changed only under chargeMu, and stays zero once the connection is closed.
 	chargeMu sync.Mutex
@@ -99,6 +101,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	c.spoke.Store(true)
+	if c.wholeSince.Load() != 0 {
+		c.readAhead.Add(int64(c.n))
+	}
 	if factor := c.factor.Load(); factor > 0 {
 		c.charge(factor * int64(c.n))
 		c.oversized.Store(factor == headerFactor && c.charged.Load() > c.largestWriteCharge())
@@ -204,6 +209,7 @@ func (c *conn) awaitRequest() {
 // beginRequest replaces the estimate for the headers with what they do take.
 func (c *conn) beginRequest(headerBytes int64) {
 	c.asked.Store(true)
+	c.readAhead.Store(0)
 	c.answers.settle(c.listener.now(), false) // Its client has gone on.
 	c.handshaking.Store(false)
 	c.endTurn()

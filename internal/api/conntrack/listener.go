@@ -57,6 +57,8 @@ type Listener struct {
 	HungUp func()
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
+	// Pipelined, if it is set, is told by CatchUp of each request that lies unread behind a write, and of how long that has taken.
+	Pipelined func(tenant, address string, waited time.Duration)
 
 	fd      int32
 	limits  Limits
@@ -219,6 +221,7 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 	now := in.now()
 	for _, c := range in.openConns() {
 		c.reviewAnswers(now)
+		c.reportPipelined(now)
 	}
 	if !in.secure.Load() || in.Missed == nil {
 		return in.catchUpWithAll(ctx)

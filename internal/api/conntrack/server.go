@@ -38,6 +38,7 @@ func ConfigureServer(server *http.Server) {
 		}
 		c.setKeepAlive(w, r)
 		handler.ServeHTTP(w, r)
+		c.wholeSince.Store(0)
 		c.cleared.Store(c.listener.round.Load())
 		c.seen.Store(false)
 	})

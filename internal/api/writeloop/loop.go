@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -66,7 +67,7 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 	}()
 	ctx, cancel := context.WithCancel(first.Context())
 	defer cancel()
-	l.body = body{from: buffers.Reader, broken: cancel}
+	l.body = body{from: buffers.Reader, broken: cancel, ended: func() { conntrack.Buffered(l.ctx, l.buffered) }}
 	l.answer.header = http.Header{}
 	l.ctx = conntrack.Shortcut(context.WithValue(ctx, loopKey{}, l))
 	l.untilParked = writesToPark
@@ -83,6 +84,14 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 			return
 		}
 	}
+}
+
+// buffered returns how many bytes that no request has taken have left the kernel, at least.
+func (l *loop) buffered() int {
+	if _, secure := l.accepted.(*tls.Conn); secure {
+		l.hasNothingIn(conntrack.ToBuffers) // TLS may have read a further record.
+	}
+	return l.buffers.Reader.Buffered()
 }
 
 // takeSmallWrite takes the next request's head from the buffer, or reports false and leaves it there.

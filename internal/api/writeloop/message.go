@@ -120,6 +120,8 @@ type body struct {
 	// err is why the rest cannot be read. broken is called when that is found.
 	err    error
 	broken func()
+	// ended is called when all of it has been read.
+	ended func()
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -129,6 +131,7 @@ func (b *body) Read(p []byte) (int, error) {
 	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
 	if b.left == 0 {
+		b.ended()
 		return n, io.EOF
 	}
 	if err == io.EOF {
