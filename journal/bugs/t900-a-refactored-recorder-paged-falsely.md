@@ -30,4 +30,4 @@ A recorder that is passed over keeps its last values until the input's first win
 
 ## The tests
 
-`TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace` in `internal/ruler`. `TestARecorderWithOtherInputsRecordsNoDefaultInPlaceOfANewOne` has the recorder with other selectors, and `TestARecorderThatIsTurnedToANewInputRecordsWhatItDidBefore` compares eight such edits with a rule that is left alone.
+`TestARecorderThatIsTurnedToANewInputRecordsNoDefaultInItsPlace` in `internal/ruler`. `TestARecorderWithOtherInputsRecordsNoDefaultInPlaceOfANewOne` has the recorder with other selectors, and `TestARecorderThatIsTurnedToANewInputRecordsWhatItDidBefore` compares eight such edits with a rule that is left alone. `TestARecorderThatIsTurnedToANewInputStoresNoDefault` in `test/cluster` runs a real node.
