@@ -88,6 +88,9 @@ func (p *Pool) Size() int64 { return min(p.size, p.portion.Of(max(p.floor, 2*p.b
 // Most is the most that one holder can ever have.
 func (p *Pool) Most() int64 { return Share(p.size, 0) }
 
+// MostNow is the most that one holder could have just now, if no other had any.
+func (p *Pool) MostNow() int64 { return Share(p.Size(), 0) }
+
 // Used is how much is held now.
 func (p *Pool) Used() int64 {
 	p.mu.Lock()

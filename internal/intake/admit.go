@@ -83,7 +83,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
-	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.Most()))
+	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.MostNow()))
 	r.queued = in.clock.Mono()
 	var age time.Duration
 	if r.Age != nil {

@@ -67,13 +67,13 @@ func (in *Intake) decodeNextPart(ctx context.Context, j *job, r *request) error 
 	return in.reserveToStore(j, r, 0)
 }
 
-// build fills the job's builder. A request that is too large for the node is taken in parts. That is the second choice,
-// since the body must then stay in memory beside each part.
+// build fills the job's builder. A request that is too large for the node, or for what its series leave of it, is taken
+// in parts. That is the second choice, since the body must then stay in memory beside each part.
 func (in *Intake) build(plain []byte, j *job, r *request) error {
 	err := in.buildFirstPart(plain, j, r, 0)
 	// Storing a part takes twice its size.
-	partSize := (int(in.memory.Writes.Most()) - requestOverhead - len(plain)) / 3
-	if errors.Is(err, errNodeTooSmall) && partSize > 0 {
+	partSize := (int(in.memory.Writes.MostNow()) - requestOverhead - len(plain)) / 3
+	if (errors.Is(err, errNodeTooSmall) || j.outgrown) && partSize > 0 {
 		return in.buildFirstPart(plain, j, r, partSize)
 	}
 	return err
@@ -111,7 +111,7 @@ func (in *Intake) reserveToStore(j *job, r *request, free int) error {
 	toStore := j.base + 2*j.builder.Size()
 	// The buffers may be larger still, after dropped series or an earlier request. That is no reason to call this one
 	// too large.
-	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
+	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.MostNow())-requestOverhead)
 	needed := requestOverhead + max(toStore, buffers)
 	if len(j.builder.Exemplars) > 0 {
 		// The messages that will carry them must not keep the request out for good, so they count for no more than half of

@@ -16,6 +16,16 @@ import (
 // errNodeTooSmall is final. A sender that retried such a request would be stuck on it, and hold its tenant's alerts (T1183).
 var errNodeTooSmall = fmt.Errorf("%w", decode.ErrTooLarge)
 
+// isHopeless reports whether a request must not be sent again, after leaders have had no memory for some of its new series.
+// One of a size that the node can take whole may wait for memory like any other. A larger one can fill the node by itself,
+// and its retries keep it full. So it is worth another try only if this one has created series, and a node that those
+// have made budget.Tight, which has half the room for requests, could still read it in parts.
+func (j *job) isHopeless(created bool) bool {
+	most := int(j.pool.Most())
+	isOversize := j.kept.rules.PartSize > 0 && 2*j.builder.UncutSize() > most
+	return isOversize && (!created || j.base > most*3/8)
+}
+
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
 type bodyBuffer struct {
 	body decode.Body
@@ -48,6 +58,8 @@ type reservation struct {
 	holder budget.Holder
 	// bytes is what it holds. base is memory in use that callers of grow do not count: the decompressed body.
 	bytes, base int
+	// outgrown says that it was refused what it could not have had even alone, since the node's memory is in other use.
+	outgrown bool
 	// reserve is the method value of grow. It is kept so that each request need not allocate one.
 	reserve decode.Reserve
 }
@@ -61,6 +73,7 @@ func (a *reservation) open(pool *budget.Pool, r *request) {
 	a.holder = budget.Holder{Tenant: r.Tenant, Backfill: r.Backfill}
 	a.bytes = 0
 	a.base = 0
+	a.outgrown = false
 }
 
 func (a *reservation) close() { a.pool.Give(a.holder, int64(a.bytes)) }
@@ -79,6 +92,7 @@ func (a *reservation) resize(bytes int) error {
 	case more <= 0:
 		a.pool.Give(a.holder, -more)
 	case !a.pool.Take(a.holder, more):
+		a.outgrown = int64(bytes) > a.pool.MostNow()
 		return limits.Refuse(limits.Memory, 10*time.Second, "tenant %s has its share of the %d MiB that this node has for writes just now; send fewer or smaller requests", a.holder.Tenant, a.pool.Size()>>20)
 	}
 	a.bytes = bytes

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,11 +41,13 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 // storeParts stores the builder's series, and then those of the request's further parts. A part that leaves some series
 // out does not stop the rest.
 func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Written, _ error) {
-	var final, limited, uncompared error
+	var final, limited, uncompared, noMemory error
+	var created bool
 	j.covered, j.overLimit = false, nil
 	for {
 		written, err := in.storePart(ctx, j, r)
 		all.add(written)
+		created = created || (j.created > 0 && slices.Contains(j.states, withLabels))
 		switch refusal, refused := errors.AsType[*limits.Refusal](err); {
 		case !refused || refusal.Final:
 			final = cmp.Or(final, err)
@@ -52,6 +55,8 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 			limited = err
 		case refusal.Reason == limits.Uncompared:
 			uncompared = err
+		case refusal.Reason == limits.Memory && refusal == j.refusal:
+			noMemory = err
 		default:
 			return Written{}, err
 		}
@@ -61,6 +66,13 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		if err := in.decodeNextPart(ctx, j, r); err != nil {
 			return Written{}, err
 		}
+	}
+	if noMemory != nil {
+		if limited != nil || uncompared != nil || !j.isHopeless(created) {
+			return Written{}, noMemory
+		}
+		final = fmt.Errorf("%w: it has more new series than there is room for, and only its other series are stored; "+
+			"send fewer, or raise --memory (%v)", errNodeTooSmall, noMemory)
 	}
 	if limited != nil {
 		if err := in.endRenamed(ctx, r, r.retagged); err != nil {

@@ -52,3 +52,13 @@ func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
 	a := post(n.URL, pointOfEachHost("up", 1, time.Now()), bearer(decode[issued](t, made).Token)...)
 	require.Equal(t, http.StatusServiceUnavailable, a.status, "senders drop what gets this status")
 }
+
+// A larger node would store it.
+func TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A74", "all that this node's --memory allows one request") {
+		return
+	}
+	a := postUntilFinal(t, start(t, 1, "--memory=128MiB").Nodes[0].URL+"/api/v2/write", tooLargeForASmallNode())
+	require.Equal(t, http.StatusNoContent, a.status, a.body)
+}

@@ -30,17 +30,39 @@ func TestASmallNodeTakesALargeRequestInParts(t *testing.T) {
 	require.EqualValues(t, metrics*each, instantValue(t, n.URL, "sum(count_over_time(m[1h]))"))
 }
 
-func TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried(t *testing.T) {
-	t.Parallel()
-	series := make([]prompb.TimeSeries, 150_000)
+func pointOfEachMetric(metrics int) []prompb.TimeSeries {
+	series := make([]prompb.TimeSeries, metrics)
 	for i := range series {
 		series[i].Labels = []prompb.Label{{Name: "__name__", Value: "m" + strconv.Itoa(i)}}
 		series[i].Samples = []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
 	}
+	return series
+}
+
+// The first try creates series, so a second may create the rest.
+func TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried(t *testing.T) {
+	t.Parallel()
+	series := pointOfEachMetric(150_000)
 	n := start(t, 1, "--memory=128MiB").Nodes[0]
 	a := post(n.URL, remoteWrite(series...))
 	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
 	require.NotEmpty(t, a.header.Get("Retry-After"))
+}
+
+// T1183: the retries kept the node full, and each held the tenant's alerts anew.
+func TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd(t *testing.T) {
+	t.Parallel()
+	for _, metrics := range []int{150_000, 300_000} {
+		t.Run(strconv.Itoa(metrics), func(t *testing.T) {
+			n, body := start(t, 1, "--memory=128MiB").Nodes[0], remoteWrite(pointOfEachMetric(metrics)...)
+			eventually(t, func(t *assert.CollectT) {
+				a := post(n.URL, body)
+				require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
+				require.Contains(t, a.body, "--memory")
+				require.Empty(t, a.header.Get("Retry-After"))
+			})
+		})
+	}
 }
 
 // tooLargeForASmallNode is line protocol that exceeds a request's memory before it is decoded.
