@@ -39,7 +39,7 @@ func CheckEntry(entry []byte) (err error) {
 	case kindFence:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.FenceEntry))
 	case kindForget:
-		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.ForgetEntry))
+		_, _, err = decodeForget(in.Rest())
 	case kindMetadata:
 		err = metadata.CheckEntry(in.Rest())
 	case kindUsage:

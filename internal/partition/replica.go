@@ -271,15 +271,6 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	return result, cmp.Or(in.Err(), err, in.Finish())
 }
 
-func (r *Replica) applyForget(body []byte) error {
-	var e partitionpb.ForgetEntry
-	if err := codec.UnmarshalStrict(body, &e); err != nil {
-		return err
-	}
-	r.shard.ForgetExcept(e.Before, r.watermark.Expected())
-	return nil
-}
-
 // Capture implements multiraft.StateMachine. No entry is applied meanwhile, so whatever is large is encoded only by write.
 func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	snapshot := &partitionpb.Snapshot{

@@ -40,4 +40,4 @@ So a fix is possible, and has yet to be built.
 
 ## The tests
 
-`TestASmallNodeTakesALargeRequestInParts` and `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster`. `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` is marked as expected to fail. The 413 has no marked test.
+`TestASmallNodeTakesALargeRequestInParts` and `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster`. `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` is marked as expected to fail. So is `TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored`, for the 413.

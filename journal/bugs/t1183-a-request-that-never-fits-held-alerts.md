@@ -2,13 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Lost pages
-
-**A part of this bug is open.** An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
-
-## Known issue
-
-One request with more new series than a small node can hold gets 503 at every try, which probably holds its tenant's aggregates and absences for as long. 150,000 new metrics at 128 MiB did so in four tries of four, where 0.3.0 answered 413. The hold was not run. No test shows it yet.
+An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
 
 ## How it showed
 
@@ -24,6 +18,16 @@ That part is undone. A request is still stored in parts where that helps, and ot
 
 We could have kept 503 and not waited for that sender. But then all that it has queued behind the request would be late with nothing waiting for it, and would be lost once its queue was full.
 
-## The test
+## Too many new series
+
+A request that could be read in parts still got 503 without end, if its series did not fit: 150,000 new metrics at 128 MiB. Its first tries filled the node, which shrank the pool for writes. Its parts were cut for the whole pool, so later tries could not even be read.
+
+Parts are now cut for the pool as it is, and any request that outgrows that is taken in parts. A part whose new series find no memory no longer stops the later ones. If the request is too large to be taken whole, which 0.3.0 answered with 413, it gets 503 only after a try that created series, and otherwise 413. With a body of over three eighths of its allowance it gets 413 at the first shortage, since a tight node could not read it again.
+
+The series that did fit stay, and keep the node tight until they are idle, where 0.3.0 stored none. A request of ordinary size at a full node gets 503, as promised and as before.
+
+## The tests
+
+`TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd` in `test/cluster` has 150,000 and 300,000 metrics.
 
 `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster` demands 413 at the first try, without `Retry-After`.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-A second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`. It takes plain use.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on real processes; the control, which deletes the junk instead, passed 3 of 3.
@@ -33,10 +27,18 @@ By reading, `max_series_per_metric` is passed in the same way, since `serveCensu
 
 Make dropped series inactive in their shards. Then they need no discount, and are new when they return.
 
-## What has been tried
+## The fix
 
-No fix has been tried yet.
+**The rule:** a series whose room is given to another must ask for room again.
 
-## The test
+When a quota owner finds room short, or a count for `max_series_per_metric` meets a dropped series, the tenant's leaders log the IDs of those series in a forget entry. They are then as idle ones are, so no discount is needed, and none is capped. A grant of the last ten seconds is no longer free to ask for again after that.
 
-`TestLiftingADropRuleLeavesATeamWithinMaxSeries` in `test/cluster` shows it. It has the lifted rule, and not the second burst.
+A leader answers with the count that will be left, without waiting for its log. Otherwise a slow disk would cost a tenant that rejects what is over its limit the series for which it had just made room.
+
+## What it costs
+
+Two fields of `ForgetEntry`, so it waits for cluster version 10. A series that comes back counts against `max_new_series_per_second`. If the entry is lost with its leader, and the rule is lifted before any new series makes the next leader look, that partition's dropped series still come back unasked.
+
+## The tests
+
+`TestLiftingADropRuleLeavesATeamWithinMaxSeries` and, for three bursts, both limits and three nodes, `TestEveryDroppedBurstFreesItsRoomAndMustAskForItAgain` in `test/cluster`.

@@ -6,4 +6,4 @@ Such a request is now stored in parts, and `TestASmallNodeTakesALargeRequestInPa
 
 ## The second reader's verdict
 
-An outside test of the fixes to the intake read an earlier form, which wanted 503, and found it narrower. The old input was in neither test, and earlier tries could get any status. The test now judges the first try. The old input is in `TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried`. That wants the 503 which such a request now gets, though it may be [a bug](../bugs/t1183-a-request-that-never-fits-held-alerts.md). Nobody has read these mends.
+An outside test of the fixes to the intake read an earlier form, which wanted 503, and found it narrower. The old input was in neither test, and earlier tries could get any status. The test now judges the first try. The old input is in `TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried`. That wants the 503 which such a request gets at its first try, which creates series. [Its retries end in 413](../bugs/t1183-a-request-that-never-fits-held-alerts.md). Nobody has read these mends.

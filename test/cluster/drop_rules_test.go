@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
@@ -40,9 +39,6 @@ func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
 
 func TestLiftingADropRuleLeavesATeamWithinMaxSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T371", "series that took a point under a limit of 100") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	m := team{t, n.URL, "default"}
 	m.must("PUT", "/admin/tenants/default", `{"max_series": 100}`)
@@ -58,4 +54,38 @@ func TestLiftingADropRuleLeavesATeamWithinMaxSeries(t *testing.T) {
 	})
 	written := instantValue(t, n.URL, `count(last_over_time({host!=""}[10s]))`, fmt.Sprint("time=", later.Unix()+1))
 	require.LessOrEqual(t, written, 100.0, "series that took a point under a limit of 100")
+}
+
+// Each burst fills the room and is dropped, and healthy series then take that room for good.
+func TestEveryDroppedBurstFreesItsRoomAndMustAskForItAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	for _, limit := range []string{"max_series", "max_series_per_metric"} {
+		m := team{t, c.Nodes[0].URL, limit}
+		m.must("PUT", "/admin/tenants/"+m.id, fmt.Sprintf(`{%q: 100}`, limit))
+		expect := func(kind string, taken bool) {
+			eventually(t, func(t *assert.CollectT) {
+				series := make([]prompb.TimeSeries, 90)
+				for i := range series {
+					series[i].Labels = []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "host", Value: fmt.Sprint(i)}, {Name: "kind", Value: kind}}
+					series[i].Samples = []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
+				}
+				a := post(m.url, remoteWrite(series...), "X-Scope-OrgID", m.id)
+				require.Equal(t, taken, a.status == http.StatusNoContent, "%s under %s: %s", kind, limit, a.body)
+				require.Equal(t, !taken, strings.Contains(a.body, limit+":"), a.body)
+			})
+		}
+		var dropped []string
+		for _, burst := range []string{"a", "b", "c"} {
+			expect(burst, true)
+			dropped = append(dropped, burst)
+			m.must("PUT", "/api/v1/settings",
+				fmt.Sprintf(`{"metric_relabel_configs": [{"action": "drop", "source_labels": ["kind"], "regex": %q}]}`, strings.Join(dropped, "|")))
+		}
+		expect("healthy", true)
+		m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": []}`)
+		expect("a", false)
+		expect("healthy", true)
+		require.GreaterOrEqual(t, pointsIn(t, c.Nodes[1], m.id, `m{kind="b"}[1h]`), 90, "the points of dropped series stay")
+	}
 }

@@ -106,7 +106,7 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 		return m != nil && m.countedAt >= max(a.rotatedAt, now-recountAfter)
 	})
 	if len(stale) > 0 {
-		counted := s.takeCensus(ctx, censusRequest{q.Tenant, q.Partitions, stale, q.Rules})
+		counted := s.takeCensus(ctx, censusRequest{Tenant: q.Tenant, Partitions: q.Partitions, Metrics: stale, Rules: q.Rules})
 		a.correct(stale, counted, len(counted) == len(q.Partitions), s.cfg.Clock.Mono())
 	}
 	for metric, ids := range q.Series {

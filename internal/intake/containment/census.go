@@ -35,6 +35,8 @@ type censusRequest struct {
 	Metrics    []string          `json:"metrics,omitempty"`
 	// Rules stands for the tenant's metric_relabel_configs. A node that has others does not count.
 	Rules uint64 `json:"rules"`
+	// Forget, from cluster version 10, asks the leaders to forget the dropped series, and for the number of the others.
+	Forget bool `json:"forget,omitempty"`
 }
 
 func rulesSum(t *tenant.Tenant) uint64 {
@@ -52,7 +54,7 @@ func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
 	scatter.Gather[model.Partition, census]{
 		Replicas: s.cfg.Catalog.Replicas,
 		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (census, error) {
-			part := censusRequest{q.Tenant, asked, q.Metrics, q.Rules}
+			part := censusRequest{q.Tenant, asked, q.Metrics, q.Rules, q.Forget}
 			return rpc.CallJSON[census](ctx, s.cfg.Network, node, rpc.Write, methodCensus, part)
 		},
 		Take: func(asked []model.Partition, answer census) {
@@ -74,12 +76,14 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 		return nil, errors.New("this node has other settings for the tenant")
 	}
 	if len(q.Metrics) == 0 {
-		return s.countDropped(ctx, t, q.Partitions), nil
+		return s.countByScans(ctx, t, q), nil
 	}
 	var isKept func(model.Labels) (bool, error)
+	var anyDropped bool
 	if judge := s.judge(t); judge != nil {
 		isKept = func(series model.Labels) (bool, error) {
 			drops, err := judge.Drops(ctx, series)
+			anyDropped = anyDropped || drops
 			return !drops, err
 		}
 	}
@@ -95,6 +99,9 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 			}
 			answer[p] = append(answer[p], n)
 		}
+	}
+	if anyDropped && s.mayForget() {
+		go s.forgetPatiently(t)
 	}
 	return answer, nil
 }
@@ -114,26 +121,35 @@ func (s *Service) Dropped(ctx context.Context, id string) (total int) {
 type scanKey struct {
 	accountKey
 	partition model.Partition
+	forget    bool
 }
 
-// A scan counts the dropped series of one tenant and partition. It may outlast the census that began it.
+// A scan looks for the dropped series of one tenant and partition. It may outlast the census that began it.
 type scan struct {
 	mu sync.Mutex
 	// running is closed when the scan that is under way ends. It is nil if none is.
 	running chan struct{}
 	// The last result, the rules that it is for, and when it was found.
-	dropped int
-	rules   relabel.Configs
-	at      time.Duration
+	count    int
+	rules    relabel.Configs
+	revision uint64
+	at       time.Duration
 }
 
-func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, partitions []model.Partition) census {
+func (s *Service) countByScans(ctx context.Context, t *tenant.Tenant, q censusRequest) census {
 	answer := census{}
-	for _, p := range partitions {
-		c := s.scans.get(scanKey{accountKey{t.ID, t.Generation}, p})
+	for _, p := range q.Partitions {
+		work := s.countDropped
+		if q.Forget {
+			if r, ok := s.cfg.Replicas.Get(p); !ok || !r.Status().Leading {
+				continue
+			}
+			work = s.forgetInPartition
+		}
+		c := s.scans.get(scanKey{accountKey{t.ID, t.Generation}, p, q.Forget})
 		// A result is renewed well before it is too old, so that a large tenant's census seldom has to wait.
 		if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife/2); !ok {
-			done := s.startScan(c, t, p)
+			done := s.startScan(c, t, p, work)
 			if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); !ok {
 				select {
 				case <-done:
@@ -143,6 +159,9 @@ func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, partitions
 			}
 		}
 		if n, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); ok {
+			if q.Forget {
+				n = s.kept(t, p, n)
+			}
 			answer[p] = []int{n}
 		}
 	}
@@ -150,14 +169,17 @@ func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, partitions
 }
 
 // result reports whether there is one for the tenant's rules that was found since some time.
-func (c *scan) result(t *tenant.Tenant, since time.Duration) (dropped int, ok bool) {
+func (c *scan) result(t *tenant.Tenant, since time.Duration) (count int, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.dropped, c.rules == t.Settings.MetricRelabelConfigs && c.at >= since
+	return c.count, c.rules == t.Settings.MetricRelabelConfigs && c.revision == t.Revision && c.at >= since
 }
 
+// A scanWork finds a scan's result.
+type scanWork func(context.Context, *tenant.Tenant, model.Partition) (int, error)
+
 // startScan starts one unless one is under way, and returns a channel that is closed at its end.
-func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition) <-chan struct{} {
+func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition, work scanWork) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running != nil {
@@ -165,15 +187,17 @@ func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition) <-chan
 	}
 	c.running = make(chan struct{})
 	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), scanLife/2)
+		defer cancel()
 		var n int
 		err := s.cfg.Guard.Contain("count of dropped series", t.ID, func() (err error) {
-			n, err = s.scanPartition(t, p)
+			n, err = work(ctx, t, p)
 			return err
 		})
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err == nil {
-			c.dropped, c.rules, c.at = n, t.Settings.MetricRelabelConfigs, s.cfg.Clock.Mono()
+			c.count, c.rules, c.revision, c.at = n, t.Settings.MetricRelabelConfigs, t.Revision, s.cfg.Clock.Mono()
 		}
 		close(c.running)
 		c.running = nil
@@ -181,17 +205,19 @@ func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition) <-chan
 	return c.running
 }
 
-func (s *Service) scanPartition(t *tenant.Tenant, p model.Partition) (int, error) {
+func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, p model.Partition) (int, error) {
+	return s.cfg.CountActive(ctx, shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}, s.isDropped(ctx, t))
+}
+
+// isDropped picks the series that a tenant's rules keep from being written.
+func (s *Service) isDropped(ctx context.Context, t *tenant.Tenant) func(model.Labels) (bool, error) {
 	judge := s.judge(t)
-	if judge == nil {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), scanLife/2)
-	defer cancel()
 	recorded := sync.OnceValue(func() map[string]bool { return s.cfg.Recorded(t.ID) })
-	sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}
-	return s.cfg.CountActive(ctx, sel, func(series model.Labels) (bool, error) {
+	return func(series model.Labels) (bool, error) {
+		if judge == nil {
+			return false, nil
+		}
 		drops, err := judge.Drops(ctx, series)
 		return drops && !recorded()[string(series.Get(model.MetricName))], err
-	})
+	}
 }

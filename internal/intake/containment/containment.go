@@ -5,12 +5,14 @@
 //   - A tenant that has neither setting costs a comparison, and no memory.
 //   - All that is known here is soft, and comes from counting the shards' active series. While a count fails, the last
 //     estimate stands. If there is none, series are let in, and max_series still holds.
-//   - A series that the rules drop takes up no room under either limit, although its shard has yet to forget it.
+//   - A series that the rules drop takes up no room under either limit. Once that room is asked for, its shard
+//     forgets it, so that it must ask for room again if the rule is lifted.
 package containment
 
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -18,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -45,6 +48,9 @@ type Config struct {
 	Clock   clock.Clock
 	// CountActive is shard.Store's.
 	CountActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) (int, error)
+	// ListActive is shard.Store's too. With Replicas, it lets shards forget dropped series. Both may be nil.
+	ListActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) ([]model.SeriesID, error)
+	Replicas   *partition.Set
 	// Recorded returns the metrics that Tidemark itself writes for a tenant. No relabelling applies to them.
 	Recorded func(tenant string) map[string]bool
 	Guard    *crashguard.Guard // optional
@@ -57,6 +63,8 @@ type Service struct {
 	compiled recent[rulesKey, compiledRules]
 	accounts recent[accountKey, account]
 	scans    recent[scanKey, scan]
+	// forgetting counts the calls of ForgetSeries that are under way.
+	forgetting recent[scanKey, atomic.Int32]
 }
 
 // New returns a Service, which answers other nodes at once.
@@ -73,6 +81,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.compiled.sweep()
 		s.accounts.sweep()
 		s.scans.sweep()
+		s.forgetting.sweep()
 	}
 	return nil
 }

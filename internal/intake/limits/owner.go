@@ -63,11 +63,14 @@ type account struct {
 	countedAt time.Duration
 	// countedFor is the limit at that time. Series may have been made unseen while there was none.
 	countedFor int
-	// dropped is how many series that count let off. See droppedRoom.
-	dropped int
+	// dropped is how many series that count let off, and releases is how many counts have found some forgotten.
+	// See freeDroppedRoom.
+	dropped  int
+	releases uint32
 
-	// The series granted lately, which may not be in any count yet. Asking for one again is free.
-	recent, older map[uint64]struct{}
+	// The series granted lately, which may not be in any count yet. Each has the releases at that time. Asking for one
+	// again is free until the next release, which may have given its room to another.
+	recent, older map[uint64]uint32
 	rotatedAt     time.Duration
 }
 
@@ -135,7 +138,7 @@ func (a *account) rotate(now time.Duration) {
 		return
 	}
 	a.older = a.recent
-	a.recent = map[uint64]struct{}{}
+	a.recent = map[uint64]uint32{}
 	a.rotatedAt = now
 	if age >= 2*settleTime {
 		a.older = nil
@@ -158,10 +161,12 @@ func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant)
 	a.seriesUsage.add(float64(len(c.fresh)), now)
 	g.allowed = make([]byte, len(c.fresh))
 	for i, id := range c.fresh {
-		_, recent := a.recent[id]
-		_, older := a.older[id]
+		releases, granted := a.recent[id]
+		if !granted {
+			releases, granted = a.older[id]
+		}
 		switch {
-		case recent || older:
+		case granted && releases == a.releases:
 		case c.maxSeries > 0 && a.estimate >= c.maxSeries+c.headroom:
 			continue
 		case c.seriesRate > 0 && tokens.level < 1:
@@ -170,7 +175,7 @@ func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant)
 		default:
 			tokens.level--
 			a.estimate++
-			a.recent[id] = struct{}{}
+			a.recent[id] = a.releases
 		}
 		g.allowed[i] = 1
 	}
@@ -203,8 +208,7 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	for _, n := range a.counts {
 		total += n
 	}
-	dropped := owner.droppedRoom(ctx, c, total)
-	total, a.estimate, a.dropped = total-dropped, a.estimate-max(0, dropped-a.dropped), dropped
+	total -= owner.freeDroppedRoom(ctx, c, a, total)
 	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
 	a.countedAt = owner.clock.Mono()
 	a.countedFor = c.maxSeries

@@ -17,15 +17,29 @@ type Containment interface {
 	OverCap(ctx context.Context, t *tenant.Tenant, limit int, owners []rpc.NodeID, fresh []model.Series) map[uint64]bool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
+	// Release has those forgotten, if the cluster version allows, and returns how many of the active ones no longer count.
+	Release(ctx context.Context, tenant string, active map[model.Partition]int) (released int, ok bool)
 }
 
-// droppedRoom is how many of a tenant's active series do not count, because it drops them. They are in memory until
-// they have been idle for long enough, so no more than max_series are let off. They are looked for only if room is short.
-func (owner *QuotaOwner) droppedRoom(ctx context.Context, c *quotaRequest, active int) int {
+// freeDroppedRoom takes the series that a tenant drops off its estimate, and returns how many of the active ones they
+// are. They are looked for only if room is short.
+func (owner *QuotaOwner) freeDroppedRoom(ctx context.Context, c *quotaRequest, a *account, active int) int {
+	before := a.dropped
+	a.dropped = 0
 	if owner.containment == nil || active+len(c.fresh) < c.maxSeries/4*3 {
 		return 0
 	}
-	return min(owner.containment.Dropped(ctx, c.tenant), active, c.maxSeries)
+	if released, ok := owner.containment.Release(ctx, c.tenant, a.counts); ok {
+		if released > 0 {
+			a.estimate -= released
+			a.releases++
+		}
+		return released
+	}
+	// At cluster version 9 they stay active until they are idle, so no more than max_series are let off.
+	a.dropped = min(owner.containment.Dropped(ctx, c.tenant), active, c.maxSeries)
+	a.estimate -= max(0, a.dropped-before)
+	return a.dropped
 }
 
 // overCap applies max_series_per_metric. Like max_series, it is relaxed while a resharding counts series twice.
