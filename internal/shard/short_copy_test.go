@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	logsnapshot "github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -14,9 +13,6 @@ import (
 
 // A replica whose log has been trimmed is opened only if its snapshot can be prepared.
 func TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket(t *testing.T) {
-	if knownbug.Open(t, "T652", "block is missing or of the wrong size") {
-		return
-	}
 	r := replicasWithAHead(t, emptyBucket())
 	sealValue(t, r, start, 1)
 	state, names := snapshotNow(t, r[0].Shard)
@@ -32,4 +28,20 @@ func TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket(t *testing.T) {
 		require.NoError(t, vfs.WriteFile(folder.Dir(0), name, data))
 	}
 	require.NoError(t, folder.Prepare(manifest))
+}
+
+func TestAShardDoesWithoutAShortCopyOnlyIfTheBucketHasTheBlock(t *testing.T) {
+	r := replicasWithAHead(t, emptyBucket())
+	sealValue(t, r, start, 1)
+	state, _ := snapshotNow(t, r[0].Shard)
+	r[0].served.InBucket = false
+	stateWithoutBucket, _ := snapshotNow(t, r[0].Shard)
+	require.NoError(t, r[0].dir.RemoveAll(r[0].served.Blocks[0].Name))
+	require.NoError(t, vfs.WriteFile(r[0].dir, r[0].served.Blocks[0].Name, []byte("short")))
+	r[0].Close()
+	_, err := New(r[0].store.cfg).Open(0, r[0].dir, stateWithoutBucket)
+	require.ErrorContains(t, err, "of the wrong size")
+
+	r[0].Shard = r[0].reopen(r[0].disk, state)
+	require.Equal(t, 1, r[0].points(t))
 }

@@ -241,15 +241,14 @@ func (r *restorer) restoreBlocks() error {
 	}
 	r.logged = logged
 	r.served = r.acquire(served)
-	names, err := r.dir.List(".")
-	if err != nil {
-		return err
-	}
 	for _, b := range r.served.blocks {
-		if _, found := slices.BinarySearch(names, b.Name); found {
+		switch size, err := vfs.Size(r.dir, b.Name); {
+		case err == nil && size == b.Size:
 			b.bytes.UseFile(r.dir)
-		} else if !served.InBucket && !r.store.cfg.MayLackBlocks {
-			return fmt.Errorf("%w: block %s is missing", ErrDamaged, b.Name)
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return err
+		case !served.InBucket && (err == nil || !r.store.cfg.MayLackBlocks):
+			return fmt.Errorf("%w: block %s is missing or of the wrong size", ErrDamaged, b.Name)
 		}
 	}
 	return nil

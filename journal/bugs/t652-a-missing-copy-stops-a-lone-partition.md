@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-A short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good. It takes a disk fault, with one replica.
-
 ## How it showed
 
 An outside test of the operator's tools found it. Shown: 2 of 2 runs with all local copies cut short, and 1 of 2 with one at random. The control, which flips a byte of each instead, passed 1 of 1. A run takes about six minutes, since the log must have been trimmed.
@@ -26,10 +20,10 @@ By leads/tools3.md, which the log fits: `openMachine` in internal/multiraft/core
 
 Let a snapshot open without a block that the list says is in the bucket.
 
-## What has been tried
+## The fix
 
-No fix has been tried yet.
+**The rule:** only the shard knows which of its files it can do without. `Folder.Prepare` leaves blocks to it. It passes over a copy that is missing or of the wrong size if its list is in the bucket, and otherwise calls the snapshot damaged, as before. No format changes.
 
-## The test
+## The tests
 
-`TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket` in `internal/shard` shows the step that fails, since a real node takes five minutes to trim its log.
+`TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket` and `TestAShardDoesWithoutAShortCopyOnlyIfTheBucketHasTheBlock` in `internal/shard`. The case was not run again on a real node, which takes five minutes to trim its log.

@@ -16,6 +16,10 @@ import (
 
 const manifestName = "manifest"
 
+// replaceableExt ends the names of the files of which there may be a copy elsewhere. Only the machine knows whether it can
+// do without one, so it must check them itself when it is opened.
+const replaceableExt = ".block"
+
 // Folder is one replica's part of the disk. It holds the manifest of the latest snapshot, and that snapshot's files in
 // a subfolder named for its generation. The replica's own snapshots all stay in one generation and share files. Only
 // a snapshot that is received from another node begins the next. The methods do I/O and keep no state.
@@ -51,6 +55,9 @@ func (f Folder) Prepare(m Manifest) error {
 		return err
 	}
 	for _, file := range m.Files {
+		if path.Ext(file.Name) == replaceableExt {
+			continue
+		}
 		size, err := vfs.Size(f.Dir(m.Generation), file.Name)
 		if errors.Is(err, fs.ErrNotExist) || (err == nil && size != file.Size) {
 			return fmt.Errorf("%w: %s is missing or of the wrong size", ErrDamaged, file.Name)
