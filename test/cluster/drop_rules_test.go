@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
 )
 
 func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
