@@ -249,6 +249,9 @@ func (r *restore) goOn(err error, format string, args ...any) error {
 func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 	retention, err := r.restoreSettings(ctx, t)
 	if err == nil {
+		err = r.restoreNotes(ctx, t)
+	}
+	if err == nil {
 		var kept reach
 		kept, err = r.askReach(ctx, t.ID, retention)
 		r.note(func() { r.reaches[t.ID] = kept })

@@ -55,6 +55,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		MayRecordLoss: func(p model.Partition) bool {
 			return len(n.catalog.Replicas(p)) == 1
 		},
+		MayExpire:        n.catalog.MayExpire,
 		ConfirmRetention: leader.unlessCopy(n.retentionConfirmer()),
 		ConfirmBucket:    blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
 		Damaged: func(p model.Partition, _ error) {

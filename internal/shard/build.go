@@ -36,6 +36,7 @@ func (c *compaction) build(kind string, from source) (*history, error) {
 	if err := c.checkBucket(); err != nil {
 		return nil, err
 	}
+	c.askConsent()
 	byRetention := map[time.Duration][]*tenant{}
 	for _, t := range c.tenants {
 		retention := c.retentions[t.number].Duration

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -84,19 +85,23 @@ func (c *snapshot) rewrite(kind fileKind, from, to int, merge mergeFunc) error {
 	}
 	cfg := &c.sh.store.cfg
 	confirmed := cfg.ConfirmRetention(c.sh.lifetime)
-	cutoffs := make([]int64, len(c.tenants))
+	retentions := make([]block.Retention, len(c.tenants))
 	for number, t := range c.tenants {
-		cutoffs[number] = c.sh.cutoff(cfg.Retention(t.name), 0)
+		retention := cfg.Retention(t.name)
+		retentions[number] = block.Retention{Duration: retention, Cutoff: c.sh.cutoff(retention, 0)}
+	}
+	if confirmed {
+		c.sh.withConsent(c.sh.lifetime, func(number int) string { return c.tenants[number].name }, retentions, c.next[chunkFiles])
 	}
 	merged, err := c.create(kind, list[to-1].provenance, func(w *table.Writer) error {
 		return merge(c.sh.lifetime, w, tables, func(tenant uint32) int64 {
 			if int(tenant) < len(c.tenants) {
 				c.writingFor = c.tenants[tenant].name
 			}
-			if !confirmed || int(tenant) >= len(cutoffs) {
+			if !confirmed || int(tenant) >= len(retentions) {
 				return math.MinInt64
 			}
-			return cutoffs[tenant]
+			return retentions[tenant].Cutoff
 		})
 	})
 	if err != nil {

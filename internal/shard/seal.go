@@ -105,6 +105,7 @@ func (sh *Shard) prepareCompaction(ctx context.Context, now int64, propose Propo
 	// It takes a round of the catalog's log, which a compaction that has nothing to do can spare.
 	if !dropsNothing(c) && sh.store.cfg.ConfirmRetention(ctx) {
 		c.readRetentions()
+		c.askConsent()
 	} else {
 		for i := range c.retentions {
 			c.retentions[i].Cutoff = math.MinInt64

@@ -87,6 +87,8 @@ type Config struct {
 	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
 	// dropped unless it does, so none expires by a retention that is older than its write.
 	ConfirmRetention func(context.Context) bool
+	// MayExpire, if set, must also agree before any points of a tenant are dropped. It is asked only if some have expired.
+	MayExpire func(ctx context.Context, tenant string, retention time.Duration) bool
 	// Leadership is needed if the shards have logs and a bucket.
 	Leadership Leadership
 	// ConfirmBucket, for lists without a head, fails unless this node's bucket is known to be that of the

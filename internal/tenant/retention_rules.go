@@ -87,13 +87,16 @@ func (all RetentionRules) CheckWithout(replicaLabel string) error {
 	return nil
 }
 
-// A FormerRule is a retention rule that has been removed or lengthened. What it has deleted stays deleted.
+// A FormerRule is a retention rule, or a retention_days, that has been removed or lengthened. What it has deleted stays deleted.
 type FormerRule struct {
 	// Match is empty for any series.
 	Match string `json:"match,omitempty"`
 	// DeletedBefore is the time before which it may have deleted points.
 	DeletedBefore int64 `json:"deleted_before"`
 }
+
+// FormerRetentionWarning begins the warning of a former rule for any series.
+const FormerRetentionWarning = "expired: a former retention of the tenant may have deleted points before "
 
 // mostFormerRules is how many a tenant keeps. Beyond that the oldest become one, for any series.
 const mostFormerRules = 16
@@ -103,19 +106,24 @@ type FormerRules []FormerRule
 
 // After returns the former rules once a change at some time has replaced one list of rules by another.
 func (all FormerRules) After(at int64, before, after RetentionRules) FormerRules {
-	all = slices.Clone(all)
 	for _, rule := range before {
 		if slices.ContainsFunc(after, func(r RetentionRule) bool { return r.Match == rule.Match && r.Hours <= rule.Hours }) {
 			continue
 		}
-		former := FormerRule{rule.Match, at - rule.Retention().Milliseconds()}
-		if i := slices.IndexFunc(all, func(f FormerRule) bool { return f.Match == rule.Match }); i >= 0 {
-			former.DeletedBefore = max(former.DeletedBefore, all[i].DeletedBefore)
-			all = slices.Delete(all, i, i+1)
-		}
-		if all = append(all, former); len(all) > mostFormerRules {
-			all = slices.Replace(all, 0, 2, FormerRule{DeletedBefore: max(all[0].DeletedBefore, all[1].DeletedBefore)})
-		}
+		all = all.With(FormerRule{rule.Match, at - rule.Retention().Milliseconds()})
+	}
+	return all
+}
+
+// With returns a copy that has one more.
+func (all FormerRules) With(former FormerRule) FormerRules {
+	all = slices.Clone(all)
+	if i := slices.IndexFunc(all, func(f FormerRule) bool { return f.Match == former.Match }); i >= 0 {
+		former.DeletedBefore = max(former.DeletedBefore, all[i].DeletedBefore)
+		all = slices.Delete(all, i, i+1)
+	}
+	if all = append(all, former); len(all) > mostFormerRules {
+		all = slices.Replace(all, 0, 2, FormerRule{DeletedBefore: max(all[0].DeletedBefore, all[1].DeletedBefore)})
 	}
 	return all
 }

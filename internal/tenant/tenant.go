@@ -36,8 +36,10 @@ type Tenant struct {
 	StoredBytes int64
 	// RaisedFromDays is the shortest retention that it has had, or 0 if its retention was never raised.
 	RaisedFromDays float64
-	Rejections     Rejections
-	Learned        LearnedLabels
+	// Expiring says that shards may have dropped expired points since its retention was last raised.
+	Expiring   bool
+	Rejections Rejections
+	Learned    LearnedLabels
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming
 	FormerRules FormerRules

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-The warning `rejected:` is missing after a restore, and after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so.
+The warning `rejected:` is missing after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so. No test shows it yet.
 
 ## How it showed
 
@@ -28,10 +28,10 @@ A remote read has both warnings in the header `X-Tidemark-Warning`. To refuse it
 
 A rejection gets 503 in place of 400 while its tenant's first partition has no majority. The answer to `catalog.retention` has one more field, which the last release passes over.
 
-## What is left
+## After a restore
 
-A backup has the rejections in its catalog, but a restore works through the API, which has no way to set them. That has not been built.
+A backup has the rejections in its catalog, but a restore works through the API, which had no way to set them. It now posts them to `/admin/tenants/{id}/notes` before any point.
 
 ## The tests
 
-`TestANodeThatHasMissedARejectionMarksItsAnswers` and `TestARemoteReadHasItsWarningsInHeaders` in `test/cluster`. `TestARestoredTenantStillWarnsOfItsRejectedSeries` is marked as expected to fail.
+`TestANodeThatHasMissedARejectionMarksItsAnswers` and `TestARemoteReadHasItsWarningsInHeaders` in `test/cluster`. `TestARestoredTenantStillWarnsOfItsRejectedSeries` has the restore.

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-After a restore, a Datadog Agent's series lack its host tags until it next announces them, so selectors on those match nothing new. Restart the Agents, or wait about half an hour. A tenant from before 0.4.0 lacks the tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog.
+A tenant from before 0.4.0 lacks its Datadog hosts' tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog. No test shows it yet.
 
 ## How it showed
 
@@ -30,6 +30,8 @@ The manual does say that "host metadata" is not stored. It does not say that thi
 
 A host's tags are kept in its tenant's record in the catalog before the 202, and the decoder adds them to that host's gauges, counts and sketches. Drop rules see them. A series' own tag wins, and a tag that would make it invalid is left out.
 
+A restore brings the tags of the hosts that the cluster does not know. For a tenant that was there already they count as a change, so that its running series end.
+
 Older tenants must ask for this, because it renames running series, as [T825](t825-finalizing-paged-for-renamed-series.md) showed. We did not use the store of metrics' metadata, since an intake would have to ask a partition before it could name a series.
 
 ## What it costs
@@ -39,4 +41,4 @@ The first version of this fix had four faults: [T1184](t1184-a-change-of-host-ta
 
 ## The tests
 
-`TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster`, and `TestAHostsTagsCostItsSeriesNothing` in `intake/decode`. `TestARestoredTenantKnowsItsHostsTags` is marked as expected to fail.
+`TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster`, and `TestAHostsTagsCostItsSeriesNothing` in `intake/decode`. `TestARestoredTenantKnowsItsHostsTags` has the restore.

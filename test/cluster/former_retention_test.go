@@ -2,12 +2,12 @@ package cluster
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAFormerRetentionRuleStillWarns(t *testing.T) {
@@ -23,13 +23,33 @@ func TestAFormerRetentionRuleStillWarns(t *testing.T) {
 func TestARaisedRetentionStillWarnsOfWhatHadExpired(t *testing.T) {
 	t.Parallel()
 	// A slow node may not have dropped the point yet.
-	if knownbug.OpenByChance(t, "T944", "the point is gone without a warning") {
-		return
-	}
 	m := team{t, start(t, 1, "--block-duration", "1s").Nodes[0].URL, "a"}
 	m.importLines(fmt.Sprint("x old=1 ", time.Now().Add(-10*24*time.Hour).Unix()))
 	m.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
 	time.Sleep(20 * time.Second)
 	m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)
 	require.Regexp(t, `"values"|expired:`, m.instant("x_old[11d]"), "the point is gone without a warning")
+}
+
+func TestOnlyARetentionThatHasDroppedPointsWarnsOnceRaisedAndAlsoAfterARestore(t *testing.T) {
+	t.Parallel()
+	from, to, folder := start(t, 1, "--block-duration", "1s").Nodes[0], start(t, 1).Nodes[0], filepath.Join(t.TempDir(), "backup")
+	old, young := team{t, from.URL, "old"}, team{t, from.URL, "young"}
+	young.must("PUT", "/admin/tenants/young", `{"retention_days": 1}`)
+	young.importLines(fmt.Sprint("x old=1 ", time.Now().Add(-time.Hour).Unix()))
+	old.importLines(fmt.Sprint("x old=1 ", time.Now().Add(-10*24*time.Hour).Unix()))
+	old.must("PUT", "/admin/tenants/old", `{"retention_days": 1}`)
+	eventually(t, func(t *assert.CollectT) {
+		require.Regexp(t, `"expiring": ?true`, old.call("GET", "/admin/backup/catalog", "").body)
+	})
+	for _, m := range []team{old, young} {
+		m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 15}`)
+	}
+	shell{node: from}.run(t, "backup "+folder, 0)
+	shell{node: to}.run(t, "restore "+folder, 0)
+	for _, url := range []string{from.URL, to.URL} {
+		require.Contains(t, team{t, url, "old"}.instant("x_old[11d]"), "expired:")
+		require.NotContains(t, team{t, url, "old"}.instant("x_old[20h]"), "expired:")
+		require.NotContains(t, team{t, url, "young"}.instant("x_old[11d]"), "expired:")
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const rejectedOrders = "rejected: new series of orders_total"
@@ -78,9 +77,6 @@ func TestARemoteReadHasItsWarningsInHeaders(t *testing.T) {
 
 func TestARestoredTenantStillWarnsOfItsRejectedSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A11", "the warning is lost") {
-		return
-	}
 	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], filepath.Join(t.TempDir(), "backup")
 	m := team{t, from.URL, "a"}
 	m.must("POST", "/api/v2/write", "orders,code=200 total=1")

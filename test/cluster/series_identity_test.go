@@ -81,9 +81,6 @@ func TestTheHostTagsOfADatadogAgentBecomeLabels(t *testing.T) {
 
 func TestARestoredTenantKnowsItsHostsTags(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T104", "the host's tag selects nothing") {
-		return
-	}
 	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], filepath.Join(t.TempDir(), "backup")
 	sendAsAgent(t, from, "/intake/", tagsOfHost)
 	shell{node: from}.run(t, "backup "+folder, 0)

@@ -53,6 +53,7 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkB
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
 		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},
+		{Pattern: "POST /admin/tenants/{id}/notes", Scope: rest.Admin, Serve: s.adoptNotes},
 		{Pattern: "DELETE /admin/tenants/{id}", Scope: rest.Admin, Serve: s.deleteTenant},
 		{Pattern: "GET /admin/usage", Scope: rest.Admin, Serve: s.usage},
 		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},

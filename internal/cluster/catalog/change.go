@@ -158,6 +158,9 @@ type Change struct {
 	NoteBlockGivenUp int64        `json:"note_block_given_up,omitempty"`
 	// LearnLabels is made from cluster version 10.
 	LearnLabels *LearnLabels `json:"learn_labels,omitempty"`
+	// So are AdoptNotes and NoteExpiry.
+	AdoptNotes *AdoptNotes `json:"adopt_notes,omitempty"`
+	NoteExpiry *NoteExpiry `json:"note_expiry,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -246,6 +249,10 @@ func (s *state) apply(c Change) (err error) {
 		err = s.rejectSeries(*c.RejectSeries)
 	case c.NoteRejection != nil:
 		err = s.noteRejection(*c.NoteRejection)
+	case c.AdoptNotes != nil:
+		err = s.adoptNotes(*c.AdoptNotes)
+	case c.NoteExpiry != nil:
+		s.noteExpiry(*c.NoteExpiry)
 	case c.LearnLabels != nil:
 		err = s.learnLabels(*c.LearnLabels)
 	case c.Reshard != nil:

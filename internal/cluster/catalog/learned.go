@@ -27,19 +27,23 @@ func (s *state) learnLabels(c LearnLabels) error {
 	for key, announced := range c.Labels {
 		all[key] = all[key].Announce(announced.Tags, c.At)
 	}
+	return s.setLearned(c.Tenant, record, all, c.At)
+}
+
+func (s *state) setLearned(id string, record TenantRecord, all tenant.LearnedLabels, at int64) error {
 	// The room is asked for twice over, so that the tenant's rules can still grow.
 	isTooLarge := func() bool {
 		size, before := all.Bytes(), record.Learned.Bytes()
-		return size > before && (size > tenant.MaxLearnedBytes || s.overShare(c.Tenant, 2*size-before, s.room()))
+		return size > before && (size > tenant.MaxLearnedBytes || s.overShare(id, 2*size-before, s.room()))
 	}
 	if isTooLarge() {
-		maps.DeleteFunc(all, func(_ string, l tenant.Learned) bool { return l.IsUnused(c.At) })
+		maps.DeleteFunc(all, func(_ string, l tenant.Learned) bool { return l.IsUnused(at) })
 	}
 	if isTooLarge() {
 		return tenant.ErrLearnedFull
 	}
 	record.Learned = all
-	return s.setTenant(c.Tenant, record)
+	return s.setTenant(id, record)
 }
 
 // Learn makes a LearnLabels. The error is tenant.ErrLearnedFull if there is no room.

@@ -165,13 +165,17 @@ func (s *state) noteRaises(before map[string]float64) {
 	}
 }
 
-// noteFormerRules records the retention rules that a change has removed or lengthened, so that answers go on warning of them.
+// noteFormerRules records the retentions that a change has removed or lengthened, so that answers go on warning of them.
 func (s *state) noteFormerRules(before *tenant.Tenant, c Configure) {
-	if before == nil || c.At == 0 || len(before.Settings.RetentionRules) == 0 {
+	if before == nil || c.At == 0 || (len(before.Settings.RetentionRules) == 0 && !before.Expiring) {
 		return
 	}
 	t, record := *s.tenants[before.ID], s.Tenants[before.ID]
 	record.FormerRules = record.FormerRules.After(c.At, before.Settings.RetentionRules, t.Settings.RetentionRules)
-	t.FormerRules = record.FormerRules
+	if before.Expiring && t.Settings.RetentionDays > before.Settings.RetentionDays {
+		record.FormerRules = record.FormerRules.With(tenant.FormerRule{DeletedBefore: c.At - before.Settings.Retention().Milliseconds()})
+		record.Expiring = false
+	}
+	t.FormerRules, t.Expiring = record.FormerRules, record.Expiring
 	s.Tenants[t.ID], s.tenants[t.ID] = record, &t
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // patience is how long a request is repeated while it gets 503, as it does in place of an incomplete answer.
@@ -46,7 +47,11 @@ func (r *Replay) stored(ctx context.Context, expr string, g grid) (results, erro
 func (r *Replay) evaluateRecorded(ctx context.Context, rec Member, g grid) (results, error) {
 	all, warnings, err := r.ask(ctx, rec.Rule.Expr.String(), g, url.Values{"record_interval": {fmt.Sprint(rec.Group.Interval.Seconds())}})
 	r.noteWarnings(warnings)
-	if slices.ContainsFunc(warnings, func(w string) bool { return strings.HasPrefix(w, "expired:") }) {
+	// A former retention only warns, since one is often raised in order to import the history that is to be recorded.
+	isShort := func(w string) bool {
+		return strings.HasPrefix(w, "expired:") && !strings.HasPrefix(w, tenant.FormerRetentionWarning)
+	}
+	if slices.ContainsFunc(warnings, isShort) {
 		return nil, errExpired
 	}
 	return all, err

@@ -220,6 +220,9 @@ func (w *Warner) Warning(t *tenant.Tenant, matchers []*labels.Matcher, minT int6
 		if minT == math.MinInt64 || minT >= oldest.UnixMilli() {
 			continue
 		}
+		if rule.Match == "" {
+			return tenant.FormerRetentionWarning + oldest.UTC().Format(time.RFC3339)
+		}
 		selector, ok := w.selectors.Get(rule.Match)
 		if !ok {
 			selector, _ = tenant.RetentionRule{Match: rule.Match}.Selector() // It parsed when it was set. No selector overlaps with all.

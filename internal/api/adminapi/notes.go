@@ -1,0 +1,35 @@
+package adminapi
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// adoptNotes is for a restore.
+func (s server) adoptNotes(w http.ResponseWriter, r *http.Request, _ string) {
+	var notes catalog.Notes
+	if err := rest.ReadRestoredJSON(w, r, &notes); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "the body must be a tenant's notes from a backup: %v", err)
+		return
+	}
+	if !s.current(w, r) {
+		return
+	}
+	t, ok := s.catalog.Tenant(r.PathValue("id"))
+	if !ok {
+		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", r.PathValue("id"))
+		return
+	}
+	switch err := s.catalog.RestoreNotes(r.Context(), t, notes, s.date.Now().UnixMilli()); {
+	case errors.Is(err, tenant.ErrLearnedFull):
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Notes are what a cluster has found out about a tenant's data. They must go wherever that is restored.
+type Notes struct {
+	Rejections  tenant.Rejections    `json:"rejections,omitempty"`
+	FormerRules tenant.FormerRules   `json:"former_rules,omitempty"`
+	Learned     tenant.LearnedLabels `json:"learned,omitempty"`
+	// Running says that the hosts may have been writing here without their tags, so that those are a change.
+	Running bool `json:"running,omitempty"`
+}
+
+// IsEmpty reports whether there is nothing to adopt.
+func (n Notes) IsEmpty() bool { return len(n.Rejections)+len(n.FormerRules)+len(n.Learned) == 0 }
+
+// AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
+type AdoptNotes struct {
+	Tenant     string `json:"tenant"`
+	Generation uint64 `json:"generation,omitempty"`
+	At         int64  `json:"at"`
+	Notes
+}
+
+func (s *state) adoptNotes(c AdoptNotes) error {
+	record, ok := s.Tenants[c.Tenant]
+	if !ok || record.Generation != c.Generation {
+		return nil
+	}
+	for _, former := range c.FormerRules {
+		record.FormerRules = record.FormerRules.With(former)
+	}
+	all := tenant.LearnedLabels{}
+	for key, learned := range c.Learned {
+		if c.Running {
+			learned = tenant.Learned{}.Announce(learned.Tags, c.At)
+		}
+		all[key] = learned
+	}
+	maps.Copy(all, record.Learned)
+	return s.setLearned(c.Tenant, record, all, c.At)
+}
+
+// RestoreNotes gives a tenant the notes from a backup, and may be repeated. Cluster version 9 keeps only rejections.
+func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Notes, at int64) error {
+	for _, r := range notes.Rejections {
+		if t.Rejections.Cover(r) {
+			continue
+		}
+		if err := c.Apply(ctx, Change{NoteRejection: &NoteRejection{t.ID, t.Generation, r}}); err != nil {
+			return err
+		}
+	}
+	if notes.Rejections = nil; !notes.IsEmpty() && !c.Versions().Current.WritesV9() {
+		if err := c.Apply(ctx, Change{AdoptNotes: &AdoptNotes{t.ID, t.Generation, at, notes}}); err != nil {
+			return err
+		}
+	}
+	return c.BindRejections(ctx, t)
+}
