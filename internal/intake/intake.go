@@ -166,6 +166,8 @@ type request struct {
 	endings []model.Series
 	// retagged are the same for a change of a host's tags.
 	retagged []model.Series
+	// replaces has those again, by the labels of their successors.
+	replaces map[string][]model.Series
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.

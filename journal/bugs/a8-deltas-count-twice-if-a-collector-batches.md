@@ -21,7 +21,7 @@ The same bytes come from the same gateway, and no request to Tidemark has failed
 
 ## The second reader's verdict
 
-An outside test of the fixes to the intake agreed, for a resource that is repeated to the byte and names no process. That does not cover one with `process.pid` and `host.name`, which tell the histories apart: by reading, `namesOneProcess` looks only at `telemetry.sdk.name` and `service.instance.id`. That part can be fixed.
+An outside test of the fixes to the intake agreed, for a resource that is repeated to the byte and names no process. That does not cover one with `process.pid` and `host.name`, which tell the histories apart: by reading, `namesOneProcess` looks only at `telemetry.sdk.name` and `service.instance.id`. That part is now fixed, as `TestTheBatchedRetryOfAProcessThatItsHostAndPidNameCountsOnce` shows.
 
 ## The test
 

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. A change of tags also needs room under `max_series` for both sets of the host's series, or its points get 503 for about 20 minutes. `datadog_host_tags=false` avoids both.
+If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. For about 20 minutes after a change, a host's former series also take room that other new series may need. `datadog_host_tags=false` avoids both.
 
 ## How it showed
 
@@ -24,6 +24,8 @@ The catalog keeps a host's former tags. For ten minutes after a change, by the p
 
 It costs a second decoding and a second write for such requests. It also covers a tenant that has just set `datadog_host_tags`, whose series are renamed only at each host's next announcement.
 
+A series that a limit refuses is let in after all if its former one is active, up to twice `max_series`, as after a resharding. That also holds for a metric's cap and a rejected metric, which had lost a renamed host's points.
+
 ## What is left
 
 A marker creates no series, so one that comes before its series' first point is lost. Letting it create one would double every new host's series. Ending the former series at the time of the change would leave a gap of up to 15 s, in which absences page.
@@ -33,4 +35,4 @@ We kept the tags all the same, since without them every alert that selects on on
 
 ## The tests
 
-`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` is marked as expected to fail.
+`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum`, `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` is marked as expected to fail.

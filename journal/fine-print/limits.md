@@ -48,6 +48,7 @@ While it stays the same node, `max_series` and `max_new_series_per_second` are e
 | No replica of a partition answers a new quota owner | That partition's series. |
 | A partition is down for over 5 seconds | The series granted to requests that are still waiting for it, 10 seconds' worth at most. |
 | The tenant was just resharded | Its series turn up as new in other partitions, while the old ones still count them. So the rate of new series is not limited for 5 minutes, and `max_series` is doubled until 40 minutes after the tenant has caught up with the resharding. A series that has only moved is never refused by these limits, even if new ones have taken that room. |
+| A Datadog host's tags have changed | The series that replace its active ones, up to twice `max_series`, until those are idle. They pass `max_series_per_metric` and `rejected_metrics` too. |
 | Recording rules and `ALERTS` | Their series count. Recorded series may take the tenant to twice `max_series`. [A flood of `ALERTS` stops before it](../../docs/rules.md#series). |
 
 ## How tenants share a node

@@ -99,3 +99,30 @@ func TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum(t *testing.T) {
 	})
 	require.Equal(t, 70.0, instantValue(t, n.URL, `sum({host="a"})`))
 }
+
+func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []string{"max_series", "max_series_per_metric"} {
+		t.Run(limit, func(t *testing.T) {
+			n := start(t, 1).Nodes[0]
+			team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", fmt.Sprintf(`{%q: 100}`, limit))
+			flush := func(count int, at int64) string {
+				var series []string
+				for i := range count {
+					series = append(series, fmt.Sprintf(`{"metric": "m", "type": %q, "host": "a", "tags": ["i:%d"], "points": [[%d, 1]]}`,
+						[]string{"gauge", "count"}[i%2], i, at))
+				}
+				return `{"series": [` + strings.Join(series, ",") + "]}"
+			}
+			sendAsAgent(t, n, "/api/v1/series", flush(70, announceTags(t, n, "system", "version:1")))
+			changed := announceTags(t, n, "system", "version:2")
+			sendAsAgent(t, n, "/api/v1/series", flush(70, changed))
+			require.Equal(t, 70.0, instantValue(t, n.URL, "count(m)"))
+			eventually(t, func(t *assert.CollectT) {
+				a := call("POST", n.URL+"/datadog/api/v1/series", flush(80, changed), "Content-Type", "application/json")
+				require.Contains(t, a.body, limit+":", "series that replace none still need room")
+			})
+			require.Equal(t, 70.0, instantValue(t, n.URL, `count(m{version="2"})`))
+		})
+	}
+}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,4 +48,18 @@ func TestALineWithoutATimestampIsStoredOnceIfItIsRetried(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	require.Equal(t, 1, pointsIn(t, n, "a", "order_price[1h]"), "the retry is a second point")
+}
+
+func TestTheBatchedRetryOfAProcessThatItsHostAndPidNameCountsOnce(t *testing.T) {
+	t.Parallel()
+	const host, pid = `{"key": "host.name", "value": {"stringValue": "a"}}`, `{"key": "process.pid", "value": {"intValue": 7}}`
+	n := start(t, 1).Nodes[0]
+	for metric, c := range map[string]struct {
+		attributes string
+		want       float64
+	}{"of_both": {host + "," + pid, 1}, "of_host": {host, 2}, "of_pid": {pid, 2}} {
+		export := `{"resource": {"attributes": [` + c.attributes + `]},` + strings.Replace(statsdResource(time.Now().Add(-time.Minute)), "requests", metric, 1)[1:]
+		require.True(t, exportJSON(t, n, `{"resourceMetrics": [`+export+","+export+`]}`))
+		require.Equal(t, c.want, instantValue(t, n.URL, "sum(increase("+metric+"[10m]))"), metric)
+	}
 }

@@ -142,7 +142,11 @@ func (s *datadogSeries) noteFormer(t int64, delta bool) {
 			return
 		}
 		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
-		if ended.b.Size() < s.b.rules.PartBytes && !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag) {
+		if ended.b.Size() < 2*s.b.rules.PartBytes && !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag) {
+			successor := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
+			successor.open(delta)
+			ended.b.Point(t, 0)
+			ended.b.End()
 			ended.open(delta)
 			ended.b.Point(t, math.Float64frombits(value.StaleNaN))
 			ended.b.End()
@@ -151,7 +155,8 @@ func (s *datadogSeries) noteFormer(t int64, delta bool) {
 }
 
 // EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
-// series. The marker is in the former series, at the point's time. It gives about partBytes of them at most.
+// series. The marker is in the former series, at the point's time. Before each comes its successor, with a 0.
+// It gives about partBytes of markers at most.
 func EndingsOf(decode Decoder, partBytes int) Decoder {
 	return func(body []byte, endings *Builder) error {
 		var points Builder
