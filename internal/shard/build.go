@@ -36,7 +36,6 @@ func (c *compaction) build(kind string, from source) (*history, error) {
 	if err := c.checkBucket(); err != nil {
 		return nil, err
 	}
-	c.askConsent()
 	byRetention := map[time.Duration][]*tenant{}
 	for _, t := range c.tenants {
 		retention := c.retentions[t.number].Duration
@@ -97,13 +96,13 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 }
 
 func (b *builder) addTenant(t *tenant) error {
-	minT, maxT := b.retentions[t.number].Cutoff, int64(math.MaxInt64)
+	minT, maxT := int64(math.MinInt64), int64(math.MaxInt64)
 	if b.within != nil {
 		span, wanted := b.within[t.number]
 		if !wanted {
 			return nil
 		}
-		minT, maxT = max(minT, span.minT), span.maxT
+		minT, maxT = span.minT, span.maxT
 	}
 	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}, scratch: b.scratchTable}
 	defer list.close()
@@ -111,6 +110,7 @@ func (b *builder) addTenant(t *tenant) error {
 		return err
 	}
 	list.sort()
+	minT = max(minT, b.cutoffFor(t, &list))
 	b.firsts = b.newFirstValues(t, &list)
 	stones := b.tombstones.overlapping(t.name, minT, maxT)
 	var deleted tombstones

@@ -35,9 +35,20 @@ func (sh *Shard) withConsent(ctx context.Context, nameOf func(number int) string
 	}
 }
 
-// askConsent must follow the choice of the files that a compaction reads.
+// askConsent is withConsent for the blocks that a compaction may drop whole.
 func (c *compaction) askConsent() {
-	var chunks []file
-	c.reading(func() { chunks = c.files[chunkFiles] })
-	c.withConsent(c.ctx, func(number int) string { return c.tenants[number].name }, c.retentions, chunks)
+	c.withConsent(c.ctx, func(number int) string { return c.tenants[number].name }, c.retentions, nil)
+}
+
+// cutoffFor returns the time before which the points of some series may be left out of new blocks.
+func (c *compaction) cutoffFor(t *tenant, list *seriesList) int64 {
+	r, mayExpire := &c.retentions[t.number], c.store.cfg.MayExpire
+	hasExpired := slices.ContainsFunc(list.series, func(s listedSeries) bool {
+		first, last := s.Lifetime.Bounds()
+		return first <= last && first < r.Cutoff
+	})
+	if hasExpired && mayExpire != nil && !mayExpire(c.ctx, t.name, r.Duration) {
+		r.Cutoff = math.MinInt64
+	}
+	return r.Cutoff
 }
