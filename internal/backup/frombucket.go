@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -244,7 +245,8 @@ var errUnknownOwner = errors.New("they were saved at cluster version 1, and may 
 type bucketRestore struct {
 	restore
 	BucketOptions
-	from bucket.Bucket
+	from      bucket.Bucket
+	deletions []deletion.Object
 }
 
 // RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
@@ -256,6 +258,9 @@ func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to 
 	}
 	m.Silences = map[string][]Silence{}
 	r := &bucketRestore{restore: restore{Manifest: m, to: to, how: how}, BucketOptions: o, from: from}
+	if r.deletions, err = deletion.Owed(ctx, from, m.Catalog.InitialCluster.Cluster.ID); err != nil {
+		return Restored{}, fmt.Errorf("reading the bucket's deletions: %w", err)
+	}
 	r.replay = r.replayPartition
 	return r.run(ctx, m.Catalog.InitialCluster.Cluster.Partitions, progress)
 }
@@ -357,7 +362,12 @@ func (r *bucketRestore) owners(users []*tenant.Tenant, list shard.SavedList, new
 
 // downloadReplica opens one of a partition's lists, with those of its blocks that the bucket still has.
 func (r *bucketRestore) downloadReplica(ctx context.Context, folder string, p model.Partition, list shard.SavedList, all []shard.SavedList) (*tempReplica, error) {
+	deletions, err := lackedBy(list, p, r.deletions)
+	if err != nil {
+		return nil, err
+	}
 	return newTempReplica(p, func(dir vfs.FS, replica *tempReplica) (func(), error) {
+		replica.deletions = deletions
 		for _, m := range list.Blocks.Blocks {
 			err := download(ctx, r.from, folder, m, dir)
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {

@@ -42,6 +42,8 @@ type tempReplica struct {
 	// lost are the blocks that the folder lacks.
 	lost  []shard.LostBlock
 	close func()
+	// deletions are later than the replica, and are carried out as it is read.
+	deletions []*shard.Deletion
 	// recoveredAt is the time of the partition's latest recovery, or 0.
 	recoveredAt int64
 	// timeline is empty unless the replica is from an archive.
@@ -113,6 +115,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		defer set.Close()
 		var samples shard.Samples
 		var damage error
+		erase := eraser(ctx, r.deletions, t.ID)
 		for from, i := range storedSeries(set) {
 			if err := from.Read(ctx, i, &samples); ctx.Err() != nil {
 				return ctx.Err()
@@ -120,7 +123,11 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 				damage = cmp.Or(damage, err)
 				continue
 			}
-			if err := visit(from.StoredLabels(i, nil), &samples); err != nil {
+			ls := from.StoredLabels(i, nil)
+			if err := erase(ls, &samples); err != nil {
+				return err
+			}
+			if err := visit(ls, &samples); err != nil {
 				return err
 			}
 		}

@@ -169,3 +169,6 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 	}
 	return all, nil
 }
+
+// DeletionStepsHeader comes with a tenant's settings, and has its tenant.Deletions.Steps.
+const DeletionStepsHeader = "X-Tidemark-Deletion-Steps"

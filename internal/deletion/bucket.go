@@ -31,6 +31,8 @@ const (
 	mirrorTimeout = time.Minute
 )
 
+var errChecksum = errors.New("its checksum is wrong")
+
 // An Object is a deletion as the bucket has it.
 type Object struct {
 	catalog.RecentDeletion
@@ -47,7 +49,9 @@ func folderOf(cluster uint64) string {
 	return path.Join(blockstore.ClusterFolder(cluster), "deletions")
 }
 
-func objectOf(cluster, id uint64) string { return fmt.Sprintf("%s/%016x", folderOf(cluster), id) }
+func objectOf(cluster, id uint64) string { return objectIn(folderOf(cluster), id) }
+
+func objectIn(folder string, id uint64) string { return fmt.Sprintf("%s/%016x", folder, id) }
 
 func encodeObject(d Object) []byte {
 	body, _ := json.Marshal(d) // It has nothing that can fail.
@@ -58,7 +62,7 @@ func encodeObject(d Object) []byte {
 func decodeObject(data []byte) (d Object, err error) {
 	end := len(data) - crc32.Size
 	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return d, errors.New("its checksum is wrong")
+		return d, errChecksum
 	}
 	if data[0] != objectFormat {
 		return d, &codec.VersionError{Got: int(data[0]), Want: objectFormat}
@@ -68,13 +72,17 @@ func decodeObject(data []byte) (d Object, err error) {
 }
 
 func put(ctx context.Context, to bucket.Bucket, cluster uint64, d Object) error {
+	return putAs(ctx, to, objectOf(cluster, d.ID), d)
+}
+
+func putAs(ctx context.Context, to bucket.Bucket, name string, d Object) error {
 	data := encodeObject(d)
-	return to.Put(ctx, objectOf(cluster, d.ID), bytes.NewReader(data), int64(len(data)))
+	return to.Put(ctx, name, bytes.NewReader(data), int64(len(data)))
 }
 
 // list returns the IDs of the deletions in a bucket. It passes over files that are still being written.
-func list(ctx context.Context, in bucket.Bucket, cluster uint64) (ids []uint64, err error) {
-	names, err := in.List(ctx, folderOf(cluster))
+func list(ctx context.Context, in bucket.Bucket, folder string) (ids []uint64, err error) {
+	names, err := in.List(ctx, folder)
 	for _, name := range names {
 		if id, err := strconv.ParseUint(name, 16, 64); err == nil {
 			ids = append(ids, id)
@@ -84,17 +92,21 @@ func list(ctx context.Context, in bucket.Bucket, cluster uint64) (ids []uint64, 
 }
 
 // Remembered returns the deletions that a cluster's bucket has, in no order. Some may be those of a copy of the cluster.
-func Remembered(ctx context.Context, in bucket.Bucket, cluster uint64) (all []Object, _ error) {
-	ids, err := list(ctx, in, cluster)
+func Remembered(ctx context.Context, in bucket.Bucket, cluster uint64) ([]Object, error) {
+	return readAll(ctx, in, folderOf(cluster))
+}
+
+func readAll(ctx context.Context, in bucket.Bucket, folder string) (all []Object, _ error) {
+	ids, err := list(ctx, in, folder)
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range ids {
-		switch d, err := get(ctx, in, objectOf(cluster, id)); {
+		switch d, err := get(ctx, in, objectIn(folder, id)); {
 		case err == nil:
 			all = append(all, d)
 		case !errors.Is(err, fs.ErrNotExist):
-			return nil, fmt.Errorf("%s: %w", objectOf(cluster, id), err)
+			return nil, fmt.Errorf("%s: %w", objectIn(folder, id), err)
 		}
 	}
 	return all, nil
@@ -146,7 +158,7 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, m
 	current func(context.Context) ([]catalog.RecentDeletion, error),
 ) (empty bool, _ error) {
 	// The bucket is read first. A deletion reaches the catalog before it, so one that the catalog then lacks has been forgotten.
-	ids, err := list(ctx, b, cluster)
+	ids, err := list(ctx, b, folderOf(cluster))
 	if err != nil {
 		return false, err
 	}
@@ -170,6 +182,9 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, m
 		// A copy of the cluster has the same folder, and its catalog lacks what the other has deleted since.
 		if !mayDelete() {
 			break
+		}
+		if err := keepIfOwed(ctx, b, cluster, id); err != nil {
+			return false, err
 		}
 		if err := b.Delete(ctx, objectOf(cluster, id)); err != nil {
 			return false, err

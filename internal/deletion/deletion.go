@@ -58,6 +58,8 @@ type Config struct {
 	Bucket bucket.Bucket
 	// MayDelete reports whether there is evidence that no copy of the cluster shares the bucket. See blockstore.Claim.
 	MayDelete func() bool
+	// EvaluatedThrough returns a time after which a tenant's rules have finished no window.
+	EvaluatedThrough func(ctx context.Context, tenant string) int64
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
 	// Resolve tells a tenant's Alertmanagers that some pages have ended.
@@ -190,6 +192,10 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
+	if err == nil && !s.cfg.ClusterVersion().WritesV9() {
+		begin := catalog.BeginDeletion{ID: d.ID, Tenant: t.ID, Through: min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))}
+		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &begin})
+	}
 	if err != nil {
 		return err
 	}

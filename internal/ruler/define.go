@@ -59,13 +59,24 @@ func (s *step) beganAt() int64 {
 // nextWindow returns the first window of the step's revision. The state is that from before it, and nil for a new group.
 func (s *step) nextWindow(state *rulestate.Group) int64 {
 	if state == nil {
-		return s.work.group.WindowFrom(s.id, s.definedAt())
+		return s.work.group.WindowFrom(s.id, s.pastDeletions(s.definedAt()))
 	}
 	from := s.beganAt()
 	if state.Last == 0 && s.mayBeForgotten() {
 		from = s.definedAt() // The partition may have finished and forgotten a deleted group, and must not evaluate its windows again.
 	}
+	if state.Last == 0 {
+		from = s.pastDeletions(from)
+	}
 	return s.work.group.WindowFrom(s.id, max(state.Last+2, min(state.Next, from)))
+}
+
+// pastDeletions moves the beginning of a group whose state a recovery has lost, so that it writes nothing again that was deleted.
+func (s *step) pastDeletions(from int64) int64 {
+	if from < s.owner.RecoveredAt() {
+		return max(from, min(s.tenant.Deletions.Through+1, s.Now()))
+	}
+	return from
 }
 
 // rulesInForce returns the rules for the group's next window. They are its own, unless an older revision has recorded ahead.

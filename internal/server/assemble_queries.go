@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harborlight/tidemark/internal/api/promapi"
@@ -33,6 +34,10 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	deleter := deletion.New(deletion.Config{
 		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
+		EvaluatedThrough: func(ctx context.Context, id string) int64 {
+			now := n.time.Now().UnixMilli()
+			return min(now, cmp.Or(n.watermarkBy(watermarks)(ctx, id), now))
+		},
 		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
 			return n.notifier.ResolveAll(ctx, id, pages)
 		},

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,12 @@ func (d *Deletion) storedSelectors() (bound [][]*labels.Matcher) {
 		bound = append(bound, bindSelector(selector, *d.ReplicaLabel)...)
 	}
 	return bound
+}
+
+// Matcher returns a function that reports whether the deletion means the series with some stored labels.
+func (d *Deletion) Matcher() func(context.Context, model.Labels) (bool, error) {
+	stone := newTombstone(*d, 0, 0)
+	return stone.matches
 }
 
 // PicksHalves reports whether the deletion could take one half of a pair and spare another, under some replica label.

@@ -43,6 +43,7 @@ type Tenant struct {
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming
 	FormerRules FormerRules
+	Deletions   Deletions
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

@@ -77,7 +77,7 @@ The same outside test saw one window stay unmended where two groups wrote a metr
 
 Records stay as they are for a group that was edited after the recovery, a rule that reads its own output, native histograms, `ALERTS`, and a recovery before the upgrade is finalized. Of two recoveries, only the later is mended. For an edited group, the ruler could say which of its rules are unchanged. If two groups write one metric and one was a whole window ahead, the other's earlier windows stay. A survey that the cluster kept would let a second run finish the first.
 
-A deletion while the restore runs is noticed only if a rule's selector has fewer series than at the survey. So one of some points of a series is not, nor one of a series that began after the survey, nor one of a metric that has just been mended. The records are then made from what is left.
+A deletion while the restore ran was at first noticed only if a rule's selector had fewer series than at the survey, so records were made from what was left of a series. The catalog now counts the beginning and the end of each of a tenant's deletions, and the mending trusts its rules only while that count has risen by its own alone. So a deletion of any other metric stops it too, with exit 3. `TestARestoreKeepsRecordsWhoseInputHasBeenDeleted` has the case.
 
 ## The tests
 

@@ -2,14 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-After `recover --reset`, the rule groups of that partition record their whole past again, so deleted records come back. They do so without the lost points. A restore mends those values, but the deletions must be made again.
-
 ## How it showed
 
 An outside test of the operator's tools found it. A team deleted the old points of its recorded metrics. One partition of four was reset, and about 400 of them were back in a complete answer.
@@ -20,8 +12,16 @@ A group that has lost its state begins at its last edit (`nextWindow` in interna
 
 ## What was considered
 
-No fix was built. Such a group could begin at the recovery. But it would then skip the outage, whose points the senders make up, and the alerts of that time. It also needs to know its last window before the reset, which only the lost partition had.
+Such a group could begin at the recovery. But it would then skip the outage, whose points the senders make up, and the alerts of that time. It also needs to know its last window before the reset, which only the lost partition had.
+
+## The fix
+
+*No window whose output may have been deleted is evaluated again.* Before each deletion, the catalog notes for the tenant how far it reaches, but no further than the watermark. A group whose state a recovery has lost begins after that time. The windows of the outage, and those that were held at the deletion, are later, so they are still evaluated. A tenant without deletions is as before.
+
+## What it cost
+
+A deletion makes one more change of the catalog, from cluster version 10. The catalog keeps no selectors, so any deletion of the tenant counts, and the lost records from before it come back only from a backup or a replay. A group that was behind the watermark at a deletion, and had not caught up when its state was lost, skips those windows. A window that is finished while the deletion is on its way can still come back.
 
 ## The test
 
-`TestAResetBringsBackNoDeletedRecords` in `test/cluster` is marked as expected to fail.
+`TestAResetBringsBackNoDeletedRecords` in `test/cluster`.

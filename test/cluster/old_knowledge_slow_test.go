@@ -4,9 +4,12 @@ package cluster
 
 import (
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
@@ -77,25 +80,28 @@ func resetPartition(t *testing.T, n *localcluster.Node, p int) {
 
 func TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A49", "the deleted points are back") {
-		return
-	}
 	bucket := "file://" + t.TempDir()
 	n := clustertest.Start(t, sealingInto(bucket, 1)).Nodes[0]
 	sealMore(t, n, bucket, "a")
+	sealMore(t, n, bucket, "other")
 	resetPartition(t, n, 0)
 	team{t, n.URL, "a"}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=m", "")
 	sealMore(t, n, bucket, "later")
 	shell{node: n}.run(t, "restore --from-bucket "+bucket, 0)
 	acceptLoss(t, []*localcluster.Node{n})
 	require.Zero(t, pointsIn(t, n, "a", "m[1h]"), "the deleted points are back")
+	require.Equal(t, 10, pointsIn(t, n, "other", "m[1h]"))
+
+	eventually(t, func(t *assert.CollectT) {
+		recent, _ := filepath.Glob(strings.TrimPrefix(bucket, "file://") + "/*/deletions/*")
+		require.Empty(t, recent, "the cluster forgets the deletion")
+	})
+	shell{node: n}.run(t, "restore --from-bucket "+bucket, 0)
+	require.Zero(t, pointsIn(t, n, "a", "m[1h]"), "the deleted points are back")
 }
 
 func TestAResetBringsBackNoDeletedRecords(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T943", "the deleted records are back") {
-		return
-	}
 	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
 	m := team{t, n.URL, "a"}
 	m.recordOrders()

@@ -26,12 +26,16 @@ func (m team) storedUpTo(selector string, end model.Time) model.Matrix {
 
 func TestARestoreKeepsRecordsWhoseInputHasBeenDeleted(t *testing.T) {
 	t.Parallel()
-	for name, isDuring := range map[string]bool{"before it": false, "while it loads": true} {
+	const sparing = "in part while it loads"
+	for name, isDuring := range map[string]bool{"before it": false, "while it loads": true, sparing: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, place, _ := recoverWithoutOrders(t)
 			m := team{t, n.URL, "a"}
 			from, to := m.writeOrders()
+			if name == sparing {
+				from = from.Add(time.Second)
+			}
 			deleteInput := sync.OnceFunc(func() {
 				m.must("POST", fmt.Sprint("/api/v1/admin/tsdb/delete_series?match[]=orders_total&start=", from.Unix()), "")
 			})

@@ -138,7 +138,8 @@ type Change struct {
 	NoteDeletion    *RecentDeletion `json:"note_deletion,omitempty"`
 	ForgetDeletions []uint64        `json:"forget_deletions,omitempty"`
 	// KeepDeletion is a NoteDeletion that pushes no other out, and may be refused instead.
-	KeepDeletion *RecentDeletion `json:"keep_deletion,omitempty"`
+	KeepDeletion  *RecentDeletion `json:"keep_deletion,omitempty"`
+	BeginDeletion *BeginDeletion  `json:"begin_deletion,omitempty"`
 	// DeletePager is the ID of a tenant.
 	DeletePager string `json:"delete_pager,omitempty"`
 	// GrantOwn is a Grant that a team makes itself.
@@ -277,6 +278,8 @@ func (s *state) apply(c Change) (err error) {
 		s.finishDeletion(*c.FinishDeletion)
 	case c.NoteDeletion != nil:
 		s.noteDeletion(*c.NoteDeletion)
+	case c.BeginDeletion != nil:
+		err = s.beginDeletion(*c.BeginDeletion)
 	case c.KeepDeletion != nil:
 		err = s.keepDeletion(*c.KeepDeletion)
 	case c.ForgetDeletions != nil:

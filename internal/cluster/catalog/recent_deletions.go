@@ -46,8 +46,11 @@ func (s *state) keepDeletion(d RecentDeletion) error {
 			return err
 		}
 	}
-	s.RecentDeletions = append(others, d)
-	return nil
+	isRepeated := len(others) < len(s.RecentDeletions)
+	if s.RecentDeletions = append(others, d); d.Series == nil || isRepeated {
+		return nil
+	}
+	return s.endDeletion(d.Tenant)
 }
 
 // checkDeletionRoom lets each tenant's deletions of series hold as much of the bound as they leave free, so that one which

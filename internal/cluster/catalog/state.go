@@ -83,7 +83,8 @@ type TenantRecord struct {
 	// FormerRules are kept from cluster version 10 on.
 	FormerRules tenant.FormerRules `json:"former_rules,omitempty"`
 	// So is Expiring.
-	Expiring bool `json:"expiring,omitempty"`
+	Expiring  bool             `json:"expiring,omitempty"`
+	Deletions tenant.Deletions `json:"deletions,omitzero"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -274,7 +275,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
-		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned,
+		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, Deletions: r.Deletions,
 	}
 	return nil
 }

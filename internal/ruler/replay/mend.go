@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -55,9 +56,6 @@ func (m *Mending) Mend(ctx context.Context, metric string, backedUp []model.Seri
 			break // The API does not give those as they are stored, so nothing shows that they are wrong.
 		}
 		replaced, failure = replaced || changed, cmp.Or(failure, err)
-	}
-	if replaced {
-		m.replaced = append(m.replaced, p.rules...)
 	}
 	return replaced, cmp.Or(failure, ctx.Err())
 }
@@ -120,7 +118,7 @@ func (s *stretch) mend(ctx context.Context, backedUp []model.Series) (replaced b
 		}
 	}
 	if s.p.distrust == nil && len(s.differing()) > 0 {
-		s.p.distrust = s.checkInputs(ctx, s.p)
+		s.p.distrust = s.checkInputs(ctx)
 	}
 	doubt := s.wantOnlyProven()
 	replaced, err := s.store(ctx)
@@ -278,6 +276,9 @@ func (s *stretch) replace(ctx context.Context, first, last int64) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
 		defer cancel()
 		_, deleting := s.replay.Cluster.Send(ctx, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+span.Encode(), nil)
+		if deleting == nil {
+			s.deletionSteps += tenant.StepsPerDeletion
+		}
 		receipt, err = s.replay.write(ctx, all)
 		return cmp.Or(err, deleting)
 	})

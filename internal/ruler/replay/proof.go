@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
+	"net/http"
+	"net/url"
+	"strconv"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 // That a rule gives something else today does not prove a record wrong: its input or the record itself may have been
@@ -19,7 +18,7 @@ import (
 var (
 	errUnproven  = errors.New("some differ from what its rules give, and stay, since a deletion, a sender or an interrupted restore may be the cause")
 	errOutdated  = errors.New("some differ from what its rules give, and stay, since their group was edited or deleted in the lost time")
-	errInputGone = errors.New("some differ from what its rules give, and stay, since series of their input have gone during the restore")
+	errInputGone = errors.New("some differ from what its rules give, and stay, since the tenant has deleted points during the restore")
 )
 
 // A proof says which of a metric's series may be replaced by what its rules give.
@@ -28,21 +27,12 @@ type proof struct {
 	reproduced map[string]bool
 	// distrust, unless nil, is why no series may.
 	distrust error
-	inputs   []input
-}
-
-// An input is how many series a rule's selector had in some span at the survey. A restore only adds to those.
-type input struct {
-	read     rules.Read
-	from, to int64
-	series   float64
 }
 
 func (m *Mending) survey(ctx context.Context, metric string) {
 	p := m.spans[metric]
 	p.reproduced = map[string]bool{}
 	end := m.evaluatedThrough(p)
-	p.distrust = cmp.Or(p.distrust, m.noteInputs(ctx, p, end))
 	for s := range m.stretches(ctx, metric, end) {
 		if err := s.read(ctx); err != nil {
 			p.distrust = cmp.Or(p.distrust, err)
@@ -52,43 +42,25 @@ func (m *Mending) survey(ctx context.Context, metric string) {
 	}
 }
 
-// noteInputs also counts the time after the recovery apart, since no restored series can hide a deleted one there.
-func (m *Mending) noteInputs(ctx context.Context, p *provisional, end int64) (err error) {
-	for _, rec := range p.rules {
-		for _, read := range rec.reads {
-			for _, from := range []int64{read.From(p.from), m.recoveredAt} {
-				in := input{read: read, from: from, to: end}
-				if in.series, err = m.count(ctx, in); err != nil {
-					return err
-				}
-				p.inputs = append(p.inputs, in)
-			}
+func (m *Mending) readDeletionSteps(ctx context.Context) (steps uint64, _ error) {
+	c := m.replay.Cluster
+	err := client.Retry(ctx, patience, nil, func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		answer, err := c.Do(ctx, http.MethodGet, "/admin/tenants/"+url.PathEscape(c.Tenant), nil)
+		if err != nil {
+			return err
 		}
-	}
-	return nil
+		steps, _ = strconv.ParseUint(answer.Header.Get(client.DeletionStepsHeader), 10, 64) // An older node has no provisional records either.
+		return answer.Body.Close()
+	})
+	return steps, err
 }
 
-func (m *Mending) count(ctx context.Context, in input) (float64, error) {
-	if in.from >= in.to {
-		return 0, nil
-	}
-	expr := fmt.Sprintf("count(last_over_time(%s[%dms]))", &parser.VectorSelector{LabelMatchers: in.read.Matchers}, in.to-in.from)
-	found, err := m.replay.stored(ctx, expr, grid{first: in.to, last: in.to})
-	if len(found[in.to]) == 0 {
-		return 0, err
-	}
-	return found[in.to][0].F, err
-}
-
-// checkInputs fails if series have been deleted since the survey, other than by the mending itself.
-func (m *Mending) checkInputs(ctx context.Context, p *provisional) error {
-	for _, in := range p.inputs {
-		if slices.ContainsFunc(m.replaced, func(writer Member) bool { return writer.Rule.MayBeSeenBy(in.read) }) {
-			continue
-		}
-		if series, err := m.count(ctx, in); err != nil || series < in.series {
-			return cmp.Or(err, errInputGone)
-		}
+// checkInputs fails if a deletion has been under way since the survey, other than the mending's own.
+func (m *Mending) checkInputs(ctx context.Context) error {
+	if steps, err := m.readDeletionSteps(ctx); err != nil || steps != m.deletionSteps {
+		return cmp.Or(err, errInputGone)
 	}
 	return nil
 }

@@ -49,8 +49,8 @@ type Mending struct {
 	groups      map[[2]string]groupProgress
 	deadline    time.Time
 	recoveredAt int64
-	// replaced has the rules of which some records have been replaced.
-	replaced []Member
+	// deletionSteps is what the tenant has unless someone else has deleted series since the survey.
+	deletionSteps uint64
 }
 
 type groupProgress struct {
@@ -63,6 +63,10 @@ type groupProgress struct {
 func NewMending(ctx context.Context, c client.Cluster, groups []Group, loss Loss) (*Mending, error) {
 	m := &Mending{replay: Replay{Cluster: c, Lateness: loss.Lateness, mends: true}, spans: map[string]*provisional{}, recoveredAt: loss.RecoveredAt}
 	if err := m.readProgress(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	if m.deletionSteps, err = m.readDeletionSteps(ctx); err != nil {
 		return nil, err
 	}
 	ordered, circular := order(groups)

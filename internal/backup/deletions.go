@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// lackedBy returns those of a bucket's deletions of series that came after one of a partition's lists.
+func lackedBy(list shard.SavedList, p model.Partition, all []deletion.Object) (lacked []*shard.Deletion, _ error) {
+	for _, d := range all {
+		at, isHere := d.Committed[p]
+		if !isHere || d.Series == nil || d.Version != list.Generations[d.Tenant] ||
+			cmp.Or(cmp.Compare(list.Term, at.Term), cmp.Compare(list.Index, at.Index)) >= 0 {
+			continue
+		}
+		decoded, err := shard.DecodeDeletion(d.Series)
+		if err != nil {
+			return nil, err
+		}
+		lacked = append(lacked, decoded)
+	}
+	return lacked, nil
+}
+
+// eraser returns a function that takes the points which a tenant has deleted out of one of its series.
+func eraser(ctx context.Context, all []*shard.Deletion, tenant string) func(model.Labels, *shard.Samples) error {
+	own := slices.DeleteFunc(slices.Clone(all), func(d *shard.Deletion) bool { return d.Tenant != tenant })
+	var selects []func(context.Context, model.Labels) (bool, error)
+	for _, d := range own {
+		selects = append(selects, d.Matcher())
+	}
+	return func(ls model.Labels, samples *shard.Samples) error {
+		for i, d := range own {
+			if selected, err := selects[i](ctx, ls); err != nil {
+				return err
+			} else if !selected {
+				continue
+			}
+			first, _ := slices.BinarySearch(samples.T, d.MinT)
+			end := first
+			for end < len(samples.T) && samples.T[end] <= d.MaxT {
+				end++
+			}
+			samples.T, samples.V = slices.Delete(samples.T, first, end), slices.Delete(samples.V, first, end)
+			samples.Histograms = slices.DeleteFunc(samples.Histograms, func(h model.Histogram) bool { return d.MinT <= h.T && h.T <= d.MaxT })
+		}
+		return nil
+	}
+}

@@ -1,0 +1,29 @@
+package catalog
+
+// A BeginDeletion precedes a deletion of series, from cluster version 10.
+type BeginDeletion struct {
+	ID     uint64 `json:"id"`
+	Tenant string `json:"tenant"`
+	// Through is as in tenant.Deletions.
+	Through int64 `json:"through"`
+}
+
+func (s *state) beginDeletion(c BeginDeletion) error {
+	record, exists := s.Tenants[c.Tenant]
+	if !exists || record.Deletions.Last == c.ID {
+		return nil
+	}
+	d := &record.Deletions
+	d.Steps, d.Last, d.Through = d.Steps+1, c.ID, max(d.Through, c.Through)
+	return s.setTenant(c.Tenant, record)
+}
+
+// endDeletion does nothing for a tenant that has had no BeginDeletion, as replicas of cluster version 9 would not.
+func (s *state) endDeletion(id string) error {
+	record := s.Tenants[id]
+	if record.Deletions.Steps == 0 {
+		return nil
+	}
+	record.Deletions.Steps++
+	return s.setTenant(id, record)
+}
