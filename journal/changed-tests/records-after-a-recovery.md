@@ -18,3 +18,5 @@ A second reader then read the two changes below, and found that the first answer
 The third test again requires that all records outlast the restores, also those after the edit. It excepts two metrics that are still wrong then, and requires their true values, which it has as constants. docs/backup.md now says that only the values from before an edit stay. `TestARestoreKeepsRecordsWhoseInputHasBeenDeleted` compares an unedited group's records before and after two restores.
 
 `TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` required that a second restore fills a deleted span, which is [T1161](../bugs/t1161-a-restore-recorded-a-deleted-series.md). That step has moved to T1161's test, which requires the backup's records, no others, and exit 3.
+
+After the second verdict, T1161's test compares every record of the deleted span with what the backup gives an empty cluster, and the third test allows no hole after the edit.

@@ -80,13 +80,21 @@ func TestAReplayLeavesOutTheRangesThatReachBeforeWhatIsRecorded(t *testing.T) {
 	t.Parallel()
 	r := startReplayer(t)
 	const group = `{name: g, interval: 1m, rules: [{record: job_a, expr: http_total}, {record: copy, expr: job_a},
-		{record: short, expr: "sum_over_time(copy[3m])"}, {record: long, expr: "sum_over_time(job_a[1h])"}]}`
+		{record: short, expr: "sum_over_time(copy[3m])"}, {record: long, expr: "sum_over_time(job_a[1h])"},
+		{record: earlier, expr: "long offset 30m"}]}`
 	r.mustFailToReplay(group, "--record", "earlier --from")
 	require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time(job_a[4h])"), "nothing is written before --from")
 	require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time(copy[4h])"))
 	require.Equal(t, 3.0, instantValue(t, r.url, "min_over_time(short[4h])"))
-	require.NotContains(t, r.instant("long[4h]"), `"values"`)
+	require.Equal(t, 8.0, instantValue(t, r.url, "count_over_time(short[4h])"))
+	require.NotContains(t, r.instant("long[4h]")+r.instant("earlier[4h]"), `"values"`)
+	last := instantValue(t, r.url, "max_over_time(timestamp(job_a)[4h:1m])")
 	r.mustReplay(group, "--record --from 5h")
+	for metric, value := range map[string]float64{"short": 3, "long": 60, "earlier": 60} {
+		windows := fmt.Sprintf("(%s[11m] @ %.3f)", metric, last)
+		require.Equal(t, 11.0, instantValue(t, r.url, "count_over_time"+windows), metric)
+		require.Equal(t, 11*value, instantValue(t, r.url, "sum_over_time"+windows), metric)
+	}
 	require.Equal(t, 60.0, instantValue(t, r.url, "min_over_time(long[2h])"))
 	r.mustReplay(group, "--record")
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -88,6 +89,14 @@ func TestARestoreNeitherRecordsWhatWasDeletedNorDeletesASendersPointOnAWindow(t 
 	assert.Len(t, m.storedUpTo(`orders:max{by="sender"}`, last), 1)
 	all := m.storedUpTo("orders:all", last)[0].Values
 	assert.WithinRange(t, all[len(all)-1].Timestamp.Time(), from.Add(9*time.Second), (first - 1).Time(), "only the backup's records come back")
+
+	// An empty cluster has nothing to mend, so it gets just what the backup has.
+	empty := start(t, 1).Nodes[0]
+	shell{node: empty}.run(t, "restore "+place, 0)
+	deleted := func(all []model.SamplePair) []model.SamplePair {
+		return slices.DeleteFunc(all, func(p model.SamplePair) bool { return p.Timestamp.Unix() < from.Unix() })
+	}
+	assert.Equal(t, deleted(team{t, empty.URL, "a"}.storedUpTo("orders:all", last)[0].Values), deleted(all))
 }
 
 func TestARestoreRecordsNothingByARuleThatWasEditedInTheLostTime(t *testing.T) {

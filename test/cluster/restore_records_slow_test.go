@@ -201,6 +201,11 @@ func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
 	require.Subset(t, recorded(), before)
 	for metric, want := range mended {
 		values := m.storedUpTo(metric, latest)[0].Values
+		for i := 1; i < len(values); i++ {
+			if values[i].Timestamp.Time().After(edited) {
+				require.Equal(t, time.Second, values[i].Timestamp.Sub(values[i-1].Timestamp), "%s has a hole", metric)
+			}
+		}
 		for _, point := range values[len(values)-3:] {
 			require.EqualValues(t, want, point.Value, metric)
 		}
