@@ -115,6 +115,7 @@ func (c *invocation) importTokens(args []string) error {
 		tokens = slices.DeleteFunc(tokens, func(t catalog.Token) bool { return t.Tenant != c.cluster.Tenant })
 	}
 	named := map[string]bool{"": true}
+	var revoked []string
 	for _, token := range tokens {
 		if !named[token.Tenant] && slices.Contains(token.Scopes, string(rest.Write)) {
 			if err := c.keepOldestNames(token.Tenant); err != nil {
@@ -122,11 +123,18 @@ func (c *invocation) importTokens(args []string) error {
 			}
 			named[token.Tenant] = true
 		}
-		if _, err := call[catalog.Token](c, http.MethodPost, "/admin/tokens/import", token); err != nil {
+		if _, err := call[catalog.Token](c, http.MethodPost, "/admin/tokens/import", token); hasStatus(err, http.StatusGone) {
+			revoked = append(revoked, token.ID)
+		} else if err != nil {
 			return fmt.Errorf("token %s: %w", token.ID, err)
 		}
 	}
-	return c.show(map[string]int{"imported": len(tokens)}, func(t table) { t.printf("Tokens imported: %d.", len(tokens)) })
+	imported := len(tokens) - len(revoked)
+	err = c.show(map[string]int{"imported": imported}, func(t table) { t.printf("Tokens imported: %d.", imported) })
+	if err == nil && len(revoked) > 0 {
+		return attention("these tokens have been revoked here, and stay so: %s", strings.Join(revoked, ", "))
+	}
+	return err
 }
 
 // keepOldestNames must precede the import of a tenant's tokens, since its senders may come before the restore.

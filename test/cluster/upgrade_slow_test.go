@@ -240,6 +240,9 @@ func TestTheDataOfB60e70bIsMigrated(t *testing.T) {
 	require.NotContains(t, ask(n, token, "GET", "/api/v1/labels", "").body, "influx_bucket", "a sender goes on with its series")
 	require.Equal(t, http.StatusForbidden, ask(n, token, "GET", "/admin/tokens", "").status)
 	require.Equal(t, http.StatusUnauthorized, ask(n, revoked, "GET", "/api/v1/labels", "").status)
+	asAdmin(n).run(t, "token revoke "+strings.Split(token, "_")[1], 0)
+	asAdmin(n).run(t, "token import "+old.Data, 3, "Tokens imported: 0.")
+	require.Equal(t, http.StatusUnauthorized, ask(n, token, "GET", "/api/v1/labels", "").status)
 }
 
 // The way forward is that of docs/upgrading.md: the objects are copied to a store that is fit.

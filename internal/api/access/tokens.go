@@ -137,8 +137,13 @@ func (a *Authorizer) adopt(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
+	// An earlier release may have imported it again after its revocation.
+	if _, isLive := a.catalog.Token(token.ID); !isLive && a.catalog.Revoked(token.ID) {
+		rest.Fail(w, http.StatusGone, "token %q has been revoked here, by itself or with its tenant; create a new one", token.ID)
+		return
+	}
 	if present, taken := a.catalog.Token(token.ID); taken && !reflect.DeepEqual(present, token) {
-		rest.Fail(w, http.StatusConflict, "another token has the id %q; revoke it first", token.ID)
+		rest.Fail(w, http.StatusConflict, "another token has the id %q; create a new one", token.ID)
 		return
 	}
 	if !a.apply(w, r, catalog.Change{Grant: &token}) {
