@@ -79,3 +79,7 @@ The survivor's disk is the same in both, and there is no bucket. For tokens ther
 ## The second reader's verdict
 
 The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for deleted points and exemplars, if there is no bucket and no other surviving node (an intake has a catalog too) that heard of the deletion. It does not cover tokens: as the section admits, 503 until an operator has looked is safe in both, so that part is a cost and not an impossibility.
+
+## Revocations that the bucket knows of
+
+The bucket's copy of the catalog lists the revoked tokens, about ten seconds after each, but `recover` did not look. A catalog that is revived now takes them from there, unless a copy of the cluster may share the bucket. `TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf` shows it. Suspending all tokens where there is no bucket is still not built.

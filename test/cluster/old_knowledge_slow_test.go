@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -130,4 +131,35 @@ func TestACatalogThatGoesOnFromAnIntakeTakesTheBucketsLayouts(t *testing.T) {
 	c.Kill()
 	recoverWithout(t, lost, left)
 	require.Equal(t, 10, pointsIn(t, left[0], "new", "m[1h]"))
+}
+
+func TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	args := func(int) []string { return []string{"--bucket", "file://" + root, "--admin-token", adminToken} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	await := func(n *localcluster.Node, token, method, path, body string, statuses ...int) (a answer) {
+		eventually(t, func(t *assert.CollectT) {
+			a = call(method, n.URL+path, body, bearer(token)...)
+			require.Contains(t, statuses, a.status, a.body)
+		})
+		return a
+	}
+	create := func() issued {
+		return decode[issued](t, await(behind, adminToken, "POST", "/admin/tokens", `{"tenant": "a", "scopes": ["read"]}`, 201))
+	}
+	kept, revoked := create(), create()
+	behind.Stop()
+	await(lost[0], adminToken, "DELETE", "/admin/tokens/"+revoked.ID, "", 204, 404)
+	eventually(t, func(t *assert.CollectT) {
+		catalogs, _ := filepath.Glob(root + "/catalogs/*")
+		require.NotEmpty(t, catalogs)
+		saved, _ := os.ReadFile(catalogs[0])
+		require.Contains(t, string(saved), revoked.ID)
+	})
+	c.Kill()
+	recoverAndStart(t, lost, c.Nodes[:1])
+	await(behind, kept.Token, "GET", "/api/v1/labels", "", 200)
+	require.Equal(t, 401, await(behind, revoked.Token, "GET", "/api/v1/labels", "", 200, 401).status)
 }

@@ -313,7 +313,7 @@ func (s *state) apply(c Change) (err error) {
 	return err
 }
 
-func (s *state) revoke(id string) {
+func (s *Snapshot) revoke(id string) {
 	if _, issued := s.Tokens[id]; issued {
 		delete(s.Tokens, id)
 		s.Revoked = append(slices.Clip(s.Revoked), id)

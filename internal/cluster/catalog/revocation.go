@@ -110,3 +110,12 @@ func (c *Catalog) BindAnyRevocations(ctx context.Context) error {
 	}
 	return c.BindRevocations(ctx)
 }
+
+// WithRevocations returns the catalog after some revocations that it may have missed.
+func (s Snapshot) WithRevocations(ids []string) Snapshot {
+	next := s.clone()
+	for _, id := range ids {
+		next.revoke(id)
+	}
+	return next
+}

@@ -79,6 +79,8 @@ type survivor struct {
 	// blocks has the list of each replica that can be read, and histories what each has committed.
 	blocks    map[multiraft.Group]*block.List
 	histories map[multiraft.Group]multiraft.History
+	// revokedInBucket has the revoked tokens of the bucket's catalog, if that is the newer.
+	revokedInBucket []string
 	// missedLayouts has the tenants for which the bucket knows spans that this node does not.
 	missedLayouts map[string]catalog.TenantRecord
 }
@@ -318,7 +320,7 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	restarted := from.WithLayouts(s.missedLayouts).Restarted(s.report.Node)
+	restarted := from.WithLayouts(s.missedLayouts).WithRevocations(s.revokedInBucket).Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {
 		return nil, err
 	}
