@@ -181,6 +181,10 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, s
 		if last.Tenants[id].Generation != m.Catalog.Tenants[id].Generation {
 			m.LaterTenants = append(m.LaterTenants, id)
 		}
+		// The archives may have what was deleted while they were copied.
+		record := last.Tenants[id]
+		record.Deletions = m.Catalog.Tenants[id].Deletions
+		last.Tenants[id] = record
 	}
 	m.Catalog = last
 	return nil

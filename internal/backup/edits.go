@@ -20,6 +20,7 @@ type target struct {
 	catalog.Snapshot
 	// recoveredAt is the time of the latest recovery of any partition.
 	recoveredAt int64
+	deletedAt   map[string]uint64
 }
 
 // readTarget must not run beside anything else of the restore.
@@ -34,7 +35,10 @@ func (r *restore) readTarget(ctx context.Context) error {
 	for _, p := range partitions {
 		r.here.recoveredAt = max(r.here.recoveredAt, int64(p.RecoveredAt*1000))
 	}
-	return get(ctx, r.to, catalogPath, &r.here.Snapshot)
+	var d Description
+	err := get(ctx, r.to, catalogPath, &d)
+	r.here.Snapshot, r.here.deletedAt = d.Snapshot, d.DeletedAt
+	return err
 }
 
 // A lineage is how a tenant of the cluster, or its template, stands to that of a backup.
@@ -59,6 +63,8 @@ func (here target) lineageOf(id string, backup Manifest) lineage {
 	base, known := here.Baselines[id]
 	if l.isSame {
 		base, known = here.BaselineAt(id, backup.Catalog.Version)
+	} else if here.InitialCluster.Cluster.ID != source {
+		base, known = here.BaselineFrom(id, source)
 	}
 	switch taken := backup.Catalog.Version; {
 	case l.isSame && taken > here.Version: // The cluster has been started from old disks.
@@ -140,11 +146,26 @@ func (r *restore) mayHaveLostDocuments() bool { return r.here.recoveredAt > r.Be
 
 // staysDeleted reports whether a whole tenant is passed over, and then names it.
 func (r *restore) staysDeleted(t *tenant.Tenant) bool {
-	if r.how.Replace || r.namesTenants() || !r.fillsInALoss() || !r.lineages[tenant.Template].follows || r.lineages[t.ID].isRelated() {
+	if r.how.Replace || r.namesTenants() || !r.fillsInALoss() || !r.wasDeleted(t) {
 		return false
 	}
 	r.tell(&r.done.Kept, "the removal of tenant %s", t.ID)
 	return true
+}
+
+// wasDeleted reports whether the cluster has had one of the backup's tenants, and has deleted it. The name may be in use again.
+func (r *restore) wasDeleted(t *tenant.Tenant) bool {
+	cluster := r.lineages[tenant.Template]
+	if cluster.follows && !r.lineages[t.ID].isRelated() {
+		return true
+	}
+	if _, wasBroughtBack := r.here.BaselineFrom(t.ID, r.Catalog.InitialCluster.Cluster.ID); wasBroughtBack {
+		return false
+	}
+	// A catalog that missed the deletion before the tenant's may only have made that one again.
+	base, _ := r.here.BaselineAt(tenant.Template, r.Catalog.Version)
+	knewItsGeneration := cluster.follows || t.Generation <= base.Version
+	return cluster.isSame && knewItsGeneration && max(r.here.Tenants[t.ID].Generation, r.here.deletedAt[t.ID]) > t.Generation
 }
 
 func (r *restore) tell(list *[]string, format string, args ...any) {

@@ -18,11 +18,13 @@ type Description struct {
 	catalog.Snapshot
 	// RetainedFrom has, by tenant, the time before which its points have expired.
 	RetainedFrom map[string]int64 `json:"retained_from"`
+	// DeletedAt has the version at which each name that is not in use again was deleted. No backup keeps it.
+	DeletedAt map[string]uint64 `json:"deleted_at,omitempty"`
 }
 
 // Describe takes heartbeat.NodeTime.Ago.
 func Describe(c *catalog.Catalog, ago func(time.Duration) int64) Description {
-	d := Description{withoutSecrets(c), map[string]int64{}}
+	d := Description{withoutSecrets(c), map[string]int64{}, c.DeletedAt()}
 	for _, t := range c.Tenants() {
 		d.RetainedFrom[t.ID] = ago(t.Settings.Retention())
 	}

@@ -135,10 +135,10 @@ func action(use, short string, least, most int, run func(args []string) error) *
 	}
 }
 
-func (c *invocation) send(method, path string, body []byte) ([]byte, error) {
+func (c *invocation) send(method, path string, body []byte, headers ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
-	return c.cluster.Send(ctx, method, path, body)
+	return c.cluster.Send(ctx, method, path, body, headers...)
 }
 
 func call[Answer any](c *invocation, method, path string, request any) (answer Answer, err error) {

@@ -189,7 +189,7 @@ func (c *invocation) applyChange(change ruleChange) error {
 		fmt.Fprintf(c.log, "%s/%s waits for room, until the groups that were edited before it are on time\n", change.Namespace, change.Group)
 	}
 	return client.Retry(c.ctx, roomTimeout, waiting, func() error {
-		_, err := c.send(http.MethodPost, path, []byte(change.After))
+		_, err := c.send(http.MethodPost, path, []byte(change.After), "Content-Type", "application/yaml")
 		if err != nil && !strings.Contains(err.Error(), catalog.ErrRevisionsKept.Error()) {
 			return client.Permanent{Err: err}
 		}

@@ -59,3 +59,9 @@ func (s *Settings) OldestNames(overridden []string) Overrides {
 	}
 	return changes
 }
+
+// AreOfAMigration reports whether the overrides lift all six write limits of b60e70b, as its restore does until it has loaded the rules.
+func (o Overrides) AreOfAMigration() bool {
+	limits := []string{"max_series", "max_new_series_per_second", "max_points_per_second", "max_labels_per_series", "max_label_bytes", "max_rules"}
+	return !slices.ContainsFunc(limits, func(name string) bool { return string(o[name]) != "0" })
+}

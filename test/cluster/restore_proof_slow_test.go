@@ -123,3 +123,22 @@ func TestARestoreRecordsNothingByARuleThatWasEditedInTheLostTime(t *testing.T) {
 	shell{node: survivor}.run(t, "restore "+place, 3, "the mending of the records of orders:each", "edited or deleted in the lost time")
 	require.Equal(t, want, sum(m))
 }
+
+func TestARestoreRecordsNothingFromPointsThatWereDeletedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	c, place := start(t, 3), t.TempDir()
+	survivor := c.Nodes[2]
+	m := team{t, survivor.URL, "a"}
+	m.backfillLines(fmt.Sprintf("orders,is=good total=1 %d\norders,is=bad total=1 %[1]d", time.Now().Add(-10*time.Minute).UnixNano()))
+	shell{node: survivor}.run(t, "backup "+place, 0)
+	c.Nodes[0].Kill() // So the deletion needs the survivor.
+	m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(`{is="bad"}`), "")
+	m.recordOrders()
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	last := m.awaitWindow(time.Now())
+	before := m.storedUpTo("orders:all", last)
+	require.NotEmpty(t, before)
+	shell{node: survivor}.run(t, "restore "+place, 3, "the tenant has deleted points")
+	require.Equal(t, before, m.storedUpTo("orders:all", last))
+}

@@ -192,7 +192,8 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text, Exempt: rest.IsVerbatim(r)}
-	a.admission.withParser(r, tenant, func() { err = a.check(&group) })
+	isRestored := group.Exempt || a.isMigrated(r, tenant)
+	a.admission.withParser(r, tenant, func() { err = a.check(&group, isRestored) })
 	if err == nil && !group.Exempt && !bytes.Equal(moving.OriginOf(text).Written, text) {
 		err = errors.New("its last line is a comment that only a node may write: remove it")
 	}
@@ -232,8 +233,17 @@ func (a api) bind(r *http.Request, groups []*catalog.RuleGroup) error {
 	return a.catalog.Bind(r.Context(), slices.Compact(owners))
 }
 
+// isMigrated reports whether a group comes from b60e70b's restore, which gives up on all tenants at the first refusal.
+func (a api) isMigrated(r *http.Request, tenant string) bool {
+	if !rest.MayBeOfB60e70b(r) {
+		return false
+	}
+	t, ok := a.catalog.Tenant(tenant)
+	return ok && t.Overrides.AreOfAMigration()
+}
+
 // check parses a group's YAML, and fills in what the catalog must know of it.
-func (a api) check(group *catalog.RuleGroup) error {
+func (a api) check(group *catalog.RuleGroup, wasStored bool) error {
 	if rules.ParsingBytes(group.YAML) > a.admission.maxParsingBytes {
 		return errors.New("its YAML has too many keys and values for a node with this --memory: split it")
 	}
@@ -241,7 +251,7 @@ func (a api) check(group *catalog.RuleGroup) error {
 	if err != nil {
 		return err
 	}
-	if !group.Exempt { // A restore brings back whatever was stored.
+	if !wasStored { // A restore brings back whatever was stored.
 		if err := checkResultTypes(g); err != nil {
 			return err
 		}

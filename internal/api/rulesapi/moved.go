@@ -93,7 +93,7 @@ func (a api) adapt(r *http.Request, group *catalog.RuleGroup, into moving.Tenant
 	if group.YAML, err = into.Adapt(written); err != nil || bytes.Equal(group.YAML, written) {
 		return err
 	}
-	a.admission.withParser(r, group.Tenant, func() { err = a.check(group) })
+	a.admission.withParser(r, group.Tenant, func() { err = a.check(group, true) })
 	if err != nil {
 		return &catalog.Invalid{Reason: fmt.Sprintf("invalid rule group, once it goes on with the series that have the external labels: %v", err)}
 	}
@@ -132,7 +132,7 @@ func (a api) store(r *http.Request, group catalog.RuleGroup) (readers []*catalog
 // adaptAgain takes a group that may have come before its input's rule. What it has recorded from Prometheus's series has their label.
 func (a api) adaptAgain(r *http.Request, reader *catalog.RuleGroup) (metrics []string, err error) {
 	group := catalog.RuleGroup{Tenant: reader.Tenant, Namespace: reader.Namespace, YAML: moving.OriginOf(reader.YAML).Written}
-	if a.admission.withParser(r, group.Tenant, func() { err = a.check(&group) }); err != nil {
+	if a.admission.withParser(r, group.Tenant, func() { err = a.check(&group, true) }); err != nil {
 		return nil, nil // It can only stay as it is.
 	}
 	into := a.surroundings(r.Context(), group.Tenant)

@@ -41,6 +41,18 @@ func (s Snapshot) BaselineAt(id string, version uint64) (_ Baseline, known bool)
 	return base, known
 }
 
+// BaselineFrom returns the baseline that a tenant's last restore from some cluster has left, whatever recoveries followed.
+func (s Snapshot) BaselineFrom(id string, cluster uint64) (_ Baseline, known bool) {
+	latest := s.Baselines[id]
+	for _, base := range append([]Baseline{latest}, latest.Earlier...) {
+		// A later tenant of a deleted one's name has the template's earlier baselines.
+		if base.Cluster == cluster && base.Began != 0 && s.Tenants[id].Generation <= base.Since {
+			return base, true
+		}
+	}
+	return Baseline{}, false
+}
+
 // latestBaseline gives a tenant that a revived catalog lacked the template's, without any item.
 func (s Snapshot) latestBaseline(id string) (_ Baseline, known bool) {
 	if base, known := s.Baselines[id]; known {

@@ -112,6 +112,17 @@ func (c *Catalog) PendingDeletions() map[string]DeletedTenant {
 	})
 }
 
+// DeletedAt returns the Version of each deleted tenant whose name is not in use again.
+func (c *Catalog) DeletedAt() map[string]uint64 {
+	return read(c, func(s *state) map[string]uint64 {
+		versions := map[string]uint64{}
+		for id, d := range s.Deleted {
+			versions[id] = d.Version
+		}
+		return versions
+	})
+}
+
 // Generations returns the Generation of each tenant for which that is not 0.
 func (c *Catalog) Generations() map[string]uint64 {
 	return read(c, func(s *state) map[string]uint64 {

@@ -14,11 +14,12 @@ import (
 // That a rule gives something else today does not prove a record wrong: its input or the record itself may have been
 // deleted since, or the point may be a sender's. So the rules are also evaluated before the lost points come back, which
 // is the survey. If that reproduces all the records of a series, then what differs afterwards is owed to those points.
+// That holds only if the tenant has had the same deletions as the backup, up to the end of the restore.
 
 var (
 	errUnproven  = errors.New("some differ from what its rules give, and stay, since a deletion, a sender or an interrupted restore may be the cause")
 	errOutdated  = errors.New("some differ from what its rules give, and stay, since their group was edited or deleted in the lost time")
-	errInputGone = errors.New("some differ from what its rules give, and stay, since the tenant has deleted points during the restore")
+	errInputGone = errors.New("some differ from what its rules give, and stay, since the tenant has deleted points since the backup or the loss")
 )
 
 // A proof says which of a metric's series may be replaced by what its rules give.

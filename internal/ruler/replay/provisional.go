@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -28,6 +29,8 @@ type Loss struct {
 	Lateness       time.Duration
 	// Outdated has the running groups that were edited or deleted in the lost time, by namespace and name.
 	Outdated map[[2]string]bool
+	// HasDeleted says that the cluster and the backup have not had the same deletions, so together they may have deleted points.
+	HasDeleted bool
 }
 
 // A provisional is a metric's span of provisional records, and all the rules that write it.
@@ -84,6 +87,8 @@ func NewMending(ctx context.Context, c client.Cluster, groups []Group, loss Loss
 		p, from := m.spans[name], m.provisionalFrom(rec)
 		if loss.Outdated[[2]string{rec.Group.Namespace, rec.Group.Name}] {
 			p.distrust = errOutdated
+		} else if loss.HasDeleted {
+			p.distrust = cmp.Or(p.distrust, errInputGone)
 		}
 		p.rules, p.reach = append(p.rules, rec), max(p.reach, inputs+reachOf(rec.Rule, loss.RecoveredAt))
 		p.from, p.to = max(p.from, from, loss.Oldest+p.reach), min(loss.RecoveredAt+p.reach, loss.Newest)
