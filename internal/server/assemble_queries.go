@@ -35,8 +35,8 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
 		EvaluatedThrough: func(ctx context.Context, id string) int64 {
-			now := n.time.Now().UnixMilli()
-			return min(now, cmp.Or(n.watermarkBy(watermarks)(ctx, id), now))
+			latest := n.time.Latest().UnixMilli()
+			return min(latest, cmp.Or(n.watermarkBy(watermarks)(ctx, id), latest))
 		},
 		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
 			return n.notifier.ResolveAll(ctx, id, pages)
