@@ -196,6 +196,12 @@ func (v review) recalls(ctx context.Context, a *Alert) bool {
 	return !v.leftOut[a.id].Owed || v.mayPay(ctx, a)
 }
 
+// missedByFailure reports whether an alert would have paged since a flush was due, had its receiver not been failing.
+func (v review) missedByFailure(ctx context.Context, a *Alert, due int64) bool {
+	return v.record.Failure != nil && !v.planner.WritesV9 && a.wouldFireAt(due) &&
+		v.wasUnmuted(ctx, v.group, a, due) && !v.wasMutedThroughout(ctx, v.group, a)
+}
+
 // mayPay reports whether a page that is owed may be sent now. A pager that is short of room does not keep it until its mute is over.
 func (v review) mayPay(ctx context.Context, a *Alert) bool {
 	return (v.crowded && !a.FiresAt(v.now)) || !v.isMuted(ctx, v.group, a, v.now)

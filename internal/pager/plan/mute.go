@@ -131,14 +131,14 @@ func flushes(beat, interval int64, in span) iter.Seq[int64] {
 	}
 }
 
-// wasUnmuted reports whether an alert that has ended would have been notified by a flush that was due at a time, or by one of
-// those that would have followed. One that lay between two of them counts if it was muted neither at its start nor at its end.
+// wasUnmuted reports whether an alert would have been notified by a flush that was due at a time, or by one of those that
+// would have followed by now. One that lay between two of them counts if it was muted neither at its start nor at its end.
 func (v *View) wasUnmuted(ctx context.Context, g *Group, a *Alert, due int64) bool {
 	first := max(due, a.ReceivedAt)
-	if !v.isMuted(ctx, g, a, first) && !v.isMuted(ctx, g, a, a.until-1) {
+	if !a.FiresAt(v.now) && !v.isMuted(ctx, g, a, first) && !v.isMuted(ctx, g, a, a.until-1) {
 		return true
 	}
-	for at := range flushes(due, g.Route.GroupInterval.Milliseconds(), span{first, a.until}) {
+	for at := range flushes(due, g.Route.GroupInterval.Milliseconds(), span{first, min(a.until, v.now)}) {
 		if !v.isMuted(ctx, g, a, at) {
 			return true
 		}

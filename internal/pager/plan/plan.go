@@ -323,6 +323,9 @@ func (v review) sort(ctx context.Context, n *Notification, members []*Alert, tol
 // sortUntold decides whether an alert pages. If it has ended, the next flush resolves it.
 func (v review) sortUntold(ctx context.Context, n *Notification, a *Alert, muted bool, due int64) {
 	d := v.judge(ctx, a)
+	if muted && !d.owed && !d.void && !d.awaited && v.missedByFailure(ctx, a, due) {
+		d.owed, d.leftOut = true, &pagerstate.LeftOut{Alert: a.id, From: v.now, Owed: true}
+	}
 	var pages bool
 	switch {
 	case d.owed:
