@@ -35,6 +35,7 @@ type writer struct {
 	setBackAt int64
 	// heldUntil is the end of its last hold for a queue.
 	heldUntil int64
+	failure   queuedFailure
 }
 
 type followedTarget struct {

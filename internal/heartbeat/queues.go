@@ -51,6 +51,8 @@ type queue struct {
 	level, movedAt int64
 	// caused is its length when the intake was last slow, or lost its probes.
 	caused int64
+	// retriedBy is when the requests that failed with a node can have passed it again. It is no habit before.
+	retriedBy int64
 }
 
 // A laggard is a tenant's target that has fallen behind.
@@ -186,7 +188,7 @@ func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) b
 	if slow || grows || shrinks {
 		q.level, q.movedAt = q.length, now
 	}
-	if now <= q.movedAt+settlesAfter {
+	if now <= max(q.movedAt, q.retriedBy)+settlesAfter {
 		return true
 	}
 	qs.settle(behind, now)
@@ -248,6 +250,7 @@ func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 			continue
 		}
 		length := q.length + min(q.length, horizon) // The queue may have grown since, and not all its lanes move alike.
+		length = max(length, w.failure.oldest(q, horizon, now))
 		if qs.isBystander(w, q) {
 			length = min(length, q.caused+horizon)
 		}

@@ -508,6 +508,9 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	switch {
 	case m.Epoch != s.epoch, node != nil && (node.answered > m.At || (node.answered == m.At && err != nil)):
 	case err != nil:
+		if node != nil {
+			s.tracker.queues.noteLoss(s.now())
+		}
 		delete(s.peers, to)
 	default:
 		s.peers[to] = s.applyAck(reply, m)

@@ -253,6 +253,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 // other senders' alerts go on. The sender's series stop either at its oldest point, or at its newest if the series that
 // were known got stored. Those in its other requests stop soon after, once its queue is full.
 func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
+	tr.queues.noteFailure(f.terms.Tenant, now)
 	if f.newestFirst {
 		tr.fail(f.queue(), reason, detail, now)
 	}
@@ -288,6 +289,7 @@ func (tr *tracker) roundUp(until int64, t watermark.Terms) int64 {
 
 // refuse is for a request that Tidemark could not take. It holds from the request's oldest point until now.
 func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
+	tr.queues.noteFailure(f.terms.Tenant, now)
 	tr.holdTenant(f, reason, detail, f.covered && !f.newestFirst, now, now+f.terms.Horizon)
 }
 

@@ -2,8 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
 ## How it showed
 
 Our own [benchmark of 25 million series](../figures-of-0.3.md#a-sixth-of-harborlight) had 205 false and 76 missed pages while its host withheld 11 cores. It was cut off after 420 s, and only its last lines were kept. So those very pages can never be traced.
@@ -39,6 +37,26 @@ Nothing in the server beyond T291, so there is no further cost. The benchmark no
 `TestPromises/slow-nodes` in test/faults is the table's last row. It took 287 to 333 s. Its last page came 137 to 182 s after the disks were well, of the 240 s that the benchmark allows, and 166 s after on 1a1dfa2e.
 `TestEvidenceIsOnDiskBeforeTheRunEnds` has the evidence.
 
-## Known issue
+## How it was brought back
 
-One benchmark on a starved host sent 205 false pages and missed 76, and kept no evidence. Its senders share a bounded pool of connections, so T291, which is fixed, is the likeliest cause. That the pool ran out was not shown, nor that the missed pages were only late, and no run of that size has been repeated on a starved host. No test shows it yet.
+The earlier runs paused processes that had time to spare. These gave each a share of the processor time that it had been using, for 125 s, and then killed a node. They had 500,000 series, three nodes and 32 partitions. Each cell is one run.
+
+| Share of the senders, and of the nodes | `--write-requests` | False pages, 1a1dfa2e | 2cd29d4a |
+|---|---|---|---|
+| 25%, all | | 0 | 0 |
+| 30%, all, without probes | | 0 | 0 |
+| 65%, 80% | | 0 | 0 |
+| 30%, 35% | | 0 | 0 |
+| All, 25% | 300 | 0 | 0 |
+| All, 30% | 48 | 0 | 0 |
+| 80%, 55%, with 300 tenants | 48 | 0 | 0 |
+| All, 50% | 48 | **21** | 0 |
+| All, 50% | 16 | **4** | 0 |
+
+**It took slow nodes and a pool of connections that had run out.** All 21 were for points that were queued in that pool. In those that we read, a request waited for a minute, met the killed node, and waited for another. The watermark held only for the requests that had waited once.
+
+The fix of T291 holds for twice a queue's length, which covers that. We did not take it out to confirm this. It fell short for longer queues, which is [T1380](t1380-a-retry-that-passes-a-long-queue-again.md).
+
+The last row had one missed page on 2cd29d4a. Its tenant's relay was still four minutes behind when the run ended, and the watermark named it.
+
+Whether the first run's pool ran out can no longer be known, and no run of its size has been repeated on a starved host.

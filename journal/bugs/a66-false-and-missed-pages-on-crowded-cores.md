@@ -2,13 +2,11 @@
 
 Area: Late data
 
-Harm: False pages
+**This is a lead:** it did not show again.
 
-**This bug is open.**
+## What was seen
 
-## Known issue
-
-One false page on crowded cores; early watermarks in starved runs of `abandoned-uploads`; 13 missed pages in a long overload. No test shows it yet.
+One false page on crowded cores; early watermarks in starved runs of `abandoned-uploads`; 13 missed pages in a long overload.
 
 ## How it showed
 
@@ -16,4 +14,6 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Nine starved runs of 2cd29d4a for [A17](a17-false-pages-on-a-starved-host.md#how-it-was-brought-back) had no false page. Their one missed page was rightly held for a backlog when the run ended. `abandoned-uploads` was not run again.
+
+[Starved senders](../crowded-cores.md) that send nothing are outside the promise, and those that miss an answer are [A19](a19-a-sender-that-never-gets-the-answer.md).

@@ -2,11 +2,11 @@
 
 Area: Late data
 
-**This bug is open.**
+**This is a lead:** it did not show again.
 
-## Known issue
+## What was seen
 
-A page took 298 s after a node was killed for 40 s. No test shows it yet.
+A page took 298 s after a node was killed for 40 s.
 
 ## How it showed
 
@@ -14,4 +14,6 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+One run of 2cd29d4a killed a node for 40 s, with 250,000 series on four cores that simulations and two more clusters kept busy. All 73 pages came, the slowest after 120 s.
+
+A page took 351 s in one of the runs for [A17](a17-false-pages-on-a-starved-host.md#how-it-was-brought-back), whose points were themselves minutes late. So 298 s would fit nodes that were short of processor time.

@@ -1,0 +1,50 @@
+package heartbeat
+
+// A request that fails at the head of a queue joins its tail again. So its retry does not arrive within a horizon of the
+// failure, as all other waits assume, but the queue's length later.
+
+// A queuedFailure is the last time that requests may have failed behind a queue, and how long they had waited by then.
+type queuedFailure struct {
+	at, waited int64
+	// from is the earliest point of the failures whose retries were still awaited then.
+	from int64
+}
+
+// noteFailure is for a failure of one tenant's request.
+func (qs *queues) noteFailure(tenant string, now int64) {
+	w := qs.writers[tenant]
+	if w == nil {
+		return
+	}
+	for address, q := range qs.byAddress {
+		if !w.usedSince(address, 0) {
+			continue
+		}
+		next := queuedFailure{at: now, waited: q.length, from: now - 2*q.length}
+		if last := w.failure; last.oldest(q, w.terms.Horizon, now) > 0 {
+			next.waited, next.from = max(next.waited, last.waited), min(next.from, last.from)
+		}
+		w.failure = next
+	}
+}
+
+// noteLoss is for a node that has stopped answering, with any tenant's requests.
+func (qs *queues) noteLoss(now int64) {
+	if len(qs.byAddress) == 0 {
+		return
+	}
+	for _, q := range qs.byAddress {
+		q.retriedBy = now + q.length
+	}
+	for tenant := range qs.writers {
+		qs.noteFailure(tenant, now)
+	}
+}
+
+// oldest returns the age of the oldest point that may be in the queue for a second time, or zero.
+func (f queuedFailure) oldest(q *queue, horizon, now int64) int64 {
+	if now > f.at+horizon+q.length {
+		return 0
+	}
+	return min(now-f.from, f.waited+horizon+q.length)
+}
