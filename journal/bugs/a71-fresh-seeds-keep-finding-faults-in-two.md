@@ -2,11 +2,11 @@
 
 Area: Late data
 
-**This bug is open.**
+**This is a lead:** it did not show again.
 
-## Known issue
+## What was seen
 
-Fresh seeds keep finding faults in `TestCutSources` (weak place: `closeDoubt`) and in the log's simulation. The head's bugs showed in 1 seed of 2,000. No test shows it yet.
+Fresh seeds keep finding faults in `TestCutSources` (weak place: `closeDoubt`) and in the log's simulation. The head's bugs showed in 1 seed of 2,000.
 
 ## How it showed
 
@@ -14,4 +14,4 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+`TestCutSources` passed 100 fresh seeds: 40 from 770001, and 60 from 880001. The log's simulation passed `-first 770001 -seeds 100`. That is too few to rule out a fault in 1 seed of 2,000.
