@@ -126,3 +126,29 @@ func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
 		})
 	}
 }
+
+// queuesOfTwoPrograms has one that tags itself env:prod, and one that does not.
+func queuesOfTwoPrograms(taggedAt, untaggedAt int64) string {
+	return fmt.Sprintf(`{"series": [{"metric": "queue", "host": "a", "tags": ["env:prod"], "points": [[%d, 900]]},
+		{"metric": "queue", "host": "a", "points": [[%d, 1]]}]}`, taggedAt, untaggedAt)
+}
+
+func TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	announceTags(t, n, "system", "env:prod")
+	at := announceTags(t, n, "system", "env:staging")
+	sendAsAgent(t, n, "/api/v1/series", queuesOfTwoPrograms(at, at+1))
+	require.Equal(t, 901.0, instantValue(t, n.URL, "sum(queue)", fmt.Sprint("time=", at+1)))
+}
+
+func TestAHostsTagMergesNoneOfItsSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T1323", "conflicting_values") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	at := announceTags(t, n, "system", "env:prod")
+	a := postUntilFinal(t, n.URL+"/datadog/api/v1/series", queuesOfTwoPrograms(at, at), "Content-Type", "application/json")
+	require.Equal(t, http.StatusAccepted, a.status, a.body)
+}

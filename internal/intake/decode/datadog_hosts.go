@@ -142,20 +142,35 @@ func (s *datadogSeries) noteFormer(t int64, delta bool) {
 			return
 		}
 		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
-		if ended.b.Size() < 2*s.b.rules.PartBytes && !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag) {
-			successor := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
-			successor.open(delta)
-			ended.b.Point(t, 0)
-			ended.b.End()
-			ended.open(delta)
-			ended.b.Point(t, math.Float64frombits(value.StaleNaN))
-			ended.b.End()
+		current := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
+		switch {
+		case ended.b.Size() >= 2*s.b.rules.PartBytes:
+		case !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag):
+			current.only(t, Successor, delta)
+			ended.only(t, math.Float64frombits(value.StaleNaN), delta)
+		case !slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)):
+			current.only(t, Unrenamed, delta)
 		}
 	}
 }
 
+// only adds the series with one point.
+func (s *datadogSeries) only(t int64, v float64, delta bool) {
+	s.open(delta)
+	s.b.Point(t, v)
+	s.b.End()
+}
+
+// These are the values that EndingsOf gives besides stale markers.
+const (
+	// Successor is that of the series which replaces the next marker's.
+	Successor = iota
+	// Unrenamed is that of a series whose own tags hide the change. It goes on, even if another had its labels.
+	Unrenamed
+)
+
 // EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
-// series. The marker is in the former series, at the point's time. Before each comes its successor, with a 0.
+// series. The marker is in the former series, at the point's time. Before each comes its Successor.
 // It gives about partBytes of markers at most.
 func EndingsOf(decode Decoder, partBytes int) Decoder {
 	return func(body []byte, endings *Builder) error {
