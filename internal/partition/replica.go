@@ -90,6 +90,8 @@ type Replica struct {
 	dashboards  dashboard.Store
 	saves       saves
 	recoveredAt atomic.Int64
+
+	endedSeries int // applyWrite counts here, so as not to allocate
 }
 
 // The host finds these by type assertions, so without these lines a changed signature would go unnoticed.

@@ -89,7 +89,9 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 			if from.Passed = 0; from.Via != 0 {
 				from.Passed = r.watermark.Passed(p.Tenant, p.MinT)
 			}
+			r.endedSeries, from.Ended = 0, &r.endedSeries
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
+			r.watermark.NoteEndedSeries(p.Tenant, from.Via, r.endedSeries)
 			if len(unknown)+len(overlapping) > 0 && !p.Empty() {
 				kept := append([]int(nil), overlapping...)
 				results = append(results, BatchResult{Batch: i, Unknown: unknown, Overlapping: kept})

@@ -187,6 +187,9 @@ func (a *appender) findOrAdd(s *model.Series) (slot uint32) {
 func (a *appender) appendSeries(slot uint32, s *model.Series) (overlaps bool) {
 	minT, maxT := bounds(s)
 	points := uint64(len(s.Points) + len(s.Histograms))
+	if endsStale(s, maxT) {
+		a.from.countEnded(a.table.Get(slot))
+	}
 	switch {
 	case points == 0:
 		a.from.noteOn(a.table.Edit(slot), s, minT, maxT)

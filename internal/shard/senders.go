@@ -27,6 +27,8 @@ type Origin struct {
 	Sites bool
 	// Passed is the tenant's watermark as a live sender's batch arrived. It may be 0 if no point is behind that.
 	Passed int64
+	// Ended, unless it is nil, counts the series that were running through Via, and that the batch ends with a stale marker.
+	Ended *int
 }
 
 // noteOn updates what a series' record says of its sender, given a write with points from minT to maxT.
@@ -51,6 +53,13 @@ func (from *Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT 
 	default:
 		rec.NoteLag(at, 0) // Only a live sender can be catching up.
 		rec.Note(0, at)
+	}
+}
+
+// countEnded must come before the write's noteOn.
+func (from *Origin) countEnded(rec *seriestable.Record) {
+	if from.Ended != nil && rec.Running() && model.SameSource(rec.Via, from.Via) {
+		*from.Ended++
 	}
 }
 

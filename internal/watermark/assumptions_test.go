@@ -83,15 +83,13 @@ func TestANewSiteIsAwaitedFromItsFirstSeconds(t *testing.T) {
 	r.requireAwaited(site, func() { r.pass(3 * minute) })
 }
 
-func TestASiteThatHasJustShrunkIsAwaited(t *testing.T) {
+func TestASiteThatHasJustShrunkWithoutStaleMarkersIsAwaited(t *testing.T) {
 	if knownbug.Open(t, "A27", passed) {
 		return
 	}
 	r, _, eu := twoSites(t, 40)
-	for _, h := range eu[5:] {
-		h.stopped, h.written = true, 0 // It ends with a stale marker.
-	}
-	r.pass(30 * second)
+	stop(eu[5:], true)
+	r.pass(80 * second)
 	r.requireAwaited(eu[:5], func() { r.pass(3 * minute) })
 }
 

@@ -1,5 +1,7 @@
 package watermark
 
+import "github.com/harborlight/tidemark/internal/model"
+
 // This file lets a tenant's partitions judge together whether a silent source has moved.
 //
 // Each counts only its own series. Where it has few, one that had just ended without a stale marker is over a quarter,
@@ -128,7 +130,34 @@ func (s *State) WhileDeleting(tenant string, shard Shard, deleteSeries func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, c := range sources {
-		deleted := before[i] - after[i]
-		c.series = [2]int{max(c.series[0]-deleted, 0), max(c.series[1]-deleted, 0)}
+		c.shrink(before[i] - after[i])
+	}
+}
+
+// NoteEndedSeries is WhileDeleting for series that their own source has just ended with stale markers.
+func (s *State) NoteEndedSeries(tenant string, via uint32, ended int) {
+	if ended == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.teams[tenant]; t != nil && s.version >= versionCountedEnds {
+		for _, c := range t.sources[1:] {
+			if model.SelectsSource(c.via(), via) {
+				c.shrink(ended)
+			}
+		}
+	}
+}
+
+func (c *source) shrink(by int) { c.series = [2]int{max(c.series[0]-by, 0), max(c.series[1]-by, 0)} }
+
+// noteCount takes a count of a silent source's series. The first also has those that it has gained since it was sized, as
+// in place of the ones that a deploy ended.
+func (s *State) noteCount(d *doubt, silent int) {
+	c := d.source
+	c.silent, c.countedAt = silent, s.now
+	if s.version >= versionCountedEnds && d.began == s.now && s.mayHaveMoved(d) {
+		c.series[0] = max(c.series[0], silent)
 	}
 }

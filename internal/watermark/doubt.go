@@ -303,7 +303,7 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 	for i, running := range shard.CountRunning(selections) {
 		t, d := s.teams[selections[i].Tenant], doubts[i]
 		if d.source != nil {
-			d.source.silent, d.source.countedAt = running, s.now
+			s.noteCount(d, running)
 		}
 		switch {
 		case !s.hasMoved(d.source, running):

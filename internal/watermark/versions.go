@@ -14,5 +14,6 @@ const (
 	versionKnownPauses        = 10
 	versionEarlyReleases      = 10
 	versionSites              = 10
+	versionCountedEnds        = 10
 	versionCountedDeletions   = 10
 )

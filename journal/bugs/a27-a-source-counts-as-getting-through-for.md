@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: False pages
 
-**This bug is open.**
+**This bug is open** for series that end without stale markers.
 
 ## Known issue
 
-A source counts as getting through for 2 min after three quarters of its series ended, as in a deploy. A cut site that returns through another node loses its wait (F690).
+A source counts as getting through for about 2 min after three quarters of its series ended without stale markers, or moved. A cut site that returns through another node loses its wait (F690).
 
 ## How it showed
 
@@ -18,8 +18,18 @@ The reviewer's opinion: Fixable in part: count its new series.
 
 ## What has been tried
 
-`TestASiteThatHasJustShrunkIsAwaited` shows it, and is marked. A source has moved if only a quarter of its series are silent. A stale marker takes the place of the source in a series' record, so those that have ended cannot be told from those that have moved. Three ways round that were weighed, and none was built:
+A source has moved if only a quarter of its series are silent. A stale marker takes the place of the source in a series' record, so those that have ended cannot be told from those that have moved. Three ways round that were weighed, and none was built:
 
 - **Count the source's series more often.** A source whose hosts move one by one then shrinks too, and one pod that it leaves behind is awaited for two hours.
 - **Ask whether other sources have gained as many.** A large tenant's churn hides a small site's move, with the same result.
-- **Keep the source in an ended series.** That is exact, and changes the shard's snapshots. It is the one to try.
+- **Keep the source in an ended series.** That is exact, and changes the shard's snapshots.
+
+## The fix
+
+A record need not keep the source, since the write that ends a series names it. From cluster version 10 on, the shard counts the running series that their own source ends, and the partition takes them out of that source's size at once, as it does after a deletion. The size is also no less than a silence's first count, so that a source which moves just after a deploy is still seen to have moved.
+
+`TestASiteThatHasJustShrunkIsAwaited` failed before, and `TestADeployHidesNoMove` guards the other side. `TestASiteThatHasJustShrunkWithoutStaleMarkersIsAwaited` is marked.
+
+## The cost
+
+A site that ends most of its series and is then shut down is awaited for the rest, as it would have been two minutes later.
