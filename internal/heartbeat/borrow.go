@@ -2,11 +2,13 @@ package heartbeat
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // This file gives the cluster's time to a node that gets no heartbeats. That is one without replicas, and in a large cluster
@@ -17,6 +19,12 @@ const timeTimeout = 500 * time.Millisecond
 
 // timelineLasts is how far from its time an intake lets a borrowed timeline get. That must not pass for a leap.
 const timelineLasts = 30 * second
+
+// A timeQuestion is the request of methodTime.
+type timeQuestion struct {
+	// DespiteSetBack asks for an answer even if the time is in doubt for being behind the logs.
+	DespiteSetBack bool `json:"despite_set_back,omitempty"`
+}
 
 // A toldTime is the answer to methodTime.
 type toldTime struct {
@@ -32,6 +40,9 @@ type toldTime struct {
 	Tried   int64 `json:"tried,omitempty"`
 	// Overtaken says that the node has, or may have, taken points that go by the stepped clock, and are later than Now.
 	Overtaken bool `json:"overtaken,omitempty"`
+	// SetBack says that Now is in doubt for being behind Recorded. Only a node with replicas says so, or two others could
+	// keep the doubt up between them.
+	SetBack bool `json:"set_back,omitempty"`
 }
 
 func (t *NodeTime) tell() toldTime {
@@ -46,13 +57,26 @@ func (t *NodeTime) tell() toldTime {
 }
 
 func askTime(ctx context.Context, network rpc.Caller, other rpc.NodeID) (toldTime, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeTimeout)
-	defer cancel()
-	return rpc.CallJSON[toldTime](ctx, network, other, rpc.Control, methodTime, struct{}{})
+	return timeQuestion{}.ask(ctx, network, other)
 }
 
-func (p *Proposer) tellTime(context.Context, rpc.NodeID, struct{}) (toldTime, error) {
-	return p.cfg.Time.tell(), p.cfg.Time.Doubt()
+func (q timeQuestion) ask(ctx context.Context, network rpc.Caller, other rpc.NodeID) (toldTime, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeTimeout)
+	defer cancel()
+	return rpc.CallJSON[toldTime](ctx, network, other, rpc.Control, methodTime, q)
+}
+
+func (p *Proposer) tellTime(_ context.Context, _ rpc.NodeID, q timeQuestion) (toldTime, error) {
+	told, doubt := p.cfg.Time.tell(), p.cfg.Time.Doubt()
+	if q.DespiteSetBack && errors.Is(doubt, errSetBack) && told.Recorded.Now != 0 {
+		told.SetBack, doubt = true, nil
+	}
+	return told, doubt
+}
+
+// sharesSetBack reports whether a time is far behind logs whose node has last said that it doubts such a time.
+func (p *Proposer) sharesSetBack(now int64) bool {
+	return p.upheld != 0 && now < p.upheld-watermark.MaxClockLead
 }
 
 // borrowTime asks one other node for the time in each round. An intake learns the time from its acks, but one without
@@ -64,6 +88,9 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 		t.objection.Store(nil)
 		p.toldAt = p.mono()
 	}
+	if hasReplicas {
+		p.upheld = 0
+	}
 	others := p.lenders(hasReplicas)
 	if len(others) == 0 {
 		return
@@ -73,15 +100,21 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	if other == p.cfg.Network.Self() {
 		return
 	}
-	told, err := askTime(ctx, p.cfg.Network, other)
+	told, err := timeQuestion{DespiteSetBack: !hasReplicas}.ask(ctx, p.cfg.Network, other)
 	if err != nil {
 		return // The last answer stands.
+	}
+	if told.SetBack {
+		p.upheld = told.Recorded.Now
+		t.record(told.Recorded)
+		return
 	}
 	p.toldAt = p.mono()
 	if len(p.voices) == 0 {
 		t.vouched.Store(!told.Unvouched)
 	}
 	if !hasReplicas && told.Recorded.Now != 0 {
+		p.upheld = 0
 		t.record(told.Recorded)
 	}
 	if !hasIntake {

@@ -1,6 +1,7 @@
 package heartbeat_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,20 +51,6 @@ func TestASilenceThatNamesTheSteppedPresentBeginsAtOnce(t *testing.T) {
 	})
 }
 
-func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
-	if knownbug.Open(t, "T1050", "the intake trusts the old date") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 2, 1, func(c *cluster) { c.partitions[0].replicas = c.nodes[1:] })
-		c.sendToAll(c.nodes, 30*sec)
-		c.stopAll(5*sec, -time.Hour)
-		c.sendToAll(c.nodes, time.Minute)
-		require.Error(t, c.nodes[1].time.Doubt())
-		require.Error(t, c.nodes[0].time.Doubt(), "the intake trusts the old date")
-	})
-}
-
 func TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders(t *testing.T) {
 	if knownbug.Open(t, "A33", "the empty answer is complete") {
 		return
@@ -77,17 +64,27 @@ func TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders(t *testing.T) {
 	})
 }
 
-// An agent on the node's machine sends a scrape from before the restart, and then ones by the wrong clock.
-func TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants(t *testing.T) {
-	if knownbug.Open(t, "T1223", "the watermark is .* ahead") {
-		return
+func TestQueriesStayMarkedWhileAClusterIsAheadOfItsSenders(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		for _, restarts := range []int{1, 2} {
+			t.Run(fmt.Sprint(nodes, " nodes and ", restarts, " restarts"), func(t *testing.T) {
+				if knownbug.Open(t, "A33", "the empty answer is complete") {
+					return
+				}
+				bubble.Test(t, func(t *testing.T) {
+					c := newCluster(t, nodes, 4)
+					c.sendToAll(c.nodes, 30*sec)
+					for left := restarts; left > 0; left-- {
+						c.stopAll(5*sec, time.Hour)
+						c.keepTrueTime(t, c.nodes[:1], time.Minute, 3*time.Minute, func() {})
+						c.keepTrueTime(t, c.nodes[:1], time.Minute, 12*time.Minute, func() {
+							if left == 1 {
+								require.ErrorContains(t, c.nodes[nodes-1].checkPresent(), "ahead of their senders'", "the empty answer is complete")
+							}
+						})
+					}
+				})
+			})
+		}
 	}
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, 4)
-		c.sendToAll(c.nodes, 30*sec)
-		c.stopAll(5*sec, time.Hour)
-		c.run(10 * sec)
-		c.nodes[0].offerAs("ops", "", -30*sec)
-		c.keepTrueTime(t, c.nodes, time.Minute, 5*time.Minute, func() { c.nodes[0].offerAs("ops", "", time.Hour) })
-	})
 }

@@ -84,6 +84,7 @@ type Proposer struct {
 	ledRounds  int          // in which it led any partition
 	asked      int          // how often it has asked for the time
 	toldAt     int64        // monotonic, when it was last told the time, by an answer or a heartbeat
+	upheld     int64        // the time of a lender's logs, while that doubts its own for being behind them
 }
 
 // A clockOffset is an intake's time less this node's monotonic time. Within an epoch
@@ -381,6 +382,7 @@ func (p *Proposer) findTime(mono int64, recorded timeline.Timeline) verdict {
 		t.vouched.Store(testifying(near(p.voices, v.now), sendersAgree) > 0)
 	}
 	t.cluster.Store(v.now - mono)
+	v.setBack = v.setBack || p.sharesSetBack(v.now)
 
 	var doubt error
 	switch {

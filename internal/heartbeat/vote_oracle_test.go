@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // The oracle is the true time, which every sender keeps. Any number of nodes get one wrong clock, by a step or by restarts in turn.
@@ -21,12 +22,22 @@ func TestNoClocksOutvoteTheSenders(t *testing.T) {
 	for seed := range uint64(24 * *seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1))) })
+			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1)), false) })
 		})
 	}
 }
 
-func tellVoteStory(t *testing.T, random *rand.Rand) {
+// The same stories, in which each node must also keep the true time or mark its answers after restarts with a fast clock.
+func TestNodesThatRestartAheadKeepTheTrueTimeOrMarkTheirAnswers(t *testing.T) {
+	if knownbug.Open(t, "A33", "goes by a fast clock: true") {
+		return
+	}
+	for seed := range uint64(24 * *seeds) {
+		bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1)), true) })
+	}
+}
+
+func tellVoteStory(t *testing.T, random *rand.Rand, marksFastClocks bool) {
 	nodes := 3 + random.IntN(3)
 	intakes := 1 + random.IntN(nodes)
 	c := newCluster(t, nodes, 4, withRoles(intakes), func(c *cluster) {
@@ -54,8 +65,9 @@ func tellVoteStory(t *testing.T, random *rand.Rand) {
 	c.keepTrueTime(t, busy, every, 2*time.Minute, func() {})
 	c.keepTrueTime(t, busy, every, 21*time.Minute, func() {
 		for _, n := range c.nodes {
-			if stepped || (ahead < 0 && n.time.Doubt() == nil && n.checkPresent() == nil) {
-				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d", n.index)
+			mustMark := ahead < 0 || (marksFastClocks && ahead > 4*time.Minute)
+			if stepped || (mustMark && n.time.Doubt() == nil && n.checkPresent() == nil) {
+				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d; restarted, and goes by a fast clock: %t", n.index, !stepped && ahead > 0)
 			}
 		}
 	})

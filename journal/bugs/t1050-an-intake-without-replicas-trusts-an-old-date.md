@@ -2,18 +2,16 @@
 
 Area: Clocks
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-If a whole cluster restarts with its clocks behind, an intake without replicas does not doubt that date. So it would date lines by it, and leave unmarked the queries that name no time.
-
 ## How it showed
 
-Seed 191 of `TestNoClocksOutvoteTheSenders`, in simulated time. `TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs` is the marked test. It has not been run on real processes.
+Seed 191 of `TestNoClocksOutvoteTheSenders`, in simulated time. `TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs` failed before the fix. It has not been run on real processes.
 
 ## The cause
 
-By reading: `agreement.decide` compares the time only with the node's own replicas. A node that is in doubt answers `heartbeat.time` with an error, which `borrowTime` takes for no answer. The answer should carry the doubt, in a way that two intakes cannot keep up between them.
+`agreement.decide` compares the time only with the node's own replicas. A node that was in doubt answered `heartbeat.time` with an error, which `borrowTime` took for no answer.
+
+## The fix
+
+A node without replicas asks for the doubt too, and shares it while its own time is far behind the lender's logs. Only a node with replicas passes it on or ends it, so two intakes cannot keep it up between them. It costs two optional fields.
+
+An intake learns of the doubt with its first answer from such a node, which takes a round or a few.

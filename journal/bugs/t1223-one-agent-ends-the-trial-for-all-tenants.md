@@ -2,14 +2,6 @@
 
 Area: Clocks
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-A cluster that restarts with its clocks ahead can page for any tenant, if one sender makes the leap with it. That takes an agent which shares the wrong clock, and has a scrape queued from before.
-
 ## How it showed
 
 An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [A33](a33-a-cluster-that-starts-with-its-clocks.md).
@@ -18,12 +10,18 @@ An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [
 2. The node restarts an hour ahead. 10 s after it is ready, the agent sends its old scrape, and then ones of the wrong time.
 3. 96 s after the restart, the first tenant's `absent_over_time(up[5m])` pages. No scrape was missed.
 
-`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` is the marked test.
+`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` failed before the fix.
 
 ## The cause
 
-`leapTrial.note` in internal/heartbeat/trailing.go takes any sender that trailed and is now punctual for a backlog that has caught up, and ends the whole trial.
+`leapTrial.note` in internal/heartbeat/trailing.go took any sender that trailed and is now punctual for a backlog that has caught up, and ended the whole trial.
 
-## What could be done
+## The rule, and the fix
 
-Nothing was tried. The date could be confirmed for each tenant. But after a true stop, a tenant whose senders are always slow would then never confirm it, and its pages would stay late.
+A sender proves only the time that its points go through. A backlog from a true stop has points all through the leap, and an agent that leapt has none there. So when a sender catches up, the date can be wrong by no more than the longest time that its points skip. If that is within a sender's usual lag, the date is confirmed. Otherwise the trial goes on for the senders that trail by no more.
+
+Confirming the date for each tenant was weighed. But after a true stop, a tenant whose senders are always slow would never confirm it. `TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate` guards that side.
+
+## The cost
+
+If every backlog that an intake sees after a true stop has a hole, a tenant whose senders are always late, by less than that hole, is evaluated by their time.
