@@ -32,6 +32,8 @@ type leapTrial struct {
 	// confirmedAt is when senders last confirmed the date, and doubtedAt when one last trailed it, or the trial began.
 	confirmedAt, doubtedAt int64
 	senders                map[followedKey]followed
+	// caughtUp has when each tenant last had a sender catch up over a hole. That ends the trial for this tenant alone.
+	caughtUp map[string]int64
 }
 
 type followedKey struct {
@@ -76,11 +78,11 @@ func (l *leapTrial) explains(lag int64, t watermark.Terms) bool {
 // note takes a request whose sender has dated its points.
 func (l *leapTrial) note(r *activeRequest, batch []model.Series, now int64) {
 	lag, punctual := now-r.newest, punctualLag(r.terms)
-	if !l.explains(lag, r.terms) {
+	if !l.explains(lag, r.terms) || l.caughtUp[r.terms.Tenant] >= l.leaps[len(l.leaps)-1].To {
 		return
 	}
 	if l.senders == nil {
-		l.senders, l.doubtedAt = map[followedKey]followed{}, now
+		l.senders, l.caughtUp, l.doubtedAt = map[followedKey]followed{}, map[string]int64{}, now
 	}
 	key, trails := followedKey{r.terms.Tenant, r.identity}, lag > punctual
 	f, known := l.senders[key]
@@ -94,6 +96,9 @@ func (l *leapTrial) note(r *activeRequest, batch []model.Series, now int64) {
 		l.doubtedAt = now
 	case f.trails && f.skipped > punctual:
 		l.bound, l.boundAt = min(l.reach, f.skipped), now
+		l.caughtUp[key.tenant] = now
+		maps.DeleteFunc(l.senders, func(other followedKey, _ followed) bool { return other.tenant == key.tenant })
+		return
 	case f.trails, now-l.doubtedAt >= stepTrialAlone:
 		*l = leapTrial{confirmedAt: now} // A backlog has caught up, or there was none.
 		return

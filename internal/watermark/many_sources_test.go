@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // isAwaited reports whether a reader waits for the next point of a host that has stopped.
@@ -70,4 +72,19 @@ func TestSingleHostsMakeRoomForASite(t *testing.T) {
 	r.pass(2 * minute)
 	require.Equal(t, []string{"source site is silent"}, names(r.outlook(a).Waits))
 	require.LessOrEqual(t, len(r.state.sources), MaxSources+1)
+}
+
+func TestManySilentSitesHoldNoDeadHostOfAHealthyOne(t *testing.T) {
+	if knownbug.Open(t, "A60", "the dead host is awaited") {
+		return
+	}
+	r, a := newCurrentRig(t)
+	sites := r.addSites(a, 101)
+	r.pass(minute)
+	for _, site := range sites[:100] {
+		stop(site, true)
+	}
+	stop(sites[100][:1], true)
+	r.pass(5 * minute)
+	require.False(t, r.isAwaited(sites[100][0]), "the dead host is awaited")
 }

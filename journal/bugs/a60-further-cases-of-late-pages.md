@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Further late pages: a new or uneven series after a node fails; a flapping uplink (345 s, notice after 160); a dark node alone in its zone; over 60 stuck senders or 64 silent sources; alerts on recorded series with a gap. No test shows it yet.
+Further late pages: a new or uneven series after a node fails; a flapping uplink (345 s, notice after 160); a dark node alone in its zone; over 60 stuck senders or 64 silent sources; alerts on recorded series with a gap.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ The reviewer's opinion: Delays, which the brief allows.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+No fix. `TestManySilentSitesHoldNoDeadHostOfAHealthyOne` shows the case of over 64 silent sources, and is marked. The others have not been run.

@@ -18,9 +18,11 @@ An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [
 
 ## The rule, and the fix
 
-A sender proves only the time that its points go through. A backlog from a true stop has points all through the leap, and an agent that leapt has none there. So when a sender catches up, the date can be wrong by no more than the longest time that its points skip. If that is within a sender's usual lag, the date is confirmed. Otherwise the trial goes on for the senders that trail by no more.
+A sender proves only the time that its points go through. A backlog from a true stop has points all through the leap, and an agent that leapt has none there. So when a sender catches up, the date can be wrong by no more than the longest time that its points skip. If that is within a sender's usual lag, the date is confirmed. Otherwise the trial goes on for other tenants' senders that trail by no more.
 
-Confirming the date for each tenant was weighed. But after a true stop, a tenant whose senders are always slow would never confirm it. `TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate` guards that side.
+It ends for that sender's own tenant, which is left to A33. At first it did not, and three stories of `TestFaults` took 80 s longer than their limits to catch up.
+
+Confirming the date only tenant by tenant was weighed. But after a true stop, a tenant whose senders are always slow would never confirm it. `TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate` guards that side.
 
 ## The cost
 
