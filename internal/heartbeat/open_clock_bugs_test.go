@@ -88,3 +88,18 @@ func TestQueriesStayMarkedWhileAClusterIsAheadOfItsSenders(t *testing.T) {
 		}
 	}
 }
+
+// An agent on the node's machine sends a scrape from before the restart, and then ones by the wrong clock.
+func TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants(t *testing.T) {
+	if knownbug.Open(t, "T1223", "the watermark is .* ahead") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*sec, time.Hour)
+		c.run(10 * sec)
+		c.nodes[0].offerAs("ops", "", -30*sec)
+		c.keepTrueTime(t, c.nodes, time.Minute, 5*time.Minute, func() { c.nodes[0].offerAs("ops", "", time.Hour) })
+	})
+}

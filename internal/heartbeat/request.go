@@ -176,7 +176,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.firstSeries, f.lastSeries = firstSeries, lastSeries
 	if !f.undated {
 		s.time.vote(newest, s.mono())
-		s.leap.note(f, batch, s.now())
+		s.leap.note(f, s.now())
 		s.cfg.Time.noteTaken(newest)
 	}
 }

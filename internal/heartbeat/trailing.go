@@ -11,7 +11,6 @@ import (
 
 // This file is about a leap that no clock was left to contradict, as when all nodes start with a date that is ahead. That
 // looks like a stop until the senders return. After a stop they catch up, and under a wrong date they trail it by the leap.
-// One that shares the wrong date seems to catch up too, but its points skip the leap, where a backlog's go through it.
 
 const (
 	// leapLasts is how long before a node's start a leap may have ended, and still be in question.
@@ -26,14 +25,9 @@ const (
 type leapTrial struct {
 	// reach is the length of the leaps that are in question, and so the most by which the date may be ahead.
 	reach int64
-	leaps []timeline.Leap
-	// bound, unless it is zero, is a lower reach, which a sender's catching up has shown for the leaps until boundAt.
-	bound, boundAt int64
 	// confirmedAt is when senders last confirmed the date, and doubtedAt when one last trailed it, or the trial began.
 	confirmedAt, doubtedAt int64
 	senders                map[followedKey]followed
-	// caughtUp has when each tenant last had a sender catch up over a hole. That ends the trial for this tenant alone.
-	caughtUp map[string]int64
 }
 
 type followedKey struct {
@@ -49,56 +43,33 @@ type followed struct {
 	trails     bool
 	// newest is the timestamp of the request, which came at seen.
 	newest, seen int64
-	// skipped is the longest time without a point, from the start of the leap to newest, while it trails.
-	skipped int64
 }
 
 // review brings the trial up to date, before each heartbeat.
 func (l *leapTrial) review(line timeline.Timeline, startedAt, now int64) {
-	l.reach, l.leaps = 0, l.leaps[:0]
+	l.reach = 0
 	for _, leap := range line.Then(now).Leaps {
 		if leap.To > max(l.confirmedAt, startedAt-leapLasts) {
-			l.leaps = append(l.leaps, leap)
-			if l.reach += leap.To - leap.From; leap.To <= l.boundAt {
-				l.reach = min(l.reach, l.bound)
-			}
+			l.reach += leap.To - leap.From
 		}
 	}
-	maps.DeleteFunc(l.senders, func(_ followedKey, f followed) bool {
-		return !l.explains(f.seen-f.newest, f.terms) || now-f.seen > f.terms.Horizon
-	})
-}
-
-func punctualLag(t watermark.Terms) int64 { return max(t.Lateness+senderTolerance, usualLag) }
-
-func (l *leapTrial) explains(lag int64, t watermark.Terms) bool {
-	return l.reach != 0 && lag <= l.reach+punctualLag(t)
+	maps.DeleteFunc(l.senders, func(_ followedKey, f followed) bool { return l.reach == 0 || now-f.seen > f.terms.Horizon })
 }
 
 // note takes a request whose sender has dated its points.
-func (l *leapTrial) note(r *activeRequest, batch []model.Series, now int64) {
-	lag, punctual := now-r.newest, punctualLag(r.terms)
-	if !l.explains(lag, r.terms) || l.caughtUp[r.terms.Tenant] >= l.leaps[len(l.leaps)-1].To {
-		return
+func (l *leapTrial) note(r *activeRequest, now int64) {
+	lag, punctual := now-r.newest, max(r.terms.Lateness+senderTolerance, usualLag)
+	if l.reach == 0 || lag > l.reach+punctual {
+		return // The leap does not explain its age.
 	}
 	if l.senders == nil {
-		l.senders, l.caughtUp, l.doubtedAt = map[followedKey]followed{}, map[string]int64{}, now
+		l.senders, l.doubtedAt = map[followedKey]followed{}, now
 	}
 	key, trails := followedKey{r.terms.Tenant, r.identity}, lag > punctual
 	f, known := l.senders[key]
-	if f.trails {
-		f.skipped = max(f.skipped, longestSkip(batch, f.newest))
-	} else if trails {
-		f.skipped = max(l.leaptBefore(r.oldest), longestSkip(batch, r.oldest))
-	}
 	switch {
 	case trails:
 		l.doubtedAt = now
-	case f.trails && f.skipped > punctual:
-		l.bound, l.boundAt = min(l.reach, f.skipped), now
-		l.caughtUp[key.tenant] = now
-		maps.DeleteFunc(l.senders, func(other followedKey, _ followed) bool { return other.tenant == key.tenant })
-		return
 	case f.trails, now-l.doubtedAt >= stepTrialAlone:
 		*l = leapTrial{confirmedAt: now} // A backlog has caught up, or there was none.
 		return
@@ -107,32 +78,6 @@ func (l *leapTrial) note(r *activeRequest, batch []model.Series, now int64) {
 		f.terms, f.partitions, f.address, f.trails, f.newest, f.seen = r.terms, r.partitions, r.sender, trails, r.newest, now
 		l.senders[key] = f
 	}
-}
-
-// leaptBefore returns how much of the leaps lies before a time.
-func (l *leapTrial) leaptBefore(at int64) (sum int64) {
-	for _, leap := range l.leaps {
-		sum += max(min(at, leap.To)-leap.From, 0)
-	}
-	return sum
-}
-
-// longestSkip returns the longest time without a point, from a time to a request's newest.
-func longestSkip(batch []model.Series, from int64) (longest int64) {
-	var times []int64
-	for i := range batch {
-		for _, p := range batch[i].Points {
-			times = append(times, p.T)
-		}
-		for _, h := range batch[i].Histograms {
-			times = append(times, h.T)
-		}
-	}
-	slices.Sort(times)
-	for _, at := range times {
-		longest, from = max(longest, at-from), max(from, at)
-	}
-	return longest
 }
 
 // holds keeps the watermark of each tenant at its senders' time, if most of them trail. Its rules so go on by that time.

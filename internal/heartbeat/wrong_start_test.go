@@ -43,23 +43,6 @@ func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
 	}
 }
 
-// An agent on the node's machine sends scrapes that it had queued, and then ones by the wrong clock.
-func TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants(t *testing.T) {
-	for _, queued := range [][]time.Duration{{-4 * time.Minute}, {-4 * time.Minute, 57 * time.Minute, 58 * time.Minute}, {58 * time.Minute, 59 * time.Minute}} {
-		bubble.Test(t, func(t *testing.T) {
-			c := newCluster(t, 1, 4)
-			c.sendToAll(c.nodes, 30*sec)
-			c.stopAll(3*time.Minute, time.Hour)
-			c.run(10 * sec)
-			for _, ahead := range queued {
-				c.nodes[0].offerAs("ops", "", ahead)
-			}
-			c.keepTrueTime(t, c.nodes, time.Minute, 15*time.Minute, func() { c.nodes[0].offerAs("ops", "", time.Hour) })
-			require.WithinDuration(t, time.Now(), c.markOfAcme(), 80*sec, "true pages are held")
-		})
-	}
-}
-
 func TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate(t *testing.T) {
 	for _, every := range []time.Duration{15 * sec, 2 * time.Minute} {
 		bubble.Test(t, func(t *testing.T) {

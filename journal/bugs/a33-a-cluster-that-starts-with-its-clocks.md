@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A whole cluster that starts with its clocks ahead pages for tenants whose senders write less often than once in a retry horizon. It also does if half of a tenant's senders share those clocks, if one of its own makes the leap with a scrape queued, or if the cluster is new. Queries that name no time find no data and are not marked, also where only half or most of the nodes restart so. A long hold after a correction skips windows.
+A whole cluster that starts with its clocks ahead pages for tenants whose senders write less often than once in a retry horizon. It also does if half of a tenant's senders share those clocks, or if the cluster is new. Queries that name no time find no data and are not marked, also where only half or most of the nodes restart so. A long hold after a correction skips windows.
 
 ## How it showed
 
@@ -30,7 +30,7 @@ After a true stop, an intake that sees part of a backlog and nothing more of its
 
 ## What was undone
 
-Commit ed9b8002 also marked queries once most senders had trailed by over four minutes for 30 s, and disputed the leap of a majority of clocks. The first marked right answers ([T1222](t1222-a-late-exporter-marks-other-tenants-queries.md)), and the second stopped writes ([T1220](t1220-one-slow-node-shuts-out-two-right-ones.md)). `TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders` is the marked test of what is open again. One sender that leaps with the nodes defeats the rest of the fix for its own tenant ([T1223](t1223-one-agent-ends-the-trial-for-all-tenants.md)).
+Commit ed9b8002 also marked queries once most senders had trailed by over four minutes for 30 s, and disputed the leap of a majority of clocks. The first marked right answers ([T1222](t1222-a-late-exporter-marks-other-tenants-queries.md)), and the second stopped writes ([T1220](t1220-one-slow-node-shuts-out-two-right-ones.md)). `TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders` is the marked test of what is open again. One sender that leaps with the nodes defeats the rest of the fix ([T1223](t1223-one-agent-ends-the-trial-for-all-tenants.md)).
 
 ## Two histories
 

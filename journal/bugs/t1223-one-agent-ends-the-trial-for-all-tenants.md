@@ -2,6 +2,14 @@
 
 Area: Clocks
 
+Harm: False pages
+
+**This bug is open.**
+
+## Known issue
+
+A cluster that restarts with its clocks ahead can page for any tenant, if one sender makes the leap with it. That takes an agent which shares the wrong clock, and has a scrape queued from before.
+
 ## How it showed
 
 An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [A33](a33-a-cluster-that-starts-with-its-clocks.md).
@@ -10,20 +18,18 @@ An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [
 2. The node restarts an hour ahead. 10 s after it is ready, the agent sends its old scrape, and then ones of the wrong time.
 3. 96 s after the restart, the first tenant's `absent_over_time(up[5m])` pages. No scrape was missed.
 
-`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` failed before the fix.
+`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` is the marked test.
 
 ## The cause
 
-`leapTrial.note` in internal/heartbeat/trailing.go took any sender that trailed and is now punctual for a backlog that has caught up, and ended the whole trial.
+`leapTrial.note` in internal/heartbeat/trailing.go takes any sender that trailed and is now punctual for a backlog that has caught up, and ends the whole trial.
 
-## The rule, and the fix
+## What could be done
 
-A sender proves only the time that its points go through. A backlog from a true stop has points all through the leap, and an agent that leapt has none there. So when a sender catches up, the date can be wrong by no more than the longest time that its points skip. If that is within a sender's usual lag, the date is confirmed. Otherwise the trial goes on for other tenants' senders that trail by no more.
+The date could be confirmed for each tenant. But after a true stop, a tenant whose senders are always slow would then never confirm it, and its pages would stay late.
 
-It ends for that sender's own tenant, which is left to A33. At first it did not, and three stories of `TestFaults` took 80 s longer than their limits to catch up.
+## What was tried, and undone
 
-Confirming the date only tenant by tenant was weighed. But after a true stop, a tenant whose senders are always slow would never confirm it. `TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate` guards that side.
+A backlog from a true stop has points all through the leap, and an agent that leapt has none there. So we let a sender confirm the date only to within the longest time that its points skip. The watermark then kept to the true time beside such an agent. But after a true stop, three stories of `TestFaults` with agents that are always three minutes behind took 80 s longer than their limits to catch up. Two still did once a sender confirmed the date for its own tenant.
 
-## The cost
-
-If every backlog that an intake sees after a true stop has a hole, a tenant whose senders are always late, by less than that hole, is evaluated by their time.
+The likely cause is that each of several intakes sees only parts of a backlog, and so finds holes in it. A partition sees all of a series, and would be the place to ask.
