@@ -35,6 +35,24 @@ func TestTheNodesLearnThatARecordedSeriesIsIrreplaceable(t *testing.T) {
 	})
 }
 
+func TestTheNodesLearnThePaceOfARecordedSeries(t *testing.T) {
+	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
+		const last, limit = epoch + 600_000, epoch + 700_000
+		s := model.Series{Labels: model.FromStrings("__name__", "recorded")}
+		for at := int64(epoch); at <= last; at += 60_000 {
+			s.Points = append(s.Points, model.Point{T: at, V: 1})
+		}
+		w.Write("t", s)
+		for pace, spacing := range map[watermark.Pace]int64{{}: 45_000, {Since: last, Interval: 10_000}: 10_000, {Since: last + 1, Interval: 10_000}: 1} {
+			outlook := watermark.Outlook{Tenant: last, Unseen: last, Limit: limit, Recorded: last, Pace: pace}
+			a, err := w.Nodes[0].Range(w.Context(), "t", "recorded", time.UnixMilli(last), time.UnixMilli(limit), 10*time.Second, query.Options{Outlook: &outlook})
+			require.NoError(w, err)
+			require.Len(w, a.Lagging, 1)
+			require.Equal(w, last+spacing-1, a.Lagging[0].Watermark)
+		}
+	})
+}
+
 func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
 		const second, held, limit = 1000, epoch + 3_600_000, epoch + 3_660_000

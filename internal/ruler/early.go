@@ -104,7 +104,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(), Seams: s.seams(),
+		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(), Seams: s.seams(), Paces: s.tenantGroups.paces(),
 		Beginnings: s.beginnings(state, true),
 		ForNotice:  isNoticeNear(&s.outlook, s.work.group.Interval),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.

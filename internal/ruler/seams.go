@@ -19,8 +19,7 @@ func (s *step) seams() rules.Seams {
 func (b *tenantGroups) findTenures(p Processors) map[string][]rules.Tenure {
 	byMetric := map[string][]rules.Tenure{}
 	for _, e := range b.entries {
-		e.tenuresKnown.Do(func() { e.tenures = e.findTenures(p) })
-		for _, t := range e.tenures {
+		for _, t := range e.knownTenures(p) {
 			for _, metric := range slices.Compact(slices.Sorted(slices.Values(t.Flow.RecordedMetrics()))) {
 				if b.graph().IsShared(metric) {
 					byMetric[metric] = append(byMetric[metric], t)
@@ -29,6 +28,19 @@ func (b *tenantGroups) findTenures(p Processors) map[string][]rules.Tenure {
 		}
 	}
 	return byMetric
+}
+
+func (b *tenantGroups) findPaces(p Processors) rules.Paces {
+	paces := rules.Paces{}
+	for _, e := range b.entries {
+		paces.Add(e.knownTenures(p))
+	}
+	return paces
+}
+
+func (e *groupEntry) knownTenures(p Processors) []rules.Tenure {
+	e.tenuresKnown.Do(func() { e.tenures = e.findTenures(p) })
+	return e.tenures
 }
 
 func (e *groupEntry) findTenures(p Processors) (tenures []rules.Tenure) {

@@ -20,6 +20,7 @@ type tenantGroups struct {
 	graph        func() *rules.Graph
 	edits        func() *rules.Edits
 	tenures      func() map[string][]rules.Tenure
+	paces        func() rules.Paces
 	// byLabels says that the graph tells apart the groups that record one metric. The builds of version 9 do not, and
 	// two groups could wait for each other if their nodes disagreed on whether they are in a cycle.
 	byLabels bool
@@ -97,6 +98,7 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 	b.graph = sync.OnceValue(func() *rules.Graph { return b.newGraph(p) })
 	b.inputsBegin = sync.OnceValue(func() func(uint64) int64 { return b.graph().InputsBegin(b.changedAt) })
 	b.tenures = sync.OnceValue(func() map[string][]rules.Tenure { return b.findTenures(p) })
+	b.paces = sync.OnceValue(func() rules.Paces { return b.findPaces(p) })
 	b.edits = sync.OnceValue(func() *rules.Edits {
 		var edits rules.Edits
 		for _, e := range b.entries {

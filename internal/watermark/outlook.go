@@ -66,6 +66,8 @@ type Outlook struct {
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
 	Irreplaceable bool
+	// Pace, if a rule sets it, is that of the recorded series which it reads. Append leaves it out.
+	Pace Pace `json:",omitzero"`
 	// Outages, if a rule sets them, are when Tidemark may have failed requests: see Dropped. Append leaves them out.
 	Outages []Span `json:",omitempty"`
 }

@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -316,6 +317,20 @@ func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
 	return Span{From: t.From - horizon, To: never}
 }
 
+// A Pace is a change in when some recorded series are written, which their earlier timestamps do not show.
+type Pace struct {
+	// The point that follows one from before Since may have any time. Later points may be as little as Interval apart.
+	Since, Interval int64
+}
+
+// spacingAfter returns how soon the point after a time can be, given the spacing of those before it.
+func (p Pace) spacingAfter(at, spacing int64) int64 {
+	if at < p.Since {
+		return 1
+	}
+	return min(spacing, cmp.Or(p.Interval, spacing))
+}
+
 // recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
 // But while it is stale, one that has never been seen may have taken its place in a join, and may be written much later.
 func (o *Outlook) recordedSeries(e Evidence, spacing int64) (watermark int64, awaited bool) {
@@ -328,7 +343,7 @@ func (o *Outlook) recordedSeries(e Evidence, spacing int64) (watermark int64, aw
 			return min(max(o.Recorded, t-1), o.Limit), false
 		}
 	}
-	watermark = max(o.Recorded, e.Times[last]+spacing-1)
+	watermark = max(o.Recorded, e.Times[last]+o.Pace.spacingAfter(e.Times[last], spacing)-1)
 	return min(watermark, o.Limit), watermark < o.Limit && !e.IsStale(last)
 }
 

@@ -111,6 +111,10 @@ type ScanRequest struct {
 	LaggingByTask bool `protobuf:"varint,20,opt,name=lagging_by_task,json=laggingByTask,proto3" json:"lagging_by_task,omitempty"`
 	// Says that no other series could take the place of a recorded one.
 	Irreplaceable bool `protobuf:"varint,25,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
+	// Unless they are 0, when the groups that record the series last changed their windows, and their least interval since.
+	// Earlier releases ignore them.
+	PaceSince    int64 `protobuf:"varint,26,opt,name=pace_since,json=paceSince,proto3" json:"pace_since,omitempty"`
+	PaceInterval int64 `protobuf:"varint,27,opt,name=pace_interval,json=paceInterval,proto3" json:"pace_interval,omitempty"`
 	// Unless slice_to is 0, tasks that list series or their points take only those whose place is at least slice_from and
 	// below slice_to.
 	SliceFrom uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
@@ -288,6 +292,20 @@ func (x *ScanRequest) GetIrreplaceable() bool {
 		return x.Irreplaceable
 	}
 	return false
+}
+
+func (x *ScanRequest) GetPaceSince() int64 {
+	if x != nil {
+		return x.PaceSince
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetPaceInterval() int64 {
+	if x != nil {
+		return x.PaceInterval
+	}
+	return 0
 }
 
 func (x *ScanRequest) GetSliceFrom() uint32 {
@@ -678,7 +696,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xe6\x06\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xaa\a\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -706,6 +724,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +
 	"\x0flagging_by_task\x18\x14 \x01(\bR\rlaggingByTask\x12$\n" +
 	"\rirreplaceable\x18\x19 \x01(\bR\rirreplaceable\x12\x1d\n" +
+	"\n" +
+	"pace_since\x18\x1a \x01(\x03R\tpaceSince\x12#\n" +
+	"\rpace_interval\x18\x1b \x01(\x03R\fpaceInterval\x12\x1d\n" +
 	"\n" +
 	"slice_from\x18\x1e \x01(\rR\tsliceFrom\x12\x19\n" +
 	"\bslice_to\x18\x1f \x01(\rR\asliceTo\x12#\n" +

@@ -150,6 +150,7 @@ func (q *Request) Encode() ([]byte, error) {
 	}
 	if q.Outlook != nil {
 		m.Outlook = q.Outlook.Append(nil)
+		m.PaceSince, m.PaceInterval = q.Outlook.Pace.Since, q.Outlook.Pace.Interval
 		for _, s := range q.Outlook.Outages {
 			m.Outages = append(m.Outages, s.From, s.To)
 		}
@@ -183,6 +184,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
 		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
+		q.Outlook.Pace = watermark.Pace{Since: m.PaceSince, Interval: m.PaceInterval}
 		for ends := range slices.Chunk(m.Outages, 2) {
 			span := watermark.Span{From: ends[0], To: ends[len(ends)-1]}
 			q.Outlook.Outages = append(q.Outlook.Outages, span)

@@ -60,6 +60,7 @@ type EarlyPass struct {
 	Lasting map[rulestate.RuleKey]bool
 	Holes   Holes
 	Seams   Seams
+	Paces   Paces
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -231,7 +232,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 		return watermark.Outlook{}, false
 	}
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated.
-	o.Recorded = e.State.Last
+	o.Recorded, o.Pace = e.State.Last, e.Paces.readBy(r, e.State.Last)
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
 	return o, o.Recorded != 0 && !r.analysis.withoutHarmless().isExposed()

@@ -91,7 +91,7 @@ func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
 		s := r.span()
 		o := r.sinceBase()
 		same := o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded && o.Irreplaceable == own.Irreplaceable &&
-			slices.Equal(o.Troubles, own.Troubles)
+			o.Pace == own.Pace && slices.Equal(o.Troubles, own.Troubles)
 		if !r.batched && s.first <= s.last && same {
 			r.batched = true
 			spans = append(spans, s)
