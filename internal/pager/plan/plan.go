@@ -75,6 +75,8 @@ type Notification struct {
 	untoldEnd bool
 	// leftOut is for the next record.
 	leftOut []*pagerstate.LeftOut
+	// untold is for the record of a failure.
+	untold []uint64
 	// tries counts the failures of this message within one attempt. See SendShorter.
 	tries int
 }
@@ -112,6 +114,7 @@ func (n *Notification) Failed(at int64, cause string) *pagerstate.Record {
 	r := proto.CloneOf(n.before)
 	r.Revision++
 	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: storable(cause)}
+	r.Failure.Untold = n.untold
 	return r
 }
 
@@ -160,6 +163,8 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 		alertBytes += pagerstate.Memory(a)
 	}
 	w.unsettled, w.crowded = map[*Alert]bool{}, p.AlertBytes != 0 && alertBytes > p.AlertBytes/2
+	moving := w.moveDebts(ctx)
+	w.busy = func(key uint64) bool { return moving[key] || busy(key) }
 	for _, g := range w.Groups {
 		for in, key := range g.recordKeys {
 			w.consider(ctx, g, in, key)
@@ -225,8 +230,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	r := w.unused[key]
 	delete(w.unused, key)
 	if r == nil {
-		// A new route or receiver is not told of alerts that had ended before it was made.
-		r = &pagerstate.Record{Key: key, Receiver: g.Route.Receiver.Name, Integration: in.Name, FlushedAt: w.planner.configuredAt}
+		r = w.newRecord(place{g, in, key})
 	}
 	told := toldOf(r)
 	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
@@ -390,6 +394,9 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	r.UnconfirmedRevision = 0
 	for _, a := range n.Firing {
 		r.Firing = append(r.Firing, a.id)
+		if !told[a.id] && !w.planner.WritesV9 {
+			n.untold = append(n.untold, a.id)
+		}
 	}
 	w.Notifications = append(w.Notifications, n)
 	if len(w.Notifications) == 2*MaxTenantAttempts {

@@ -730,11 +730,13 @@ func (x *Thread) GetTimestamp() string {
 }
 
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	AttemptedAt   int64                  `protobuf:"varint,2,opt,name=attempted_at,json=attemptedAt,proto3" json:"attempted_at,omitempty"`
-	Attempts      uint32                 `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Since       int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	AttemptedAt int64                  `protobuf:"varint,2,opt,name=attempted_at,json=attemptedAt,proto3" json:"attempted_at,omitempty"`
+	Attempts    uint32                 `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Error       string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The alerts for which the last attempt would have been the first page. From cluster version 10.
+	Untold        []uint64 `protobuf:"fixed64,5,rep,packed,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +797,13 @@ func (x *Failure) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Failure) GetUntold() []uint64 {
+	if x != nil {
+		return x.Untold
+	}
+	return nil
 }
 
 // A Change is one log entry.
@@ -1274,12 +1283,13 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\aawaited\x18\x04 \x01(\bR\aawaited\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"t\n" +
+	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"\x8c\x01\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xf1\x03\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x16\n" +
+	"\x06untold\x18\x05 \x03(\x06R\x06untold\"\xf1\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
