@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/net/publicsuffix"
-
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
@@ -19,35 +17,10 @@ import (
 // the given names. A browser sends Origin with every method but GET and HEAD, so no agent's write is ever refused here.
 // Nor is what InfluxDB's and Datadog's clients ask before they write, which reads nothing and changes nothing.
 func RefuseRebinding(next http.Handler, names ...string) http.Handler {
-	return refuseNames(next, func(r *http.Request) bool { return !isOwnName(hostName(r), names) })
-}
-
-// RefuseStrangersNames is RefuseRebinding for a node beyond loopback, which programs and proxies call by names that it was never
-// told. It refuses only a browser, and only under a public domain that none of the given names is in.
-func RefuseStrangersNames(next http.Handler, names ...string) http.Handler {
-	return refuseNames(next, func(r *http.Request) bool {
-		if r.Header["Accept-Language"] == nil { // A page can change this header, but cannot leave it out.
-			return false
-		}
-		domain := publicDomain(hostName(r))
-		return domain != "" && !slices.ContainsFunc(names, func(name string) bool { return publicDomain(strings.ToLower(name)) == domain })
-	})
-}
-
-// publicDomain returns the part of a name that anyone could have registered, or "" if there is none, as in tidemark.monitoring.svc.
-func publicDomain(name string) string {
-	if _, isPublic := publicsuffix.PublicSuffix(name[strings.LastIndexByte(name, '.')+1:]); !isPublic {
-		return ""
-	}
-	domain, _ := publicsuffix.EffectiveTLDPlusOne(name) // It is empty for a bare suffix.
-	return domain
-}
-
-func refuseNames(next http.Handler, isForeign func(*http.Request) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mayBeBrowser := r.Method == http.MethodGet || r.Method == http.MethodHead || r.Header.Get("Origin") != ""
 		isHandshake := r.URL.Path == "/ping" || r.URL.Path == "/query" || r.URL.Path == "/datadog/api/v1/validate"
-		if mayBeBrowser && !isHandshake && isForeign(r) {
+		if mayBeBrowser && !isHandshake && !isOwnName(r.Host, names) {
 			rest.Fail(w, http.StatusForbidden, "this node has no credentials, so it does not answer to the name %.100q, which any web page could "+
 				"have pointed at it; call it localhost, or give that name in --external-url, or use --admin-token", r.Host)
 			return
@@ -56,15 +29,11 @@ func refuseNames(next http.Handler, isForeign func(*http.Request) bool) http.Han
 	})
 }
 
-func hostName(r *http.Request) string {
-	host := r.Host
+func isOwnName(host string, names []string) bool {
 	if name, _, err := net.SplitHostPort(host); err == nil {
 		host = name
 	}
-	return strings.ToLower(strings.TrimSuffix(host, "."))
-}
-
-func isOwnName(host string, names []string) bool {
+	host = strings.ToLower(strings.TrimSuffix(host, "."))
 	_, err := netip.ParseAddr(strings.Trim(host, "[]"))
 	return err == nil || host == "" || host == "localhost" || strings.HasSuffix(host, ".localhost") ||
 		slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, host) })

@@ -94,7 +94,7 @@ func (n *node) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{
 // handler serves the node's routes.
 func (n *node) handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
 	handler := api.Handler(routes, authorizer, n.cfg.Logger)
-	if n.cfg.AdminToken != "" || (n.cfg.Insecure && n.cfg.ExternalURL == "") {
+	if n.cfg.AdminToken != "" || n.cfg.Insecure {
 		return handler
 	}
 	var names []string
@@ -102,9 +102,6 @@ func (n *node) handler(routes []rest.Route, authorizer *access.Authorizer) http.
 		if u, err := url.Parse(address); err == nil {
 			names = append(names, u.Hostname())
 		}
-	}
-	if n.cfg.Insecure {
-		return api.RefuseStrangersNames(handler, names...)
 	}
 	return api.RefuseRebinding(handler, names...)
 }
