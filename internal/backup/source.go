@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,6 +33,8 @@ const (
 type sources struct {
 	named   client.Cluster
 	cluster string
+	// members has the IDs of the cluster's nodes.
+	members []string
 	// failed has the URLs of the nodes that were down at the start, or whose last request failed. They are asked last.
 	failed sync.Map
 	// clusters has, by URL, the cluster of each node that is of a release without ClusterHeader.
@@ -84,7 +87,7 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	s := &sources{named: from, cluster: clusterOf(m.Catalog)}
 	urls := map[string]string{}
 	for _, n := range nodes {
-		urls[n.ID] = n.URL
+		urls[n.ID], s.members = n.URL, append(s.members, n.ID)
 		if n.State == "down" || n.State == "dead" {
 			s.failed.Store(n.URL, true)
 		}
@@ -117,7 +120,10 @@ func (s *sources) copy(ctx context.Context, p model.Partition, replicas []string
 		from := source{sources: s, node: s.named, skipLost: rounds > 1}
 		from.node.URL = turns[next]
 		turns = slices.Delete(turns, next, next+1)
-		if a, err = copyOne(ctx, from, p); err == nil {
+		if err = from.checkMember(ctx); err == nil {
+			a, err = copyOne(ctx, from, p)
+		}
+		if err == nil {
 			s.failed.Delete(from.node.URL)
 			return nil
 		}
@@ -129,6 +135,31 @@ func (s *sources) copy(ctx context.Context, p model.Partition, replicas []string
 		return fmt.Errorf("partition %d from %s, whose log may say more: %w", p, from.node.URL, err)
 	})
 	return a, err
+}
+
+// checkMember asks without the token who listens at a node's URL, since that address may have been given to another program.
+func (s source) checkMember(ctx context.Context) error {
+	if s.node.Token == "" || s.node.URL == s.named.URL {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	anonymous := s.node
+	anonymous.Token = ""
+	var header http.Header
+	answer, err := anonymous.Do(ctx, http.MethodGet, "/-/ready", nil)
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok {
+		header = refusal.Header // A node that is not ready may still have the partition.
+	} else if err != nil {
+		return err
+	} else {
+		header = answer.Header
+		_ = answer.Body.Close()
+	}
+	if !slices.Contains(s.members, header.Get("X-Tidemark-Node")) {
+		return errors.New("what listens there is no node of this cluster")
+	}
+	return nil
 }
 
 // openArchive also returns the names of the blocks that the node has left out because they are lost.

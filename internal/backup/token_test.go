@@ -10,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestTheTokenIsNotSentToAnotherProgramAtANodesAddress(t *testing.T) {
-	if knownbug.Open(t, "A52", "the other program got the token") {
-		return
-	}
 	var gotToken atomic.Bool
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		gotToken.CompareAndSwap(false, r.Header.Get("Authorization") != "")
@@ -33,4 +29,17 @@ func TestTheTokenIsNotSentToAnotherProgramAtANodesAddress(t *testing.T) {
 	})
 	require.Error(t, err)
 	require.False(t, gotToken.Load(), "the other program got the token")
+}
+
+func TestAMemberThatIsNotReadyIsStillBackedUp(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Tidemark-Node", "a")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer node.Close()
+	check := func(members ...string) error {
+		return source{sources: &sources{members: members}, node: client.Cluster{URL: node.URL, Token: "secret"}}.checkMember(t.Context())
+	}
+	require.NoError(t, check("b", "a"))
+	require.Error(t, check("b"))
 }

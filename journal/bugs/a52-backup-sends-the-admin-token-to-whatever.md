@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-`backup` sends the admin token to whatever listens at a listed URL. Backups and the bucket hold pagers' secrets in the clear.
+Backups and the bucket hold pagers' secrets in the clear.
 
 ## How it showed
 
@@ -16,10 +16,12 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: Fixable: check the cluster first.
 
-## The test
+## What is fixed
 
-`TestTheTokenIsNotSentToAnotherProgramAtANodesAddress` in `internal/backup` shows the first half.
+Before each request with the token to a node's own URL, `backup` reads `/-/ready` there without it, and requires the ID of a member. Every release gives that. It costs one small request for each partition. `TestTheTokenIsNotSentToAnotherProgramAtANodesAddress` in `internal/backup` shows it.
 
-## What was considered
+That keeps the token from a program that has been given a dead node's address. One that pretends to be a node could pass any challenge on to a real one, so only TLS keeps it out.
 
-No fix was built. To pass over the nodes that are listed as down would fail backups during a move, when a slow node is listed so. A node could prove itself before it gets the token, but one of 1a1dfa2e cannot, so that needs a new endpoint and the cluster version.
+## What is left
+
+A backup must be restored when all else is lost, so a key for its secrets would be one more thing that the operator must keep. No fix was tried. `TestABackupHoldsNoPagersSecretInTheClear` is marked as expected to fail.
