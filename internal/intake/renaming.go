@@ -77,18 +77,13 @@ func (r *request) findRetagged(plain []byte, j *job) {
 	}
 	r.replaces = map[string][]model.Series{}
 	var successor string
-	goesOn := map[string]bool{}
 	for _, s := range b.Series {
-		switch s.Points[0].V {
-		case decode.Successor:
+		if s.Points[0].V == decode.Successor {
 			successor = string(s.Labels)
-		case decode.Unrenamed:
-			goesOn[string(s.Labels)] = true
-		default:
+		} else {
 			r.retagged, r.replaces[successor] = append(r.retagged, s), append(r.replaces[successor], s)
 		}
 	}
-	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return goesOn[string(s.Labels)] })
 }
 
 // limiterFor returns what decides on a request's new series.
