@@ -226,15 +226,17 @@ func (l *soleLog) Barrier(context.Context, multiraft.Group) (uint64, error) {
 	return 0, nil
 }
 
-func copies(t *testing.T) ([]*Catalog, *soleLog) {
-	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(testInitialCluster())}
+func copies(t *testing.T) ([]*Catalog, *soleLog) { return copiesOf(t, testInitialCluster) }
+
+func copiesOf(t *testing.T, initial func() InitialCluster) ([]*Catalog, *soleLog) {
+	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(initial())}
 	_, err := log.replica.Open(Group, nil, multiraft.Snapshot{})
 	require.NoError(t, err)
-	NewReplica(testInitialCluster()).Serve(networks[0], &soleLog{})
+	NewReplica(initial()).Serve(networks[0], &soleLog{})
 	log.replica.Serve(networks[1], log)
 	var all []*Catalog
 	for _, network := range networks {
-		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, InitialSnapshot(testInitialCluster()))
+		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, InitialSnapshot(initial()))
 		require.NoError(t, err)
 		all = append(all, c)
 	}

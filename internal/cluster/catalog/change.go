@@ -159,7 +159,8 @@ type Change struct {
 	NoteBlockGivenUp int64        `json:"note_block_given_up,omitempty"`
 	// LearnLabels is made from cluster version 10.
 	LearnLabels *LearnLabels `json:"learn_labels,omitempty"`
-	// So are AdoptNotes and NoteExpiry.
+	// So are AllowFor, AdoptNotes and NoteExpiry.
+	AllowFor   *AllowFor   `json:"allow_for,omitempty"`
 	AdoptNotes *AdoptNotes `json:"adopt_notes,omitempty"`
 	NoteExpiry *NoteExpiry `json:"note_expiry,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
@@ -250,6 +251,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.rejectSeries(*c.RejectSeries)
 	case c.NoteRejection != nil:
 		err = s.noteRejection(*c.NoteRejection)
+	case c.AllowFor != nil:
+		err = s.allowFor(*c.AllowFor)
 	case c.AdoptNotes != nil:
 		err = s.adoptNotes(*c.AdoptNotes)
 	case c.NoteExpiry != nil:

@@ -92,6 +92,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.RejectSeries.Tenant, nameBytes(c.RejectSeries.Metric)
 	case c.RejectSeries != nil:
 		return c.RejectSeries.Tenant, 0
+	case c.AllowFor != nil:
+		return c.AllowFor.Tenant, 0
 	case c.AdoptNotes != nil:
 		return c.AdoptNotes.Tenant, 0
 	case c.LearnLabels != nil:
