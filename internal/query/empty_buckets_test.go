@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -35,10 +34,19 @@ func TestEmptyBucketsAreNoChange(t *testing.T) {
 }
 
 func TestEmptyBucketsMakeNoHistogramsUnequal(t *testing.T) {
-	if knownbug.Open(t, "T924", "an empty bucket counts") {
-		return
-	}
-	assertBesideEmptyBuckets(t, map[string][]float64{"count(h offset 1s == h offset 2s)": {1}, "count(h offset 1s != h offset 2s)": nil})
+	assertBesideEmptyBuckets(t, map[string][]float64{
+		"count(h offset 1s == h offset 2s)":                                               {1},
+		"count(h offset 1s != h offset 2s)":                                               nil,
+		"count(h == h offset 2s)":                                                         nil,
+		"h offset 2s == bool on() h offset 1s":                                            {1},
+		"count(h offset 1s == h offset 2s == h offset 4s)":                                {1},
+		"count(last_over_time(h[1m] offset 1s) == h offset 2s)":                           {1},
+		"count(last_over_time(h[5s:1s] offset 1s) == last_over_time(h[5s:1s] offset 2s))": {1},
+		"count_over_time((h == h offset 1s)[1m:1s])":                                      {8},
+		"count_over_time((h == h @ end() offset 1s)[1m:1s])":                              {9},
+		"histogram_count(h offset 1s == h offset 2s)":                                     {3},
+		"count(timestamp(h) != timestamp(h offset 1s))":                                   {1},
+	})
 }
 
 // The answers are Prometheus's.
@@ -62,6 +70,7 @@ func TestAnEqualityChangesNoHistogram(t *testing.T) {
 	write("p", "b", 0, 3, 0)
 	for expr, want := range map[string][]float64{
 		"count(last_over_time(p[1m]) != p)": nil, "histogram_quantile(.25, z) and y == y": {0.00025}, "count(x != y)": {1},
+		"histogram_quantile(.25, z == z offset 1s)": {0.00025},
 	} {
 		assert.Equal(t, want, p.at(expr, 9), expr)
 	}
