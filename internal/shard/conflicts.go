@@ -49,6 +49,8 @@ type Conflicts struct {
 	Points, Histograms int
 	// Repeats are the rising positions of the series with a delta that has come before, and so counts once.
 	Repeats []int
+	// Replacements has, by position, a chunk.Replacement for each of the points that has lost only to a stale marker.
+	Replacements map[int][]model.Histogram
 }
 
 func (c *Conflicts) note(position int, t int64, isNumber bool) {
@@ -63,6 +65,13 @@ func (c *Conflicts) note(position int, t int64, isNumber bool) {
 	} else {
 		c.Histograms++
 	}
+}
+
+func (c *Conflicts) noteReplacement(position int, t int64, sent sample) {
+	if c.Replacements == nil {
+		c.Replacements = map[int][]model.Histogram{}
+	}
+	c.Replacements[position] = append(c.Replacements[position], model.Histogram{T: t, Data: chunk.Replacement(sent.v, sent.h)})
 }
 
 // ReadBack compares some series of an appended batch, given by their positions, with what the shard has for them.
@@ -154,8 +163,10 @@ func (c *comparison) compare(ctx context.Context, n, position int, sent *model.S
 // comparePoint asks the context each time, since its cost is that of the stored point, however small the sent one is.
 func (c *comparison) comparePoint(ctx context.Context, stored *chunk.Points, position int, t int64, sent sample) (err error) {
 	first, ok := sampleAt(stored, t)
+	first = first.unwrapped()
 	counts, repeated := true, false
 	switch {
+	case chunk.IsReplacement(sent.h): // Its batch has the point itself too.
 	case !ok: // The point has been deleted since, or has expired.
 	case tally.Is(first.h) && tally.Is(sent.h):
 		counts, repeated = tally.Find(sent.h, first.h)
@@ -169,6 +180,9 @@ func (c *comparison) comparePoint(ctx context.Context, stored *chunk.Points, pos
 	}
 	if !counts {
 		c.found.note(position, t, sent.isNumber())
+		if first.isStale() && !tally.Is(first.h) && !tally.Is(sent.h) {
+			c.found.noteReplacement(position, t, sent)
+		}
 	} else if repeated {
 		c.found.Repeats = append(c.found.Repeats, position)
 	}
@@ -243,6 +257,11 @@ func sampleAt(p *chunk.Points, t int64) (s sample, found bool) {
 		s.h = p.H[i]
 	}
 	return s, found
+}
+
+func (s sample) unwrapped() sample {
+	s.v, s.h = chunk.Unwrap(s.v, s.h)
+	return s
 }
 
 func (s sample) isNumber() bool { return s.h == nil || tally.IsNumber(s.h) }

@@ -55,11 +55,14 @@ func (b *builder) dropSecondValues(t *tenant, s *listedSeries) error {
 
 // behind returns what is to be sealed of s, given the value that an earlier block has for its time.
 func (s sample) behind(ctx context.Context, first sample) (_ sample, keep bool, _ error) {
+	if chunk.IsReplacement(s.h) && !chunk.IsReplacement(first.h) {
+		return s, true, nil
+	}
 	if tally.Is(first.h) && tally.Is(s.h) {
 		s.h = tally.KeepCounted(s.h, first.h)
 		return s, s.h != nil, nil
 	}
-	if same, err := first.standsFor(ctx, s); same || err != nil {
+	if same, err := first.unwrapped().standsFor(ctx, s.unwrapped()); same || err != nil {
 		return s, true, err
 	}
 	// Behind a tally, s has had later tallies refused. A stale marker goes on keeping those out, and is no value.

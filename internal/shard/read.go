@@ -107,6 +107,7 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 		if f.sel.Latest && p.Len() > 1 {
 			p.Keep(p.Len()-1, p.Len())
 		}
+		p.UnwrapReplacements()
 	}
 	if err == nil && !f.sel.KeepTallies {
 		err = p.SumTallies(ctx)

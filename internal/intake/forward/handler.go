@@ -193,6 +193,8 @@ type admittedBatch struct {
 	class       Class
 	// overlapping is set once it is applied, as in partition.BatchResult.
 	overlapping []int
+	// replaces says that addReplacements has changed data.
+	replaces bool
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -36,12 +38,30 @@ func (h *AppendHandler) completeByReadingBack(
 		if t.newSeries > 0 {
 			t.endCreation()
 		}
+		var ack Ack
 		if h.mayStayUncompared(replica, t) {
-			h.finish(alone, h.readBackLate(ctx, replica, t), r)
+			ack = h.readBackLate(ctx, replica, &t)
 		} else {
-			h.finish(alone, h.readBack(ctx, replica, t, t.claim().Flow), r)
+			ack = h.readBack(ctx, replica, &t, t.claim().Flow)
 		}
+		if t.replaces && !alone[0].replaces {
+			alone[0].data, alone[0].replaces = t.data, true
+			h.propose(ctx, replica, [][]byte{t.data}, alone, r)
+			return
+		}
+		h.finish(alone, ack, r)
 	})
+}
+
+// addReplacements readies a batch to be proposed once more, so that its values take the place of the stale markers that came
+// before them. All else in it is then a retry.
+func (t *admittedBatch) addReplacements(p *batch.Batch, replacements map[int][]model.Histogram) {
+	for i, some := range replacements {
+		p.Series[i].Histograms = slices.Concat(p.Series[i].Histograms, some)
+	}
+	if data := batch.Append(p.Stamp.Append(nil), p.Tenant, p.ShardSize, p.Sender, p.Series); len(data) <= maxBatchBytes {
+		t.data, t.replaces = data, true
+	}
 }
 
 // mayStayUncompared reports whether a batch is live and has points behind the watermark, for which no alert waits.
@@ -52,7 +72,7 @@ func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admitted
 
 // readBackLate is readBack for a batch that may need the bucket. It answers before the intake gives up, since an intake
 // that hears nothing must take the points for missing, and hold all of the tenant's alerts. The cache goes on fetching.
-func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t admittedBatch) Ack {
+func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t *admittedBatch) Ack {
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout/2, errors.New("its blocks are slow to read; check the bucket"))
 	defer cancel()
 	// Retries of current points must not queue behind reads that hang.
@@ -70,8 +90,8 @@ func cannotCompare(replica *partition.Replica, why any) string {
 }
 
 // readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
-// requests was first, and every later leader finds the same.
-func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t admittedBatch, flow scheduler.Flow) Ack {
+// requests was first, and every later leader finds the same. The ack is void if it has called addReplacements.
+func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t *admittedBatch, flow scheduler.Flow) Ack {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	permit, err := h.readingBack.Acquire(ctx, scheduler.Claim{
@@ -93,11 +113,14 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 		// This is not called unavailable, because that would hold up the other tenants' batches.
 		return Ack{Outcome: Throttled, Detail: cannotCompare(replica, err)}
 	}
+	if len(found.Replacements) > 0 && !t.replaces && !h.cfg.Replicas.ClusterVersion().WritesV9() {
+		t.addReplacements(&p, found.Replacements)
+	}
 	loss := Loss{T: found.T, Points: found.Points, Histograms: found.Histograms}
 	switch {
 	case len(found.Series) > 0:
 		return Ack{Outcome: Conflict, Series: found.Series, Detail: loss.encode()}
-	case len(found.Repeats) > 0 && t.class == Live && !h.expectsRetries(replica, p.Tenant):
+	case len(found.Repeats) > 0 && t.class == Live && !t.replaces && !h.expectsRetries(replica, p.Tenant):
 		return Ack{Outcome: Repeated, Series: found.Repeats}
 	}
 	return Ack{Outcome: Stored}

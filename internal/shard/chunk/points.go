@@ -123,7 +123,7 @@ func (p *Points) HistogramBytes(from int) (bytes int) {
 }
 
 // Normalize puts the points in order of time. Of those with one timestamp it keeps
-// the one that was added first. If that is a tally, it joins the tallies that follow it.
+// the first Replacement, or else the one that was added first. If that is a tally, it joins the tallies that follow it.
 func (p *Points) Normalize() {
 	_ = p.NormalizeUnlessStopped(context.Background()) // That context never ends.
 }
@@ -152,7 +152,7 @@ func (p *Points) NormalizeUnlessStopped(ctx context.Context) error {
 			end++
 		}
 		if len(p.H) > 0 {
-			joinTallies(p.H[i:end])
+			i += settle(p.H[i:end])
 		}
 		p.swap(n, i)
 		i = end
