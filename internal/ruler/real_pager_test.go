@@ -137,7 +137,7 @@ func (p *realPager) silence(matcher string, from, to int) {
 	require.NoError(p.w.t, err)
 	p.apply(&pagerstate.Change{Silences: []*pagerstate.Silence{{
 		Id: fmt.Sprint(matcher, from), Matchers: []*pagerstate.Matcher{m},
-		StartsAt: p.w.epoch + int64(from)*1000, EndsAt: p.w.epoch + int64(to)*1000, UpdatedAt: p.w.epoch,
+		StartsAt: p.w.epoch + int64(from)*1000, EndsAt: p.w.epoch + int64(to)*1000, UpdatedAt: time.Now().UnixMilli(),
 	}}})
 }
 

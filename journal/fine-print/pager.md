@@ -66,7 +66,8 @@ Templates that take over a quarter of a second wait behind other tenants' slow o
 - An alert that fires again after a `group_interval` has ended with it resolved pages again, also without `send_resolved`.
 - A rule's alert that came late, and is over, is judged by when it really fired. It pages if it was long enough to meet a flush, and not if silences or time intervals covered all of it, or it was inhibited at each flush.
   News is late if it comes five seconds after the tenant's lateness and its group's offset. An alert's last 32 spells count, and ended sources for six hours, or for 15 minutes if another program posted them. In a pager that is half full, those are 2 spells and 15 minutes.
-- A resolution that came late is sent in spite of a mute that began after the alert's end.
+- A rule's resolution is sent in spite of a silence or time interval that began after the alert's end, and if it came late, in spite of such an inhibition.
+- A flush has data that is a lateness old. If a silence or time interval began after that data, the page is owed, unless the silence was made while the alert fired.
 - A 301, 302 or 303 is followed only where `http_config` says `follow_redirects: true`, since it turns a notification into a GET without a body. A 307 or 308 is followed unless it says `false`.
 - A rule's alert that has no label `tenant` gets one with the tenant's name.
 - Receivers are called with HTTP/1.1, whatever `enable_http2` says.
