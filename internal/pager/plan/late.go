@@ -56,12 +56,15 @@ type review struct {
 	group   *Group
 	record  *pagerstate.Record
 	leftOut map[uint64]*pagerstate.LeftOut
+	// untold is as in the record's failure.
+	untold map[uint64]bool
 	// openSince is when the oldest alert arrived that kept the group open at its last flush, or else unended.
 	openSince int64
 }
 
 func (w *planning) review(g *Group, r *pagerstate.Record) review {
 	v := review{planning: w, group: g, record: r, leftOut: make(map[uint64]*pagerstate.LeftOut, len(r.LeftOut)), openSince: unended}
+	v.untold = setOf(r.Failure.GetUntold())
 	for _, l := range r.LeftOut {
 		v.leftOut[l.Alert] = l
 	}
@@ -236,8 +239,10 @@ func (v review) recalls(ctx context.Context, a *Alert) bool {
 }
 
 // missedByFailure reports whether an alert would have paged since a flush was due, had its receiver not been failing.
+// An alert that the last attempt saw and did not list was muted until then, which the sources' times may no longer show.
 func (v review) missedByFailure(ctx context.Context, a *Alert, due int64) bool {
-	return v.record.Failure != nil && !v.planner.WritesV9 && a.wouldFireAt(due) &&
+	failure := v.record.Failure
+	return failure != nil && !v.planner.WritesV9 && (v.untold[a.id] || a.ReceivedAt > failure.AttemptedAt) && a.wouldFireAt(due) &&
 		v.wasUnmuted(ctx, v.group, a, due) && !v.wasMutedThroughout(ctx, v.group, a)
 }
 

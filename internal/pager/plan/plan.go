@@ -282,12 +282,14 @@ func (w *planning) begin(r *pagerstate.Record, at, due int64) *pagerstate.Record
 }
 
 // toldOf returns the alerts that a record's receiver believes to be firing.
-func toldOf(r *pagerstate.Record) map[uint64]bool {
-	told := make(map[uint64]bool, len(r.Firing))
-	for _, id := range r.Firing {
-		told[id] = true
+func toldOf(r *pagerstate.Record) map[uint64]bool { return setOf(r.Firing) }
+
+func setOf(ids []uint64) map[uint64]bool {
+	set := make(map[uint64]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
 	}
-	return told
+	return set
 }
 
 // doubtRefired takes the alerts that have ended and fired again out of told, if an attempt at the flush that was due at a
@@ -394,9 +396,9 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	r.UnconfirmedRevision = 0
 	for _, a := range n.Firing {
 		r.Firing = append(r.Firing, a.id)
-		if !told[a.id] && !w.planner.WritesV9 {
-			n.untold = append(n.untold, a.id)
-		}
+	}
+	if !w.planner.WritesV9 {
+		n.untold = slices.DeleteFunc(append(debtsOf(r), r.Firing...), func(id uint64) bool { return told[id] })
 	}
 	w.Notifications = append(w.Notifications, n)
 	if len(w.Notifications) == 2*MaxTenantAttempts {

@@ -735,7 +735,7 @@ type Failure struct {
 	AttemptedAt int64                  `protobuf:"varint,2,opt,name=attempted_at,json=attemptedAt,proto3" json:"attempted_at,omitempty"`
 	Attempts    uint32                 `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Error       string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	// The alerts for which the last attempt would have been the first page. From cluster version 10.
+	// The alerts whose first page was in the last attempt, or was owed by then. From cluster version 10.
 	Untold        []uint64 `protobuf:"fixed64,5,rep,packed,name=untold,proto3" json:"untold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
