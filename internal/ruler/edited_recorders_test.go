@@ -186,3 +186,21 @@ func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
 		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
 	})
 }
+
+func TestAStandInAddsNoPointsToARange(t *testing.T) {
+	for _, function := range []string{"sum_over_time", "count_over_time", "max_over_time", "1 + changes"} {
+		bubble.Test(t, func(t *testing.T) {
+			const group = `{name: g, interval: 5s, rules: [{record: got, expr: '%s'}, {record: want, expr: up}]}`
+			w := newWorld(t, "http://a")
+			w.send("up 0-200=1\ndown 0-20=9 20-200=1")
+			w.load(fmt.Sprintf(group, "up"), 0)
+			w.load(`{name: other, interval: 10s, rules: [{alert: Other, expr: up > 5}]}`, 1)
+			w.runTo(30)
+			w.load(`{name: slow, interval: 5m, rules: [{record: bad, expr: down}]}`, 1)
+			w.load(fmt.Sprintf(group, function+"(bad[6m]) or 0 * up"), 0)
+			w.runTo(100)
+			require.Empty(t, w.points("bad"), "the slow group must not have begun")
+			assert.Equal(t, strings.ReplaceAll(w.points("want"), "want", "got"), w.points("got"), function)
+		})
+	}
+}

@@ -20,7 +20,7 @@ d957b5ca also passed over a rule that has other selectors. That lost true pages:
 
 ## The second fix
 
-A recorder with other selectors is evaluated with a *stand-in*: until the new rule has begun, its expression takes the place of the selector that has a default. So the recorder neither stores that default nor misses its other inputs. A range gets a subquery, and a chain of new rules is followed.
+A recorder with other selectors is evaluated with a *stand-in*: until the new rule has begun, its expression takes the place of the selector that has a default. So the recorder neither stores that default nor misses its other inputs. A range gets one point, or a subquery if its slope is taken, and a chain of new rules is followed.
 
 A stand-in that fails is left out, since that rule will record nothing either. There is none for a selector with an offset, which finds nothing after the first window too, or for a rule that reads `ALERTS` or the future.
 

@@ -95,15 +95,20 @@ func readsThePresent(v *parser.VectorSelector) bool {
 // inPlaceOf returns the node that a selector's stand-in replaces, and the text to put there.
 func inPlaceOf(v *parser.VectorSelector, path []parser.Node, series string, interval time.Duration) (replaced parser.Node, by string) {
 	replaced, by = v, "("+series+")"
+	sampled := by
 	for _, outer := range slices.Backward(path) {
 		switch n := outer.(type) {
 		case *parser.ParenExpr:
 			continue
 		case *parser.MatrixSelector:
 			step := min(n.Range, max(interval, n.Range/10))
-			replaced, by = n, fmt.Sprintf("%s[%dms:%dms]", by, n.Range.Milliseconds(), step.Milliseconds())
+			// A rule that begins has one point, and no past that a sum or a count could take in.
+			replaced, by, sampled = n, by+"[1ms:1ms]", fmt.Sprintf("%s[%dms:%dms]", by, n.Range.Milliseconds(), step.Milliseconds())
 			continue
 		case *parser.Call:
+			if slices.Contains([]string{"rate", "irate", "increase", "delta", "deriv", "predict_linear"}, n.Func.Name) {
+				return replaced, sampled // A slope needs several points, and does not grow with their number.
+			}
 			if strings.HasPrefix(n.Func.Name, "absent") { // Its labels come from the selector.
 				return n, fmt.Sprintf("(%s and on () %s(%s))", n, n.Func.Name, by)
 			}
