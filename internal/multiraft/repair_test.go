@@ -1,6 +1,8 @@
 package multiraft_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,21 +69,27 @@ func TestReplicasThatNobodyCanRepairGoOnServingAndKeepTheirLog(t *testing.T) {
 		c.limits.WALBytes = 256 << 10
 		c.withTwoFiles()
 		want := []string{"a", "b", "c"}
+		var unknown []string
 		c.write(0, "c")
 		for _, n := range c.nodes {
 			n.meetsDamageIn("1-2")
 		}
 		for _, entry := range words("w", 600) {
 			_, _ = c.leader(1).propose(1, strings.Repeat("x", 2<<10))
-			if c.takesWrite(entry) {
+			switch _, err := c.leader(0).propose(0, entry); {
+			case err == nil:
 				want = append(want, entry)
+			case errors.Is(err, multiraft.ErrUnknownOutcome):
+				want, unknown = append(want, entry), append(unknown, entry)
 			}
 			for _, n := range c.nodes {
 				n.Repair(multiraft.Group(0))
 			}
 			time.Sleep(time.Second)
 		}
-		require.Greater(t, len(want), 540, "writes that were taken")
+		require.Greater(t, len(want)-len(unknown), 540, "writes that were taken")
+		stored := c.read(0, 1)
+		want = slices.DeleteFunc(want, func(entry string) bool { return slices.Contains(unknown, entry) && !slices.Contains(stored, entry) })
 		for _, id := range []rpc.NodeID{1, 2} {
 			require.Equal(t, want, c.read(0, id))
 		}
