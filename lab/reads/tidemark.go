@@ -59,7 +59,8 @@ func (t tidemark) fill(ctx context.Context, c *cluster, dir string) error {
 		defer s.stop()
 		return do(s, urls)
 	}
-	err := during("2s", func(s *server, urls []string) error {
+	// The span of a block goes by the period. A shorter one would cut the history into thousands, each with its own sync.
+	err := during("15s", func(s *server, urls []string) error {
 		err := await(ctx, func() error {
 			_, _, err := s.call(ctx, http.MethodPut, "/admin/tenants/"+tenant, `{"max_series": 0, "max_new_series_per_second": 0, "max_points_per_second": 0}`)
 			return err
@@ -70,7 +71,7 @@ func (t tidemark) fill(ctx context.Context, c *cluster, dir string) error {
 		if err := c.loadHistory(ctx, s.url, senders); err != nil || c.only != "" {
 			return err
 		}
-		return awaitSealed(ctx, urls, 30)
+		return awaitSealed(ctx, urls, 160)
 	})
 	if err != nil {
 		return err
