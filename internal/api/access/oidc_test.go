@@ -91,7 +91,13 @@ func TestANodeThatCannotRenewTheKeysRefusesRetryably(t *testing.T) {
 		i.elapsed.Add(int64(time.Minute))
 		require.Equal(t, http.StatusServiceUnavailable, i.status(key, nil), path)
 		i.failing.Store("")
-		require.Equal(t, http.StatusOK, i.status(key, nil), path)
+		// A request can still join the fetch that has just failed. The node's clock stands still meanwhile.
+		status := http.StatusServiceUnavailable
+		require.Eventually(t, func() bool {
+			status = i.status(key, nil)
+			return status != http.StatusServiceUnavailable
+		}, 10*time.Second, time.Millisecond, path)
+		require.Equal(t, http.StatusOK, status, path)
 	}
 }
 

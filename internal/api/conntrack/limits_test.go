@@ -171,7 +171,12 @@ func TestAnUnseenRequestIsNeverEvicted(t *testing.T) {
 	for range 20 {
 		conns = append(conns, send(t, in, request))
 	}
-	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-starved })})
+	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-starved
+		// The connection may be evicted once its body has been read, and this header lets the answer leave before that.
+		w.Header().Set("Connection", "close")
+		_ = http.NewResponseController(w).Flush()
+	})})
 	early := catchesUp(t, in, 200*time.Millisecond)
 	close(starved)
 	require.False(t, early)
