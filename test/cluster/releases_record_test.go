@@ -190,17 +190,16 @@ func (r *recording) writeRound(from int64) {
 		r.write(scraped(series("__name__", "paired", "__replica__", half), seconds...))
 	}
 
-	r.addDelta(fixtureTenant, "requests", 0, from)
+	r.team(fixtureTenant).addDelta("requests", 0, from)
 	r.writeTeamsRound(from)
 }
 
 // addDelta adds 3 to a sum by OTLP. Streams differ in their starts.
-func (r *recording) addDelta(tenant, name string, start, at int64) {
+func (m team) addDelta(name string, start, at int64) {
 	delta := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": %q, "sum": {"aggregationTemporality": 1,
 		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "3"}]}}]}]}]}`, name, start*1e6, at*1e6)
-	eventually(r.t, func(t *assert.CollectT) {
-		a := call("POST", r.cluster.Nodes[0].URL+"/v1/metrics", delta,
-			"X-Scope-OrgID", tenant, "Content-Type", "application/json")
+	eventually(m.t, func(t *assert.CollectT) {
+		a := call("POST", m.url+"/v1/metrics", delta, "X-Scope-OrgID", m.id, "Content-Type", "application/json")
 		require.Equal(t, http.StatusOK, a.status, a.body)
 	})
 }

@@ -35,7 +35,7 @@ func (r *recording) configureTeam() {
 // writeTeamsRound adds two streams' deltas at one time, and has series rejected.
 func (r *recording) writeTeamsRound(from int64) {
 	for _, start := range []int64{from - 1000, from - 2000} {
-		r.addDelta(ownTenant, "shop.orders", start, from)
+		r.team(ownTenant).addDelta("shop.orders", start, from)
 	}
 	user := 0
 	eventually(r.t, func(t *assert.CollectT) {
