@@ -96,6 +96,7 @@
 - [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
 - [When does a pair's series begin and end?](one-half-speaks-for-a-target.md)
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
+- [One host, or a site of many?](one-host-or-many.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [Opening version 10, and deleting the writers of version 8](opening-version-10.md)

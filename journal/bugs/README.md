@@ -101,10 +101,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T940: after a repeated `recover`, a restore passed over lost tenants and rule groups](t940-a-repeated-recovery.md)
 - [T941: a catalog that went on from an intake took no layouts from the bucket](t941-a-catalog-on-an-intake.md)
 - [T942: a survivor that went down before a partition's first block did not go on from the bucket](t942-a-survivor-without-a-block.md)
-- [T943: after `recover --reset`, recording rules write their whole past again **(open)**](t943-a-reset-records-the-past-again.md)
+- [T943: after `recover --reset`, recording rules write their whole past again](t943-a-reset-records-the-past-again.md)
 - [T1160: a restore deleted right records whose raw series a team had deleted](t1160-a-restore-deleted-records-of-deleted-input.md)
 - [T1161: a restore recorded anew a deleted series that no backup had](t1161-a-restore-recorded-a-deleted-series.md)
 - [T1165: a restore recorded the lost time by a rule's former text](t1165-a-restore-recorded-by-a-former-rule.md)
+- [T1340: after a recovery, a restore gave a later tenant the deleted one's data](t1340-a-later-tenant-got-the-deleted-ones-data.md)
+- [T1341: a restore replaced right records by ones that counted deleted points](t1341-a-restore-recorded-from-deleted-points.md)
+- [T1342: a tenant that was deleted after a recovery came back](t1342-a-tenant-deleted-after-a-recovery-came-back.md)
+- [T1343: a recovery hid an earlier restore, so the next undid later edits](t1343-a-recovery-hid-an-earlier-restore.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -161,7 +165,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Late data
 
-- [A17: a benchmark on a starved host sent 205 false pages **(open)**](a17-false-pages-on-a-starved-host.md)
+- [A17: a benchmark on a starved host sent 205 false pages](a17-false-pages-on-a-starved-host.md)
 - [A19: a sender that never gets the answer to a stored request backs off, and pages **(open)**](a19-a-sender-that-never-gets-the-answer.md)
 - [A20: sites behind one load balancer are one source, so one site's cut pages **(open)**](a20-sites-behind-one-load-balancer-are-one.md)
 - [A21: a sender that gives up within a node's short pause is not awaited](a21-a-sender-that-gives-up-in-a-short-pause.md)
@@ -180,9 +184,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A59: one stuck sender holds its tenant's `absent` and wide aggregates without end **(open)**](a59-one-stuck-sender-holds-its-tenants-absent.md)
 - [A60: further cases of late pages **(open)**](a60-further-cases-of-late-pages.md)
 - [A61: a release just as a majority returns does not end the wait](a61-a-release-just-as-a-majority-returns.md)
-- [A66: false and missed pages on crowded cores have no known cause **(open)**](a66-false-and-missed-pages-on-crowded-cores.md)
-- [A68: a page took 298 s after a node was killed for 40 s **(open)**](a68-a-page-took-298-s-after-a.md)
-- [A71: fresh seeds keep finding faults in two simulations **(open)**](a71-fresh-seeds-keep-finding-faults-in-two.md)
+- [A66: false and missed pages on crowded cores have no known cause](a66-false-and-missed-pages-on-crowded-cores.md)
+- [A68: a page took 298 s after a node was killed for 40 s](a68-a-page-took-298-s-after-a.md)
+- [A71: fresh seeds keep finding faults in two simulations](a71-fresh-seeds-keep-finding-faults-in-two.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
 - [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
@@ -288,7 +292,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T651: deleting a metric ends the wait for a site that is cut off, and all its hosts page](t651-a-deletion-ends-the-wait-for-a-site.md)
 - [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
 - [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
-- [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
+- [T720: a gRPC sender pages if only the load balancer's way to its node goes dark](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [T721: a gateway that falls behind pages until three tenants show its queue **(open)**](t721-a-queue-of-few-tenants-pages.md)
 - [T722: hosts under one name that differ only in port and job pass for one host **(open)**](t722-hosts-that-differ-only-in-port-and-job.md)
 - [T860: hosts that share the name in `instance` pass for one, and a cut pages for all](t860-hosts-with-pods-pass-for-one.md)
@@ -306,6 +310,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1146: a job that posted the same result again, with one bad series, stopped other hosts' pages](t1146-a-job-with-one-bad-line-holds-its-tenant.md)
 - [T1147: a sender that shared its count with nobody was awaited, because two others shared another](t1147-a-lone-counter-waits-for-others-sums.md)
 - [T1148: a site that had once used its spare uplink was no longer a site](t1148-a-failback-unmakes-a-site.md)
+- [T1380: a retry that passed a long queue again was not awaited](t1380-a-retry-that-passes-a-long-queue-again.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -378,10 +383,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T821: a rule with `or vector(0)` recorded two series by turns](t821-a-default-of-zero-split-a-recorded-series.md)
 - [T822: the zeros between recorded deltas kept an alert from firing](t822-recorded-zeros-kept-an-alert-from-firing.md)
 - [T827: a recorded sum gained a label, so a join on it found nothing](t827-a-recorded-sum-gained-a-label.md)
-- [T900: a recorder that was turned to a new recorded input stored its default, and paged **(open)**](t900-a-refactored-recorder-paged-falsely.md)
+- [T900: a recorder that was turned to a new recorded input stored its default, and paged](t900-a-refactored-recorder-paged-falsely.md)
 - [T901: a recorder over 8 MiB stayed owed after it was aggregated, and its alerts never paged](t901-an-aggregated-recorder-owed-for-ever.md)
-- [T902: renaming a group, or changing its interval, loses or doubles recorded deltas **(open)**](t902-a-renamed-group-miscounts-recorded-deltas.md)
-- [T903: a series that ends as its recorder's group is renamed is never marked stale, and pages **(open)**](t903-a-moved-recorder-leaves-ended-series.md)
+- [T902: renaming a group, or changing its interval, loses or doubles recorded deltas](t902-a-renamed-group-miscounts-recorded-deltas.md)
+- [T903: a series that ends as its recorder's group is renamed is never marked stale, and pages](t903-a-moved-recorder-leaves-ended-series.md)
 - [T920: a fault loses the late page that is kept for a silence](t920-a-fault-loses-a-page-kept-for-a-silence.md)
 - [T921: a late page that on-call silences at once pages again when the silence ends](t921-a-page-silenced-at-once-comes-again.md)
 - [T922: a rule whose result had an empty label name stopped its whole group](t922-an-empty-label-name-stopped-its-group.md)
@@ -391,6 +396,9 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1102: `rules apply` gave a new recorder an external label that its input never had](t1102-apply-labelled-a-rule-of-another-sender.md)
 - [T1103: `rules apply` copied a hand-written label to another rule of the metric](t1103-apply-copied-a-namesakes-label.md)
 - [T1106: undoing a recorder's move to a slow group made `absent` page](t1106-an-undone-move-paged-for-absence.md)
+- [T1301: a mute that began while a receiver was down lost the pages from before it](t1301-a-later-mute-lost-a-failed-page.md)
+- [T1320: an alert that fired again after an unconfirmed resolution did not page](t1320-an-alert-fired-again-after-an-unconfirmed-resolution.md)
+- [T1400: a rule that moves twice while it owes its windows ends its series at another time **(open)**](t1400-a-rule-that-moves-twice-in-a-debt.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -487,7 +495,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Storage, backups and imports
 
 - [A1: a second value gets 2xx and is not kept, if only the bucket has the first](a1-a-second-value-is-acknowledged.md)
-- [A49: a restore brings back deleted points from blocks that were set aside **(open)**](a49-a-restore-brings-back-deleted-points-from.md)
+- [A49: a restore brings back deleted points from blocks that were set aside](a49-a-restore-brings-back-deleted-points-from.md)
 - [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear **(open)**](a52-backup-sends-the-admin-token-to-whatever.md)
 - [A53: deleted points stay in the bucket after a node has moved **(open)**](a53-deleted-points-stay-in-the-bucket-after.md)
 - [D1: a failed sync, a restart and a reboot left a hole in the log](d1-failed-sync.md)
@@ -585,7 +593,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
 - [T231: a restore in the manual's order stored live series under two names **(open)**](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
-- [T235: the migration from b60e70b renamed every OTLP and InfluxDB series, and paged **(open)**](t235-migration-renames-series.md)
+- [T235: the migration from b60e70b renamed every OTLP and InfluxDB series, and paged](t235-migration-renames-series.md)
 - [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)
 - [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
 - [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
@@ -604,7 +612,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T648: a restore that stalled among its rule groups paged for series whose recorders it had yet to load](t648-readers-before-recorders.md)
 - [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps](t649-a-kept-half-loses-its-exemplars.md)
 - [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
-- [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good **(open)**](t652-a-missing-copy-stops-a-lone-partition.md)
+- [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good](t652-a-missing-copy-stops-a-lone-partition.md)
 - [T750: a delta that got 400 counts after a merge **(open)**](t750-a-refused-delta-counts-after-a-merge.md)
 - [T843: a restore ended a series that nothing had renamed](t843-a-restore-ended-a-jobs-series.md)
 - [T844: a restore copied misnamed series, and left the originals](t844-a-half-done-renaming.md)
@@ -614,6 +622,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1104: before `--from`, a replay recorded from `ALERTS` that were not stored](t1104-a-replay-recorded-unstored-alerts-before-from.md)
 - [T1164: an export could not cut by a label that some series lack](t1164-an-export-could-not-cut-by-a-missing-label.md)
 - [T1240: a damaged replica put off its repair though a good copy was back](t1240-a-repair-sleeps-though-a-good-copy-is-back.md)
+- [T1344: one team's dead rule stopped the migration from b60e70b for all](t1344-one-dead-rule-stopped-the-migration.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -668,7 +677,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T602: with roles, two intakes that start with a wrong clock outvote all the storage nodes](t602-two-intakes-outvote-the-cluster.md)
 - [T603: while a node's clock is slow, its pager resolves alerts with an `endsAt` before their `startsAt`](t603-a-slow-clock-ends-an-alert-before-it-began.md)
 - [T604: after a small step back of the clock, a query lacks the line that was just acknowledged](t604-a-small-step-back-hides-new-points.md)
-- [T1050: an intake without replicas trusts a date that is behind the logs **(open)**](t1050-an-intake-without-replicas-trusts-an-old-date.md)
+- [T1050: an intake without replicas trusts a date that is behind the logs](t1050-an-intake-without-replicas-trusts-an-old-date.md)
 - [T1220: one slow node keeps two right ones out of service](t1220-one-slow-node-shuts-out-two-right-ones.md)
 - [T1221: a fast agent that writes to two tenants stops its relay's queue](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md)
 - [T1222: after a true stop, one tenant's late exporter marks other tenants' queries](t1222-a-late-exporter-marks-other-tenants-queries.md)
@@ -685,7 +694,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A51: a token outlasts the token or sign-in that made it **(open)**](a51-a-token-outlasts-the-token-or-signin.md)
 - [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding **(open)**](a54-without-an-admin-token-a-header-passes.md)
 - [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
-- [A56: writes failed for over 10 s as a mute node came back to 512 partitions **(open)**](a56-writes-failed-for-over-10-s-as.md)
+- [A56: writes failed for over 10 s as a mute node came back to 512 partitions](a56-writes-failed-for-over-10-s-as.md)
 - [A57: with deletions and power cuts on small nodes, queries take over 10 s **(open)**](a57-with-deletions-and-power-cuts-on-small.md)
 - [A63: the UI can save a rule twice](a63-the-ui-can-save-a-rule-twice.md)
 - [A64: four of six runs at a sixth of Harborlight did not finish **(open)**](a64-four-of-six-runs-at-a-sixth.md)
@@ -729,7 +738,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still](t347-a-remote-read-takes-every-core.md)
 - [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions **(open)**](t349-delta-histograms-take-the-slowest-path.md)
 - [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop](t350-reading-back-deltas-burns-the-cores.md)
-- [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series` **(open)**](t371-drop-rules-and-max-series.md)
+- [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`](t371-drop-rules-and-max-series.md)
 - [T372: a team's limit vanishes, or becomes the administrator's](t372-a-teams-limit-vanishes.md)
 - [T373: a token that the provider issued to another client signs in](t373-another-clients-token-signs-in.md)
 - [T376: one team's external labels take every node to twice `--memory` after a restart, and no tenant can create a series](t376-external-labels-burst-every-replica.md)
@@ -746,6 +755,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1201: a tenant's queries wait because a neighbour is at its limit](t1201-a-tenant-waits-for-a-neighbours-queue.md)
 - [T1202: an apostrophe in a comment makes a block depend on spaces](t1202-an-apostrophe-in-a-comment-lifts-a-block.md)
 - [T1204: a repeated `PUT` makes a team's limits the administrator's](t1204-a-repeated-put-gives-the-teams-limits-away.md)
+- [T1390: a second `token import` brought back revoked tokens](t1390-an-import-revived-a-revoked-token.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -874,7 +884,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T925: a stale marker does not give way to a later value **(open)**](t925-a-stale-marker-stays.md)
 - [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
 - [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)
-- [T944: once a retention is lengthened, answers over the points that it deleted no longer warn **(open)**](t944-a-longer-retention-ends-the-warning.md)
+- [T944: once a retention is lengthened, answers over the points that it deleted no longer warn](t944-a-longer-retention-ends-the-warning.md)
 - [T1040: a `keep` rule on `__meta_tenant_id` dropped every write](t1040-a-keep-rule-on-mimirs-tenant-label.md)
 - [T1041: the order of an OTLP map's keys split a series](t1041-the-order-of-a-maps-keys.md)
 - [T1122: an `==` or `!=` anywhere in a query changed its native histograms](t1122-an-equality-changed-other-histograms.md)
@@ -882,13 +892,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1180: two Collectors of different versions doubled a rate](t1180-two-collector-versions-doubled-a-rate.md)
 - [T1181: a mirrored Influx bucket was stored twice behind a balancer](t1181-a-mirrored-bucket-was-stored-twice.md)
 - [T1182: a draining process doubled a sum, and paged](t1182-a-draining-process-doubled-a-sum.md)
-- [T1183: a request that could never fit held other senders' alerts **(open)**](t1183-a-request-that-never-fits-held-alerts.md)
+- [T1183: a request that could never fit held other senders' alerts](t1183-a-request-that-never-fits-held-alerts.md)
 - [T1184: a change of a Datadog host's tags doubled its sums **(open)**](t1184-a-change-of-host-tags-doubled-sums.md)
 - [T1185: a Datadog count that was retried across an announcement counted twice](t1185-a-count-retried-across-an-announcement.md)
 - [T1186: the sender's label took a valid series over its limit](t1186-the-senders-label-broke-a-limit.md)
 - [T1187: a sender without a scope took its neighbour's version](t1187-a-missing-scope-inherited-a-version.md)
 - [T1188: a host's joined tags got all of its points rejected](t1188-joined-host-tags-rejected-points.md)
 - [T1189: another program's announcement wiped a host's tags](t1189-another-announcement-wiped-host-tags.md)
+- [T1323: a Datadog host's tag merges two of its series **(open)**](t1323-host-tags-merge-two-series.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

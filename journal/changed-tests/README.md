@@ -7,6 +7,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
+- [A moved rule of two servers](a-moved-rule-of-two-servers.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
@@ -14,6 +15,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
+- [A write of unknown outcome beside a repair](a-write-of-unknown-outcome-beside-a-repair.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
 - [Real agents in a rolling restart](agents-in-a-rolling-restart.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
@@ -35,6 +37,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [Points that are sent over a lost block](points-sent-over-a-lost-block.md)
+- [Ports of a name that may be a gateway's](ports-of-an-unknown-name.md)
 - [The count of queries for an alert that no late point can undo](queries-of-the-complete-series.md)
 - [What a restore does to records after a recovery](records-after-a-recovery.md)
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
@@ -51,6 +54,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
 - [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
+- [Two tests that raced their own ends](two-tests-that-raced-their-own-ends.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [A test that waited for usage to double](usage-after-a-resharding.md)
 - [Waiting by sources](waiting-by-sources.md)
