@@ -79,8 +79,8 @@ func (m travellingTenant) writeHour(hour int64) {
 // points returns the answers about the hours that writeHour has written.
 func (m travellingTenant) points() map[string]any {
 	answers := map[string]any{}
-	for _, expr := range []string{`{"pod.load"}[4h]`, `count({"pod.load"})[4h:15s]`, "latency[4h]", "deleted[4h]", "paired[4h]",
-		"rate(paired[1m])[4h:30s]", "shop_orders[4h]", "increase(shop_orders[4h])"} {
+	for _, expr := range []string{`{"pod.load"}[4h]`, `count({"pod.load"})[4h:15s]`, "latency[4h]", "deleted[4h]",
+		"count(last_over_time(paired[4h]))", "shop_orders[4h]", "increase(shop_orders[4h])"} {
 		answers[expr] = m.answer(expr)
 	}
 	return answers
@@ -184,11 +184,13 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 	m.checkPages()
 	source.Stop()
 	require.NoError(t, source.Restart(patiently(t)))
-	eventually(t, func(t *assert.CollectT) { require.Greater(t, live.Load(), int64(150), "points from after the resharding") })
+	eventually(t, func(t *assert.CollectT) {
+		require.Greater(t, live.Load(), int64(150), "points from after the resharding")
+	})
 	points, settings, documents, acknowledged := m.points(), m.settingsOf(m.id), m.documents(), int(live.Load())
 
 	const bothHalves = `paired{half=~".+"}[4h]`
-	halves := m.answer(bothHalves)
+	halves, joined := m.answer(bothHalves), m.answer("paired[4h]")
 
 	whole, single, blocks := t.TempDir(), t.TempDir(), t.TempDir()
 	sh := shell{node: source, dir: t.TempDir()}
@@ -213,10 +215,11 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 			}
 			arrived := moved.keepWriting("arrived")
 			shell{node: target, dir: t.TempDir()}.run(t, command, 0)
+			// An export has a pair as one server. A restore has both halves, and may prefer the other one.
 			if imports {
 				moved.saveDocuments()
+				require.Equal(t, joined, moved.answer("paired[4h]"))
 			} else {
-				// Whatever reads a pair, as an export does, gets it as one server.
 				require.Equal(t, halves, moved.answer(bothHalves))
 			}
 			eventually(t, func(t *assert.CollectT) { require.Positive(t, arrived.Load()) })
