@@ -1,4 +1,6 @@
-# Checking the promises after the first fixes of 0.4
+# Checking the promises during the fixes of 0.4
+
+## After the first fixes
 
 An outside test ran 52ce6e3e on four cores. It recorded what clients sent and got back, and checked that against a list of 205 promises from the brief and the documents.
 
@@ -52,3 +54,42 @@ Ten fuzzers of the way from a write to an answer ran for ten minutes each, and n
 | Queries against Prometheus | 484 |
 
 Remote read has no fuzzer.
+
+## After the second fixes
+
+Another outside test ran 2cd29d4a in the same way. Three recorded runs had 41 faults, lost no acknowledged point in 38.7 million comparisons, and sent no false page. One ended while its tenants were still held.
+
+Of the 205 promises, 159 held, 22 broke and 24 were not checked. The unchecked ones are of scale, clocks, the UI, sign-in and older upgrades. The broken ones are T1300 to T1304, which were new, and A9, A30, L60, P650, T371, T711, T900, T925, T944 and T1021, which were known.
+
+| Lead | Verdict |
+|---|---|
+| An edited group gives way for ever | Not seen in six tenants |
+| An early spell is cut short by a silence | Not seen, at an Alertmanager or a pager |
+| An SDK's gap with `__type__` and `__unit__` | No page |
+| A recorder's interval is shortened in a cut | T1300 |
+| Thirteen other changes in a cut, a retention rule among them | No false page |
+| A shared `instance` passes for one sender | Not in a cut of one of two named sources |
+| An Agent's first write overwrites a lateness | T1346 |
+| An empty label name stops its group | Only in 1a1dfa2e |
+| Sign-in in a browser, with a mock provider | It held |
+| An upgrade, a rollback and finalizing among kills, wipes, pauses, deletions and a resharding | It held for two seeds |
+
+### Real senders
+
+Three nodes ran 2cd29d4a behind HAProxy. Each sender had its default retries and no header, two sites of four hosts, and seven rules. In each fault one host died and two breached. Each cell is one run at a tiny load.
+A number says that no page was false or lost and no point missing, and gives the seconds until the dead host's page. With a star, the wait ran into the next fault.
+
+| Fault | Prometheus | vmagent | Collector, HTTP | Collector, gRPC | Datadog |
+|---|---|---|---|---|---|
+| A node is killed for 120 s | 46 | 37 | 40 | 44 | 143 |
+| A node is paused for 120 s | 54 | 56 | 64 | 402* | 621* |
+| A node is dark for 180 s | 26 | 28 | 25 | 113 | 322 |
+| Two nodes are killed, and then three | 156 | 158 | 165 | 278 | 278 |
+| The load balancer is down for 1 min | 110 | 112 | 109 | 135 | 221 |
+| For 3 min | 220 | 235 | 220 | Drops | 332 |
+| For 10 min | 647 | 671 | Drops | Drops | 758 |
+| One site is cut off for 240 s | 292 | T1321 | 107 | A20 | 376 |
+| A rate limit under the load, for 7 min | 451 | 454 | Drops | Drops | 565 |
+| Each sync takes 1.5 s, for 7 min | 91 | 87 | 91 | 79 | 97 |
+
+"Drops" means that the Collector gave points up after its 300 s. None had been acknowledged, but **after the load balancer's outages the holes paged for live hosts.** No overload of the processors was run.

@@ -42,8 +42,6 @@ The rules delete nothing while the setting `restoring` is on, so after an interr
 
 A restore names a change of the settings that name series if the tenant was there as it began, and has any series. It does not check that one of them is misnamed. A second run changes nothing, and so names nothing.
 
-A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers) is restored with both its halves, and the new cluster may prefer the other one.
-
 It exits with 1 if the cluster or the store stops answering. A read that stalls for a minute is taken up again where it stopped.
 
 A tenant's limits do not apply to what a restore sends, and stay in force for its own senders. Every restored series counts as active for about half an hour, so a tenant

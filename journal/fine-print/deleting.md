@@ -8,10 +8,6 @@ The constants and rare cases behind [the manual's page](../../docs/deleting.md),
 - **A series that has no point left** stops counting against `max_series` and leaves the lists of series and labels. Lists know a series' span only to the minute. So if the range begins within a minute of its first point or ends within
   a minute of its last, or if it took several deletions to cover it, its labels can stay in them and on disk until it has been idle for about four hours. To remove labels for certain, give no range.
 
-Put many selectors into one request rather than making many. A tenant may have 64 deletions waiting to be purged, and then further ones wait or get 503. A node works on two of a tenant's requests at a time, and others wait there for up to 10 s. Very large regular expressions get 400.
-
-The catalog and the bucket keep each deletion, with its selectors, until every replica has it, so that a [recovery](../../docs/backup.md#when-a-majority-is-gone-for-good) can repeat it. While a node is down, a tenant has room for about 4,000 short ones with eight partitions, or 85 with 512, and then gets 503 until that node is started or removed.
-
 ## A tenant
 
 If one of its partitions has no majority, the answer is 503. The tenant is gone from answers all the same, and the deletion ends by itself when the partition is back. Until then the name cannot be used, and writes to it get 503.

@@ -6,13 +6,10 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 
 - Alerts whose own series have arrived page on time during a fault, but [others can be late](../measuring-page-delay.md). `absent` and wide aggregates wait up to two minutes after a node fails, and about five while a node keeps crashing. Those that a silent source or a lost zone could change [wait longer](../../docs/watermark.md#how-long-a-doubt-lasts). With dozens of senders stuck at once, or one that can't be told from a dead host, they wait as long as those do. While one sender is stuck or behind, or its only node is away, its tenant's wide aggregates and absences [wait until that is mended](../../docs/on-call.md#how-the-waiting-works). If a cluster of one node grows, and a node is removed within minutes, series that ended meanwhile can hold their tenant for 12 minutes.
 - While a tenant is [throttled](../../docs/sharing.md#when-the-processors-are-short) and any of its writes is late, its watermark stands still, even if only a slow clock makes them late. Its `absent` alerts and wide aggregates wait until the throttling ends.
-- Writes that queue in front of Tidemark, where no node sees them, can page. An overloaded benchmark that ran out of connections [did so](../backlogs-and-overload.md#false-pages); in its last run, none of 1,000 traced pages was the cluster's fault.
-- An alert whose labels alone are too large for an Alertmanager, even when cut to 64 KiB, never reaches it. In a tenant's own pager, one that is too large for a receiver [is counted but not named](../../docs/pager.md#when-a-receiver-fails), and delays its group's notifications by half a minute. A notification that takes over a second can come twice if its leader fails or is cut off meanwhile, or if it is a retry and the leader changes, to a chat service or to a webhook that ignores its `Idempotency-Key`.
 - Once other tenants have filled a node's memory for pagers, a newcomer's has [an eighth of an equal share](../fourth-attack.md#two-that-we-left), and fires `TidemarkPagerFull` beyond it. The processor time of sending notifications is bounded only by the 64 that a tenant may have under way.
 - One of Tidemark's own alerts that is raised while no log works is only in memory. It resolves if no node can repeat it for an hour, and then pages again. It also fires for that hour if it ends while all its partition's replicas restart. For `TidemarkAlertsDelayed` from a node that reaches no majority, the hour is 10 minutes. That alert [can page twice](../../docs/pager.md#when-a-node-fails) while the pager's partition has no majority. While one of a tenant's Alertmanagers is down, a former leader that is cut off can resolve one of these alerts early there.
 - A window that a recording rule [owes](../../docs/rules.md#owed-windows) and can never finish holds its readers until someone corrects its expression or skips it. A rule that catches up can see newer values than it would have on time, if groups read each other or it reads its own group with a negative `offset`. Holes that were left at cluster version 8 can still page falsely or lose a page, until their readers' ranges have passed them.
 - Points that `recover` has lost can end an alert, which then pages again, or restart its `for`. An alert that fired at a `--reset` gets no resolution if its points are all lost, or its replay ends over a day before the recovery. It fires until it lapses.
-- After a long stop, expired silences are kept for up to five more days, and can leave a pager no room for new ones.
 
 ## Size and load
 
@@ -25,13 +22,6 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 ## Storage
 
 - A leader writes 4.6 to 6.4 bytes for each one that it keeps, besides its log. Listing a month's metric names takes 4 ms, [where VictoriaMetrics takes 1](../label-listings.md).
-- If a recovery takes the catalog back to before a tenant's deletion, the deletion is [made again](../bugs/z18-forgotten-deletion.md). The name gets a tenant with the default settings and no tokens, which keeps the points that were written since until you set its `retention_days`.
 - An upgraded partition gets its head only once its deletions are purged. Until then a replaced block can stay in the bucket for good, and after a recovery or [a wrong `--bucket`](../bugs/d330-a-list-of-version-8-keeps-a-copys-block.md) its answers can be marked until you give up a block.
-- If a cluster is given another `--bucket` while a node is down, the others [keep their copies of blocks](../../docs/storage.md#the-bucket) on their disks until that node is back or removed.
 - What a cluster of version 1 has left in its bucket [does not say](../../docs/backup.md#from-a-clusters-bucket) which tenant of a name it belongs to.
 - After going back to 0.2.0, a node's peers file is as old as the upgrade, so it guards less against an empty or old disk.
-- Each deletion rewrites the blocks of every day that it touches, so [deleting without pause](../deleting.md#deleting-without-pause) can keep one of a node's cores busy, and one more for every eight. On nodes of two cores, with such deletions and a power cut every minute, the largest tenant's queries [take up to 9 s](../checking-the-promises.md#c-passes-with-little-to-spare). On a crowded machine they have taken over the promised 10.
-
-## Running it as a service
-
-- A bug that a tenant's data sets off is [contained](../../docs/runbook.md#tidemarkworkcrashes) in writes, queries, rules, notifications, seals, merges and snapshots. In applying the log it [halts that partition](../../docs/runbook.md#tidemarkreplicahalted). If the kernel kills a node for its memory, only seals and merges are set aside.

@@ -38,18 +38,9 @@ its node's `--memory`: about 100,000 series on a node of 256 MiB.
 
 ## How exact the limits are
 
-One node keeps the accounts of each tenant. It is called the tenant's *quota owner*, and is the first replica of the tenant's first partition that answers. Only requests with new series wait for it.
-While it stays the same node, `max_series` and `max_new_series_per_second` are exact. A tenant can get somewhat more than its limits in these cases:
-
 | When | The tenant may go over by |
 |---|---|
-| Points arrive at several nodes at once | For each node, one request and 0.5% of the burst, plus what it lets in during one round trip to the quota owner. It is repaid, so the rate over time is exact. |
-| The quota owner changes, or nodes reach different ones | One more burst of each rate. For `max_series`, the series that were granted but not yet stored: about a second's worth. |
-| No replica of a partition answers a new quota owner | That partition's series. |
-| A partition is down for over 5 seconds | The series granted to requests that are still waiting for it, 10 seconds' worth at most. |
-| The tenant was just resharded | Its series turn up as new in other partitions, while the old ones still count them. So the rate of new series is not limited for 5 minutes, and `max_series` is doubled until 40 minutes after the tenant has caught up with the resharding. A series that has only moved is never refused by these limits, even if new ones have taken that room. |
 | A Datadog host's tags have changed | The series that replace its active ones, up to twice `max_series`, until those are idle. They pass `max_series_per_metric` and `rejected_metrics` too. |
-| Recording rules and `ALERTS` | Their series count. Recorded series may take the tenant to twice `max_series`. [A flood of `ALERTS` stops before it](../../docs/rules.md#series). |
 
 ## How tenants share a node
 

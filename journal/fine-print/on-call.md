@@ -26,14 +26,6 @@ An SDK is any sender of OTLP whose `User-Agent` is not a Collector's or an agent
 
 ## Where the promise ends
 
-**When a sender is stuck or failing,** alerts also stop waiting too soon for:
-
-- a sender that never gets the 2xx for a request that was stored, and backs off with newer points still to send. A `lateness_seconds` above its timeout covers one such loss: 40 for Prometheus. If that answer took over 2 s, Tidemark waits for twice the age of the request's points;
-- a sender that keeps repeating a request which got 400, and holds back its newer points meanwhile. That answer is final, so no retry is awaited, and the sender counts as one that is late without having been turned away;
-- a host that seems to report for itself, and stops only later than its stuck sender because that has several queues, if the failed request showed neither its name nor its address;
-- a point out of its series' rhythm, in a failed request that did not name the series' target alone, if the series is written by a timer or has gone on since;
-- a new series of a target that reports for itself, in an alert that aggregates that target alone, if it is sent apart from the target's other series and Tidemark cannot tell whose request failed.
-
 **A [pair of Prometheus servers](../../docs/sending.md#pairs-of-prometheus-servers)** pages nobody because one of them is dead or late. While one takes over from the other, a marginal alert can [differ from one server's](../../docs/guarantees.md#limits-of-a-pair).
 
 ## Clocks

@@ -46,30 +46,4 @@ You can edit what you read and apply it: each `<secret>` keeps the value that wa
 
 ## Limits
 
-| | |
-|---|---|
-| All tenants' configurations, compressed | A 32nd of the smallest node's `--memory`. A quarter of what one takes beyond 256 KiB once parsed counts too, and so do 400 bytes in it for each integration of each route. One that counts for under 2 KiB is always accepted |
-| Integrations | 16 in a receiver, and 256 that one alert could reach. All alerts together reach 4,096, and 32 for each alert. Beyond that, the newest leave out their last routes until others have gone |
-| The settings of one integration | 1 MiB of memory in each attempt, and private keys of 4,096 bits |
-| The regular expressions of one route, silence or filter | About 10,000 characters |
-| The templates of one notification | 64 MiB of memory (less on a node of under 1 GiB), 2 seconds of processor time, and 1 MiB of text each. The message may take 4 MiB more than its alerts do |
-| Sources of inhibition | 4,096, and four for each alert. An alert counts once for each rule whose source it matches, and further ones inhibit nothing |
-| Groups | 2,000, or as many as fit in the tenant's part of that 16th, at 400 bytes for each integration of each group. 160 such always fit. Further alerts share one group for each route, so they still page, at its `group_interval`, and stay there until they end |
-| Requests of a tenant at one node | 4 at a time, of 1 MiB each, or 32 MiB of alerts. On a busy node, posts of alerts [are paced](../../docs/limits.md), and the tenant that has posted least goes first |
-
 Templates that take over a quarter of a second wait behind other tenants' slow ones. Quicker ones wait for one slow one at most, and a quarter of a second for each other tenant ahead of them. The tenant that has used least goes first.
-
-## Differences from Alertmanager
-
-- A new group always waits for `group_wait`, even if its alerts began long ago. Late alerts come in bursts, and the wait lets an inhibiting one arrive.
-- An alert that came and went without a receiver being told is not listed to it as resolved.
-- An alert that fires again after a `group_interval` has ended with it resolved pages again, also without `send_resolved`.
-- A rule's alert that came late, and is over, is judged by when it really fired. It pages if it was long enough to meet a flush, and not if silences or time intervals covered all of it, or it was inhibited at each flush.
-  News is late if it comes five seconds after the tenant's lateness and its group's offset. An alert's last 32 spells count, and ended sources for six hours, or for 15 minutes if another program posted them. In a pager that is half full, those are 2 spells and 15 minutes.
-- A rule's resolution is sent in spite of a silence or time interval that began after the alert's end, and if it came late, in spite of such an inhibition.
-- A flush has data that is a lateness old. If a silence or time interval began after that data, the page is owed, unless the silence was made while the alert fired.
-- A 301, 302 or 303 is followed only where `http_config` says `follow_redirects: true`, since it turns a notification into a GET without a body. A 307 or 308 is followed unless it says `false`.
-- A rule's alert that has no label `tenant` gets one with the tenant's name.
-- Receivers are called with HTTP/1.1, whatever `enable_http2` says.
-- A notification that gets a 4xx is tried again like any other. `group_interval` is a second at least.
-- Deleting the configuration, or the tenant, deletes the silences and tells the receivers nothing. Close open incidents there by hand.

@@ -165,31 +165,3 @@ and at the present in a label. They are whole URLs, and a `$externalURL` before 
 The tenant setting `external_labels` is added to each alert that lacks those labels, as it is first sent. An alert keeps those labels until it has resolved. `$externalLabels` has them, and `tenant`.
 
     tidemark tenant set acme 'external_labels={"region": "eu"}'
-
-## Limits
-
-| | |
-|---|---|
-| The YAML of a group | 1 MiB. With aliases written out, 10 MiB, 250,000 keys and values, 256 keys in one mapping and 15,000 templates. Nodes of under 1 GiB take fewer keys and values, in proportion |
-| Requests of a tenant at one node | 4 posts and 4 lists at a time. Others wait up to 20 s, and then get 503 |
-| The labels and annotations of a group, written out for each rule | 8 MiB |
-| The expressions of a group, together | 1 MiB, and five times the `regex_size` of [one query](../../docs/querying.md) |
-| Labels and annotations of one rule's result | 8 MiB. [What fits is sent](../../docs/rules.md#rules-over-a-limit) |
-| `query` in templates | 1,000 calls for one rule in one window |
-
-A group that would take its tenant over a limit gets 400, with the name of the largest group. `GET /api/v1/status/tenant` shows the total as `usage.rule_bytes`.
-
-## Alerts and pages
-
-In each of a tenant's partitions, its pending and firing alerts, the resolved ones that Alertmanager has yet to take, and the labels of its recorded series may take `max_alert_state_bytes` (32 MiB).
-An alert takes about 600 bytes. One rule may use as much of this as it leaves free for the others, so half at most, and the last quarter is kept for rules that hold under 32 KiB.
-All tenants together may have an eighth of a node's `--memory` in its replicas. That is shared in the same way, and a tenant may always have half of an equal share.
-A rule that has used its share starts no new alerts, and has `"health": "err"` with their number. Its existing alerts go on and resolve as usual, and so do other rules.
-
-`/api/v1/alerts` and `/api/v1/rules` list 8 MiB of alerts from each node, which is some 25,000. Beyond that, the rules with the most alerts are cut short, and the answer has an `incomplete:` warning.
-
-## Other differences from Prometheus
-
-No window is skipped for lack of time, so a group whose queries take longer than its interval falls behind until it is split. Alert
-state needs no grace period after a restart. Going over `limit` does not clear a rule's
-alerts. Lengthening `for` does not turn a firing alert back to pending.

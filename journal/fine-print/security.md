@@ -12,7 +12,6 @@ The constants and rare cases behind [the manual's page](../../docs/security.md),
 
 ## Limits of all this
 
-- A token that a node does not know gets 503, not 401, while the catalog is unreachable: it may be new, and senders drop their data on 401. If this cluster issued it, its tenant's watermark waits for the retry.
 - An address whose TLS handshakes keep ending without a tenant's token gets 50 a second for each processor, for a minute, whenever that many handshakes are waiting, the node cannot sign them within a second, and some have lately waited for over a second. Its other connections are then closed at once.
   One of those may be a sender's, so alerts about missing data wait meanwhile.
   An address that a tenant uses too, such as a load balancer's, is spared.
@@ -20,8 +19,5 @@ The constants and rare cases behind [the manual's page](../../docs/security.md),
   So if strangers can reach a load balancer, have it end TLS, and not pass it through.
 - A flood of new connections can fill the kernel's accept queue. Open connections still work, but new ones may take seconds. While it stays full, any sender may be kept out,
   so every tenant's alerts about missing data wait. Put a firewall or a proxy that limits the rate of connections before a port that anonymous clients can reach.
-- While the connection budget is used up, a request that is still on the network when its idle connection is closed is lost unseen, and so may be a write with more than 8 KiB of headers. Senders retry both.
-- Rules are [bounded for each tenant](../../docs/rules.md#limits), and for all together. On nodes with less than 1 GiB, or with many tenants that you do not trust with the `rules` scope, lower `max_rule_bytes` and `max_alert_state_bytes`.
 - Tenants that fill the memory for [pagers](../../docs/pager.md#limits) leave another an eighth of an equal share, and at least some 35 alerts. Beyond that its new alerts are refused, and `TidemarkPagerFull` pages it.
-- A pager's groups are bounded for all tenants together, but their lists of the alerts that each integration has been told of can take [seven times as much as the alerts](../third-attack.md#left-as-it-is). That matters on a node of under 1 GiB.
 - A single node answers 503, not 401, to a write whose token has the right form and an ID that it has never issued: it [may have lost its disk](../../docs/operating.md#a-node-that-began-alone).

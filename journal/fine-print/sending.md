@@ -23,11 +23,6 @@ halves' outages is that of one of them. More than two senders work in the same w
 
 - Lists and maps become JSON. A resource's value that is longer than `max_label_bytes`, such as a Java command line, is cut to 256 bytes that end with `...` and a hash of the whole.
 
-## Deltas
-
-A request gets 400 with `conflicting_deltas` if one millisecond would have both numbers and histograms, or over 256 KiB of deltas, which is about 20,000 numbers.
-Nothing can be added to a delta that came by remote write or an import, or before the upgrade to 0.3.0 was finalized. An equal one counts as its retry, and another gets that 400.
-
 ## Exemplars
 
 A tenant keeps its newest `exemplar_bytes`, which at the default of 4 MiB is about 12,000. An exemplar that is sent twice, or by both halves of a pair, is kept once. Each 16 bytes of its labels and its series' count as a point towards `max_points_per_second`.
@@ -36,8 +31,3 @@ An exemplar never costs a request its points. If the tenant's first partition ca
 Exemplars are stored after the points, or beside them if those take over a second. Each MiB of them is a commit of its own, and a retry goes on after those that are stored.
 One that is invalid or has over 1 KiB is left out, and the request still succeeds. So is one that the request's later exemplars would push out of `exemplar_bytes`. Only remote write 2.0 tells the sender so, by its count.
 A node whose time is in doubt answers 503 instead, if it is by that time that an exemplar is too old or too new.
-
-## Metadata
-
-A metric has one description, and a new one replaces it. A node skips the descriptions that it has seen lately, so going back to an earlier text takes up to an hour. Help is cut at 1 KiB.
-A tenant keeps 2 MiB, some 13,000 metrics of usual length, and then loses those that changed longest ago. Descriptions outlive their series, and are not in backups.

@@ -44,13 +44,6 @@ A cluster that is started from copies of another's data folders has the same ID 
 
 ## Downsampling
 
-| Function | What an estimate does |
-|---|---|
-| `rate`, `increase`, `resets` | Takes a counter to rise evenly within each hour. No increase is lost or counted twice, also across resets, but a burst of a few minutes is spread over its hour. So `rate(…[5m])` is about the hour's rate. |
-| A plain selector, `last_over_time` | Gives the value that the series had at the nearest hour, or at a nearer step whose exact value is known, such as one in a gap. So values stay in the order in which they were measured. |
-| `min_over_time`, `max_over_time`, over an hour or more | Sees the extremes of every hour, in the windows that they fall in. It may miss a lesser peak in an hour that the window only partly covers, or take in a value from up to half an hour outside it. |
-| `count_over_time`, `present_over_time` | Takes points to be evenly spaced, apart from gaps of over a minute. |
-
 **Some queries get exactly the same answer from them, to the last bit,** and use them over any range. Their step is a whole number of hours, and their windows begin and end on the hour (UTC) or five minutes before, as those of `[5m]`, `[1h]` and `[1d]` do when Grafana aligns the start.
 Besides the functions above, this serves `timestamp`, `delta` and `first_over_time`.
 
