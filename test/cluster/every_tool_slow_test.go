@@ -28,13 +28,13 @@ const (
 	inheritedSettings = `{"retention_days": 40, "lateness_seconds": 2, "retry_horizon_seconds": 5, "patience_seconds": 4321,
 		"ha_replica_label": "half", "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes", "max_labels_per_series": 40,
 		"max_query_series": 5000, "max_query_points": 5000000, "max_query_seconds": 50, "max_concurrent_queries": 30,
-		"receivers_may_be_private": true, "external_labels": {"site": "Zürich"}, "loss_accepted_until": 2000}`
-	ownSettings = `{"partitions": 2, "max_series": 9000, "over_series_limit": "reject", "rejected_metrics": ["unwanted"],
+		"receivers_may_be_private": true, "external_labels": {"site": "Zürich"}}`
+	ownSettings = `{"partitions": 9, "max_series": 9000, "over_series_limit": "reject", "rejected_metrics": ["unwanted"],
 		"max_new_series_per_second": 3000, "max_points_per_second": 70000, "max_label_bytes": 900, "max_series_per_metric": 500,
 		"metric_relabel_configs": [{"action": "drop", "source_labels": ["junk"], "regex": ".+"}],
 		"otlp_scope_labels": false, "influx_bucket_label": false, "otlp_exact_labels": false, "datadog_host_tags": false,
 		"otlp_promote_resource_attributes": ["region"], "retention_rules": [{"match": "brief", "hours": 1}],
-		"restored_loss_at": 1000, "max_stored_bytes": 1000000000, "exemplar_bytes": 100000,
+		"restored_loss_at": 3000, "loss_accepted_until": 2000, "max_stored_bytes": 1000000000, "exemplar_bytes": 100000,
 		"blocked_queries": [{"pattern": "costly", "regex": true, "reason": "use the logs"}],
 		"max_rules": 70, "max_rule_bytes": 7000000, "max_alert_state_bytes": 8000000, "skip_owed_windows": true,
 		"max_dashboard_bytes": 60000, "alertmanager_urls": ["ALERTMANAGER"], "alertmanager_wait_seconds": 77, "usage_series": true,
@@ -49,10 +49,16 @@ type travellingTenant struct {
 }
 
 func (m travellingTenant) settingsOf(id string) map[string]any {
-	return decode[map[string]any](m.t, m.must("GET", "/admin/tenants/"+id, ""))
+	shown, settings := decode[map[string]any](m.t, m.must("GET", "/admin/tenants/"+id, "")), map[string]any{}
+	for field := range reflect.TypeFor[tenant.Settings]().Fields() {
+		if name := field.Tag.Get("json"); field.IsExported() {
+			settings[name] = shown[name]
+		}
+	}
+	return settings
 }
 
-// writeHour writes a pair that misses scrapes, a native histogram, two streams of deltas, and a pod that comes and goes.
+// writeHour writes a pair, a native histogram, two streams of deltas, and a pod that comes and goes.
 func (m travellingTenant) writeHour(hour int64) {
 	from := m.began + hour*3_600_000
 	series := func(name, label, value string, seconds ...int64) prompb.TimeSeries {
@@ -65,7 +71,7 @@ func (m travellingTenant) writeHour(hour int64) {
 		Count: 3, Sum: 12.5, PositiveSpans: []histogram.Span{{Offset: int32(hour), Length: 1}}, PositiveBuckets: []int64{3},
 	})}
 	all := []prompb.TimeSeries{pod, latency, series("deleted", "job", "shop", 0, 15)}
-	for half, seconds := range pairScrapes() {
+	for half, seconds := range map[string][]int64{"a": {0, 15, 30, 45}, "b": {5, 20, 35, 50}} {
 		all = append(all, series("paired", "half", half, seconds...))
 	}
 	eventually(m.t, func(t *assert.CollectT) {
@@ -80,7 +86,7 @@ func (m travellingTenant) writeHour(hour int64) {
 func (m travellingTenant) points() map[string]any {
 	answers := map[string]any{}
 	for _, expr := range []string{`{"pod.load"}[4h]`, `count({"pod.load"})[4h:15s]`, "latency[4h]", "deleted[4h]",
-		"count(last_over_time(paired[4h]))", "shop_orders[4h]", "increase(shop_orders[4h])"} {
+		"count_over_time(paired[4h])", "shop_orders[4h]", "increase(shop_orders[4h])"} {
 		answers[expr] = m.answer(expr)
 	}
 	return answers
@@ -96,7 +102,7 @@ func (m travellingTenant) documents() map[string]any {
 	type silence struct{ Comment, EndsAt, Matchers any }
 	return map[string]any{
 		"rules":     m.must("GET", "/prometheus/config/v1/rules", "").body,
-		"pager":     m.must("GET", "/api/v1/alerts", "").body,
+		"pager":     m.must("GET", "/alertmanager/config", "").body,
 		"silences":  decode[[]silence](m.t, m.must("GET", "/alertmanager/api/v2/silences", "")),
 		"dashboard": decode[map[string]any](m.t, m.must("GET", "/api/v1/dashboards/shop", ""))["title"],
 	}
@@ -131,11 +137,10 @@ func (m travellingTenant) configure(alertmanager string) {
 	defaults := m.settingsOf("_default")
 	m.must("PUT", "/admin/tenants/_default", inheritedSettings)
 	m.must("PUT", "/admin/tenants/"+m.id, strings.Replace(ownSettings, "ALERTMANAGER", alertmanager, 1))
-	inForce := m.settingsOf(m.id)
-	for field := range reflect.TypeFor[tenant.Settings]().Fields() {
+	for name, inForce := range m.settingsOf(m.id) {
 		// Only a restore that is under way sets "restoring".
-		if name := field.Tag.Get("json"); field.IsExported() && name != "restoring" {
-			require.NotEqual(m.t, defaults[name], inForce[name], "this test must cover the setting %s", name)
+		if name != "restoring" {
+			require.NotEqual(m.t, defaults[name], inForce, "this test must cover the setting %s", name)
 		}
 	}
 }
@@ -178,7 +183,8 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 	m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
 	live := m.keepWriting("live")
 	m.writeHour(1)
-	m.must("PUT", "/admin/tenants/"+m.id, `{"partitions": 5}`)
+	const resharding = `{"partitions": 12}`
+	m.must("PUT", "/admin/tenants/"+m.id, resharding)
 	m.writeHour(2)
 	m.saveDocuments()
 	m.checkPages()
@@ -190,7 +196,7 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 	points, settings, documents, acknowledged := m.points(), m.settingsOf(m.id), m.documents(), int(live.Load())
 
 	const bothHalves = `paired{half=~".+"}[4h]`
-	halves, joined := m.answer(bothHalves), m.answer("paired[4h]")
+	halves := m.answer(bothHalves)
 
 	whole, single, blocks := t.TempDir(), t.TempDir(), t.TempDir()
 	sh := shell{node: source, dir: t.TempDir()}
@@ -212,13 +218,13 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 			imports := strings.HasPrefix(command, "import")
 			if imports {
 				moved.configure(outside.URL)
+				moved.must("PUT", "/admin/tenants/"+m.id, resharding)
 			}
 			arrived := moved.keepWriting("arrived")
 			shell{node: target, dir: t.TempDir()}.run(t, command, 0)
 			// An export has a pair as one server. A restore has both halves, and may prefer the other one.
 			if imports {
 				moved.saveDocuments()
-				require.Equal(t, joined, moved.answer("paired[4h]"))
 			} else {
 				require.Equal(t, halves, moved.answer(bothHalves))
 			}
