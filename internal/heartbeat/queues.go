@@ -125,12 +125,17 @@ func (qs *queues) update(now int64, probesLost bool) {
 	qs.lagging = qs.laggards(now)
 	hasCause := probesLost || qs.answers.areSlow()
 	maps.DeleteFunc(qs.byAddress, func(address uint32, _ *queue) bool { return qs.lagging[address] == nil })
+	var habitual []laggard
 	for address, behind := range qs.lagging {
 		q := cmp.Or(qs.byAddress[address], &queue{since: now})
 		if q.level != 0 && hasCause {
 			q.movedAt = now // It has a cause, however steady it is.
 		}
-		if qs.judge(q, address, behind, now) {
+		exists, isHabit := qs.judge(q, address, behind, now)
+		if isHabit {
+			habitual = append(habitual, behind...)
+		}
+		if exists {
 			qs.byAddress[address] = q
 		} else {
 			delete(qs.byAddress, address)
@@ -138,6 +143,9 @@ func (qs *queues) update(now int64, probesLost bool) {
 		if hasCause {
 			q.caused = q.length
 		}
+	}
+	if len(habitual) > 0 { // Each is in two queues, so it must not change until both have been judged.
+		qs.settle(habitual, now)
 	}
 	if q := qs.byAddress[anyAddress]; q != nil && probesLost {
 		if now > qs.overflowAt+settlesAfter {
@@ -171,7 +179,7 @@ func (qs *queues) laggards(now int64) map[uint32][]laggard {
 
 // judge brings a queue up to date, and reports whether it exists. It begins when tenants fall behind together, or while
 // the intake is slow. Without either it lasts for as long as it shrinks.
-func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) bool {
+func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) (exists, isHabit bool) {
 	tenants, length := measure(behind, 0)
 	crowded := tenants >= leastCrowd && crowdShare*tenants > qs.countWriters(address, now)
 	slow := address == anyAddress && qs.answers.areSlow()
@@ -182,17 +190,14 @@ func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) b
 		q.since = min(q.since, qs.answers.slowSince-leastMove)
 	}
 	if tenants, q.length = measure(behind, q.since); tenants < 2 {
-		return false
+		return false, false
 	}
 	grows, shrinks := crowded && (q.level == 0 || q.length > q.level+leastMove), q.length < q.level-leastMove
 	if slow || grows || shrinks {
 		q.level, q.movedAt = q.length, now
 	}
-	if now <= max(q.movedAt, q.retriedBy)+settlesAfter {
-		return true
-	}
-	qs.settle(behind, now)
-	return false
+	exists = now <= max(q.movedAt, q.retriedBy)+settlesAfter
+	return exists, !exists
 }
 
 // measure counts the tenants of the laggards whose points were due since a time. It returns the delay of the tenant that

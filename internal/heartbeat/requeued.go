@@ -16,12 +16,13 @@ func (qs *queues) noteFailure(tenant string, now int64) {
 	if w == nil {
 		return
 	}
+	last, next := w.failure, queuedFailure{at: now, from: now}
 	for address, q := range qs.byAddress {
 		if !w.usedSince(address, 0) {
 			continue
 		}
-		next := queuedFailure{at: now, waited: q.length, from: now - 2*q.length}
-		if last := w.failure; last.oldest(q, w.terms.Horizon, now) > 0 {
+		next.waited, next.from = max(next.waited, q.length), min(next.from, now-2*q.length)
+		if last.oldest(q, w.terms.Horizon, now) > 0 {
 			next.waited, next.from = max(next.waited, last.waited), min(next.from, last.from)
 		}
 		w.failure = next
