@@ -396,9 +396,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1102: `rules apply` gave a new recorder an external label that its input never had](t1102-apply-labelled-a-rule-of-another-sender.md)
 - [T1103: `rules apply` copied a hand-written label to another rule of the metric](t1103-apply-copied-a-namesakes-label.md)
 - [T1106: undoing a recorder's move to a slow group made `absent` page](t1106-an-undone-move-paged-for-absence.md)
+- [T1300: after a recorder's interval was shortened, its reader paged on late data](t1300-a-faster-recorder-paged-on-late-data.md)
 - [T1301: a mute that began while a receiver was down lost the pages from before it](t1301-a-later-mute-lost-a-failed-page.md)
+- [T1302: in good health, silences were off by the lateness](t1302-silences-were-off-by-the-lateness.md)
+- [T1304: an edit of the routes lost the pages that a failing receiver was owed](t1304-a-route-edit-lost-failed-pages.md)
 - [T1320: an alert that fired again after an unconfirmed resolution did not page](t1320-an-alert-fired-again-after-an-unconfirmed-resolution.md)
 - [T1400: a rule that moves twice while it owes its windows ends its series at another time **(open)**](t1400-a-rule-that-moves-twice-in-a-debt.md)
+- [T1415: an alert that was always inhibited paged after its receiver had failed](t1415-an-inhibited-alert-paged-after-a-failure.md)
+- [T1416: a stand-in gave a range more points than its rule could record](t1416-a-stand-in-inflated-a-sum.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -756,6 +761,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1202: an apostrophe in a comment makes a block depend on spaces](t1202-an-apostrophe-in-a-comment-lifts-a-block.md)
 - [T1204: a repeated `PUT` makes a team's limits the administrator's](t1204-a-repeated-put-gives-the-teams-limits-away.md)
 - [T1390: a second `token import` brought back revoked tokens](t1390-an-import-revived-a-revoked-token.md)
+- [T1470: a closed connection kept its turn at TLS handshakes](t1470-a-closed-connection-kept-its-turn.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
@@ -880,8 +886,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T832: a burst falls between two anchored windows at a takeover](t832-a-burst-falls-between-anchored-windows.md)
 - [T833: while releases are mixed, a matcher on the replica label selects only some of its series](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
 - [T923: one odd series in Datadog's JSON lost the whole request](t923-one-odd-series-loses-its-request.md)
-- [T924: `changes` counted a native histogram's empty buckets **(open)**](t924-changes-counted-empty-buckets.md)
-- [T925: a stale marker does not give way to a later value **(open)**](t925-a-stale-marker-stays.md)
+- [T924: `changes` counted a native histogram's empty buckets](t924-changes-counted-empty-buckets.md)
+- [T925: a stale marker does not give way to a later value](t925-a-stale-marker-stays.md)
 - [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
 - [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)
 - [T944: once a retention is lengthened, answers over the points that it deleted no longer warn](t944-a-longer-retention-ends-the-warning.md)
@@ -899,7 +905,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1187: a sender without a scope took its neighbour's version](t1187-a-missing-scope-inherited-a-version.md)
 - [T1188: a host's joined tags got all of its points rejected](t1188-joined-host-tags-rejected-points.md)
 - [T1189: another program's announcement wiped a host's tags](t1189-another-announcement-wiped-host-tags.md)
-- [T1323: a Datadog host's tag merges two of its series **(open)**](t1323-host-tags-merge-two-series.md)
+- [T1323: a Datadog host's tag merges two of its series](t1323-host-tags-merge-two-series.md)
+- [T1346: a Datadog Agent's first write overwrote an acknowledged lateness](t1346-an-agents-first-write-overwrote-a-setting.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

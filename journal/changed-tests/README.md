@@ -49,6 +49,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
 - [When a removed rule's pages end](the-ends-of-removed-rules.md)
 - [The harness of CI](the-harness-of-ci.md)
+- [The labels that a Datadog host gives its series](the-labels-that-a-host-gives.md)
 - [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)

@@ -293,9 +293,9 @@ func (c *conn) Close() error {
 	if c.spoke.Load() && !c.asked.Swap(true) && c.listener.HungUp != nil {
 		c.listener.HungUp()
 	}
+	c.closing.Store(true)
 	c.endTurn()
 	c.readDone.Store(true)
-	c.closing.Store(true)
 	err := c.socket.close()
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()

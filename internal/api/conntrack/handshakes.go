@@ -108,7 +108,7 @@ func (c *conn) takeTurn() bool {
 		return false
 	}
 	c.hasTurn.Store(true)
-	return begun || !c.hungUp()
+	return !c.closing.Load() && (begun || !c.hungUp())
 }
 
 // endTurn is called before anything that may wait for the client.

@@ -201,3 +201,24 @@ func isThrottled(in *Listener, address string) bool {
 	defer in.mu.Unlock()
 	return in.wasteful[address] != nil && in.now() < in.wasteful[address].throttleEnd
 }
+
+func TestAConnectionThatIsClosedWhileItWaitsKeepsNoTurn(t *testing.T) {
+	in := listen(t)
+	send(t, in, "hello")
+	accepted, err := in.Accept()
+	require.NoError(t, err)
+	c := unwrap(accepted)
+	c.hadTurn = true
+	c.handshaking.Store(true)
+	takeAllTurns(in)
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		_, _ = c.Read(make([]byte, 5))
+	}()
+	awaitHandshakes(t, in, 1)
+	require.NoError(t, c.Close())
+	in.turns.give()
+	<-read
+	require.Equal(t, 1, in.turns.free)
+}
