@@ -195,3 +195,14 @@ func TestAHostWithThreeContainersOfItsOwnIsNoSite(t *testing.T) {
 	}
 	assert.Equal(t, "lb", hearAll(newIntake(false), "A> "+each("up instance=app-%:8080", "1 2 3")), "taken for a site")
 }
+
+func TestASiteThatNoIntakeSeesThreeHostsOfIsFound(t *testing.T) {
+	if knownbug.Open(t, "T1321", "no intake finds it") {
+		return
+	}
+	var sources []string
+	for _, hosts := range []string{"a b", "c d", "e f"} {
+		sources = append(sources, hearAll(newIntake(false), strings.ReplaceAll(each("cpu host=% site=eu", hosts), ";", "|")))
+	}
+	assert.Contains(t, sources, "lb from site=eu", "no intake finds it")
+}

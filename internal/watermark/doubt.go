@@ -362,6 +362,7 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 	own.Troubles = make([]Trouble, 0, len(t.doubts))
 	for _, d := range t.doubts {
 		awaited := d.trouble(terms, s.Clock())
+		awaited.Strays = s.straysOf(d)
 		mark := awaited.From - 1
 		own.Tenant = min(own.Tenant, mark)
 		own.Troubles = append(own.Troubles, awaited)
@@ -388,7 +389,7 @@ func foldSources(troubles []Trouble) []Trouble {
 	}
 	for i, t := range troubles {
 		if t.Via != 0 && count[t.Strangers] > maxTroubles {
-			troubles[i].Via = model.AnySource
+			troubles[i].Via, troubles[i].Strays = model.AnySource, Strays{}
 		}
 	}
 	return troubles

@@ -36,6 +36,8 @@ type Trouble struct {
 	Siblings bool
 	// Via, unless it is zero, is the source whose series are awaited.
 	Via uint32
+	// Strays are awaited too, if that source is a site.
+	Strays Strays `json:",omitzero"`
 }
 
 // An Outlook says which of a tenant's points may still be on their way. Its three times are in
@@ -158,20 +160,21 @@ func mergeTroubles(known, more []Trouble) []Trouble {
 	return union(slices.Concat(known, more))
 }
 
-// union joins the troubles that touch and differ in nothing but their spans, in place.
+// union joins the troubles that touch and differ in nothing but their times, in place.
 func union(troubles []Trouble) []Trouble {
 	slices.SortStableFunc(troubles, func(a, b Trouble) int { return cmp.Compare(a.From, b.From) })
 	joined := troubles[:0]
 	for _, t := range troubles {
 		i := slices.IndexFunc(joined, func(earlier Trouble) bool {
 			touches := t.From-1 <= earlier.To
-			earlier.Span = t.Span
+			earlier.Span, earlier.Strays.WrittenBy = t.Span, t.Strays.WrittenBy
 			return touches && earlier == t
 		})
 		if i < 0 {
 			joined = append(joined, t)
 		} else {
 			joined[i].To = max(joined[i].To, t.To)
+			joined[i].Strays.WrittenBy = max(joined[i].Strays.WrittenBy, t.Strays.WrittenBy)
 		}
 	}
 	return joined
@@ -264,6 +267,7 @@ const (
 	flagRetried
 	flagFreshHoles
 	flagOwn
+	flagStrays
 )
 
 func (t *Trouble) appendFlags(b []byte) []byte {
@@ -286,17 +290,21 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 	if t.Siblings {
 		flags |= flagSiblings
 	}
-	if t.Via == 0 {
-		return append(b, flags)
+	at := len(b)
+	b = append(b, flags)
+	if t.Via != 0 {
+		b[at] |= flagVia
+		b = binary.LittleEndian.AppendUint32(b, t.Via)
 	}
-	return binary.LittleEndian.AppendUint32(append(b, flags|flagVia), t.Via)
+	if t.Strays != (Strays{}) {
+		b[at] |= flagStrays
+		b = t.Strays.append(b)
+	}
+	return b
 }
 
 func (t *Trouble) readFlags(r *codec.Reader) {
 	flags := r.Byte()
-	if flags >= flagOwn<<1 {
-		r.Fail("a trouble with the unknown flags %#x", flags)
-	}
 	t.FreshHoles = flags&flagFreshHoles != 0
 	t.Own = flags&flagOwn != 0
 	t.Stuck = flags&flagStuck != 0
@@ -305,6 +313,9 @@ func (t *Trouble) readFlags(r *codec.Reader) {
 	t.Siblings = flags&flagSiblings != 0
 	if flags&flagVia != 0 {
 		t.Via = r.Uint32()
+	}
+	if flags&flagStrays != 0 {
+		t.Strays = readStrays(r)
 	}
 }
 

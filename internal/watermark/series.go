@@ -51,13 +51,15 @@ type Evidence struct {
 	// Delta says that senders may add to its stored points, and Shared that more than one source has done so.
 	// HasTarget says that a delta has one of the SourceLabels.
 	Delta, Shared, HasTarget bool
+	// Labels may be left out, unless Outlook.NeedsLabels.
+	Labels model.Labels
 }
 
 // mayConcern reports whether a series could be that of the trouble's sender.
 func (t Trouble) mayConcern(e Evidence) bool {
 	namesNoSource := t.Via == 0 || t.Via == model.AnySource || e.Via == 0 || e.Shared
 	keepsToIt := !e.Roams || t.Via == model.WithSites(e.Via) // It may roam among the sites.
-	return (namesNoSource || (model.SelectsSource(t.Via, e.Via) && keepsToIt)) && t.Identity.mayHaveSent(e)
+	return (namesNoSource || (model.SelectsSource(t.Via, e.Via) && keepsToIt) || t.hasStray(e)) && t.Identity.mayHaveSent(e)
 }
 
 // silencesSource reports whether nothing at all gets through from the trouble's source.
@@ -147,7 +149,7 @@ func (o *Outlook) firstNaming(e Evidence) int64 {
 func (o *Outlook) silencedUnlearned(e Evidence, spacing int64) int64 {
 	from, silent := int64(never), false
 	for _, t := range o.Troubles {
-		if t.Via != 0 && model.SelectsSource(t.Via, e.Via) && t.mayConcern(e) && !t.NoHoles {
+		if t.Via != 0 && (model.SelectsSource(t.Via, e.Via) || t.hasStray(e)) && t.mayConcern(e) && !t.NoHoles {
 			from, silent = min(from, t.From), silent || t.silencesSource()
 		}
 	}

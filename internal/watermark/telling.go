@@ -18,7 +18,7 @@ func (o *Outlook) IsSilence(t Trouble) bool {
 		if t.Via == model.AnySource || model.WithSites(t.Via) == w.Trouble.Via {
 			w.Trouble.Via = t.Via
 		}
-		t.Span = w.Trouble.Span
+		t.Span, t.Strays = w.Trouble.Span, w.Trouble.Strays
 		return t == w.Trouble
 	})
 }

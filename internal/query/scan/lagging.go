@@ -243,6 +243,9 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 		e.Via, e.Roams, e.MayDrop = write.Via, write.Roams, write.Via&model.SourceMayDrop != 0
 	}
 	e.MayDrop = e.MayDrop || (len(o.Outages) > 0 && isUsageSeries(set, i))
+	if o.NeedsLabels() {
+		e.Labels = set.Labels(i, nil)
+	}
 	if set.ID(i).IsDelta() {
 		e.Delta, e.Shared, e.HasTarget = true, write.Shared, watermark.HasTarget(set.Labels(i, nil))
 	}
