@@ -131,7 +131,7 @@ func (c *invocation) newMending(ctx context.Context, tenant string, loss backup.
 	if err != nil {
 		return nil, err
 	}
-	groups, _, err := asTenant.groupsToReplay(set, nil)
+	groups, _, err := asTenant.groupsToReplay(set)
 	if err != nil {
 		return nil, err
 	}

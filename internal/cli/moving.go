@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/moving"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 // movedRules are the rules of some files, after package moving has compared them.
@@ -27,7 +29,7 @@ func (c *invocation) readRulesFor(paths []string) (ruleSet, *movedRules, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	move, adapted, err := c.surroundingsOf(set)
+	move, err := c.surroundingsOf(set)
 	moved := &movedRules{byGroup: map[[2]string][]*moving.Rule{}}
 	switch {
 	case err == nil, hasStatus(err, http.StatusNotFound):
@@ -39,7 +41,7 @@ func (c *invocation) readRulesFor(paths []string) (ruleSet, *movedRules, error) 
 	}
 	for _, namespace := range slices.Sorted(maps.Keys(set)) {
 		for _, name := range slices.Sorted(maps.Keys(set[namespace])) {
-			_, own, err := moving.ParseGroup([]byte(adapted[namespace][name]))
+			own, err := rulesToMove(set[namespace][name])
 			if err != nil {
 				return nil, nil, err
 			}
@@ -50,23 +52,25 @@ func (c *invocation) readRulesFor(paths []string) (ruleSet, *movedRules, error) 
 	return set, moved, nil
 }
 
-// surroundingsOf returns a Move without its files, and the files' groups as they will run. With an error, it has what was
-// learned until then.
-func (c *invocation) surroundingsOf(set ruleSet) (move moving.Move, adapted ruleSet, _ error) {
+// surroundingsOf returns a Move without its files. With an error, it has what was learned until then.
+func (c *invocation) surroundingsOf(set ruleSet) (move moving.Move, _ error) {
 	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
-	external := moving.SeenByRules(t.ExternalLabels, t.HAReplicaLabel)
-	if err != nil || len(external) == 0 {
-		return move, set, err
+	// No rule sees the label that tells the halves of a pair apart.
+	maps.DeleteFunc(t.ExternalLabels, func(name, value string) bool {
+		return value == "" || name == t.HAReplicaLabel || strings.HasPrefix(name, "__")
+	})
+	if err != nil || len(t.ExternalLabels) == 0 {
+		return move, err
 	}
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
-		return move, set, err
+		return move, err
 	}
 	for _, g := range running.Data.Groups {
 		for _, r := range g.Rules {
 			expr, err := query.Parse(r.Query)
 			if err != nil {
-				return move, set, err
+				return move, err
 			}
 			list := &move.Others
 			if set[g.File] != nil {
@@ -75,56 +79,32 @@ func (c *invocation) surroundingsOf(set ruleSet) (move moving.Move, adapted rule
 			*list = append(*list, &moving.Rule{Name: r.Name, Recording: r.Type == "recording", Expr: expr, Labels: r.Labels})
 		}
 	}
-	move.ExternalLabels, move.MetricsWith = external, map[string][]string{}
-	for name, value := range external {
-		if move.MetricsWith[name], err = c.metricsWith(labels.MustNewMatcher(labels.MatchEqual, name, value)); err != nil {
-			return move, set, err
-		}
-	}
-	adapted, err = c.asRun(set, external, running.Data.Groups)
-	return move, adapted, err
-}
-
-func (c *invocation) metricsWith(m *labels.Matcher) ([]string, error) {
-	form := url.Values{"match[]": {fmt.Sprintf(`{__name__!="",%s}`, m)}, "partial_response": {"false"}}
-	metrics, err := get[struct{ Data []string }](c, "/api/v1/label/__name__/values?"+form.Encode())
-	return metrics.Data, err
-}
-
-// asRun returns some groups as a node adapts them or, with an error, as they are.
-func (c *invocation) asRun(set ruleSet, external map[string]string, running []groupState) (ruleSet, error) {
-	continued, err := get[[]moving.Continued](c, "/api/v1/rules/continued")
-	if hasStatus(err, http.StatusNotFound) || (err == nil && len(continued)+len(external) == 0) {
-		return set, nil
-	} else if err != nil {
-		return set, err
-	}
-	recorded, stored := map[string]bool{}, map[string][]string{}
-	for _, g := range running {
-		for _, r := range g.Rules {
-			recorded[r.Name] = recorded[r.Name] || r.Type == "recording"
-		}
-	}
-	into := moving.Tenant{ExternalLabels: external, Continued: continued, IsRecorded: func(metric string) bool { return recorded[metric] }}
-	into.Stored = func(_ []string, m *labels.Matcher) (_ []string, err error) {
-		if _, known := stored[m.String()]; !known {
-			stored[m.String()], err = c.metricsWith(m)
-		}
-		return stored[m.String()], err
-	}
-	groups, adapted := set.changesFrom(nil), ruleSet{}
-	for namespace := range set {
-		adapted[namespace] = map[string]string{}
-	}
-	for _, i := range loadOrder(groups) {
-		text, err := into.Adapt([]byte(groups[i].After))
+	move.ExternalLabels, move.MetricsWith = t.ExternalLabels, map[string][]string{}
+	for name, value := range t.ExternalLabels {
+		form := url.Values{"match[]": {fmt.Sprintf("{%q=%q}", name, value)}, "partial_response": {"false"}}
+		metrics, err := get[struct{ Data []string }](c, "/api/v1/label/__name__/values?"+form.Encode())
 		if err != nil {
-			return set, err
+			return move, err
 		}
-		adapted[groups[i].Namespace][groups[i].Group] = string(text)
-		into.Continued = append(into.Continued, moving.OriginOf(text).Continued...)
+		move.MetricsWith[name] = metrics.Data
 	}
-	return adapted, nil
+	return move, nil
+}
+
+func rulesToMove(text string) (all []*moving.Rule, _ error) {
+	var written rules.Definition
+	g, err := rules.Parse([]byte(text))
+	if err == nil {
+		err = yaml.Unmarshal([]byte(text), &written)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range g.Rules {
+		expr, _ := query.Parse(r.Expr.String()) // It was parsed with its group.
+		all = append(all, &moving.Rule{Name: r.Name, Recording: r.Recording, Expr: expr, Labels: r.Labels.Map(), LacksInterval: written.Interval == 0})
+	}
+	return all, nil
 }
 
 // reportMove names the rules of the changed groups that will not do what they did in Prometheus.

@@ -17,7 +17,6 @@ import (
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/ruler/link"
-	"github.com/harborlight/tidemark/internal/ruler/moving"
 	"github.com/harborlight/tidemark/internal/ruler/replay"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
@@ -65,11 +64,11 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 	if err != nil {
 		return err
 	}
-	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	groups, namesakes, err := c.groupsToReplay(set)
 	if err != nil {
 		return err
 	}
-	groups, namesakes, err := c.groupsToReplay(set, moving.SeenByRules(t.ExternalLabels, t.HAReplicaLabel))
+	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
 	if err != nil {
 		return err
 	}
@@ -104,12 +103,9 @@ func (c *invocation) replay(paths []string, from, to time.Time, record bool) err
 
 // groupsToReplay parses some groups, and finds how far those that are running have come.
 // It also returns replay.Replay's Namesakes.
-func (c *invocation) groupsToReplay(set ruleSet, external map[string]string) (groups []replay.Group, namesakes map[string]bool, _ error) {
+func (c *invocation) groupsToReplay(set ruleSet) (groups []replay.Group, namesakes map[string]bool, _ error) {
 	running, err := get[struct{ Data struct{ Groups []groupState } }](c, "/api/v1/rules?exclude_alerts=true")
 	if err != nil {
-		return nil, nil, err
-	}
-	if set, err = c.asRun(set, external, running.Data.Groups); err != nil {
 		return nil, nil, err
 	}
 	others, namesakes := running.Data.Groups, map[string]bool{}

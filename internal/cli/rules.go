@@ -130,7 +130,11 @@ func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 	}
 	changes := wanted.changesFrom(running)
 	c.reportMove(moved, changes)
-	order := loadOrder(changes)
+	var texts [][]byte
+	for _, change := range changes {
+		texts = append(texts, []byte(change.After))
+	}
+	order := rules.LoadOrder(texts)
 	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
 	for _, deleting := range []bool{false, true} {
 		for _, i := range order {
@@ -160,14 +164,6 @@ func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 			t.row("The running rules are already like the files.")
 		}
 	})
-}
-
-func loadOrder(changes []ruleChange) []int {
-	var texts [][]byte
-	for _, change := range changes {
-		texts = append(texts, []byte(change.After))
-	}
-	return rules.LoadOrder(texts)
 }
 
 // pathSegment also escapes the names "." and "..", which would otherwise lead to another path, such as the namespace's.

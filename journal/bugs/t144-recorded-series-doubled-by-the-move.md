@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A recording rule that several Prometheus servers ran for one tenant, or that is loaded before the tenant has its `external_labels`, goes on without those labels, so sums over the move double and can page falsely. `rules diff` and `rules apply` name the first kind.
+A recording rule that is moved unchanged from a Prometheus with `external_labels` goes on without those labels, so sums over the move double and can page falsely. `rules diff` and `rules apply` name each such rule and its readers. Add the labels that they give before you apply.
 
 ## How it showed
 
@@ -30,7 +30,7 @@ Prometheus adds its external labels to recorded series as it sends them. Tidemar
 
 The rule that was broken: a rule file that is moved as the manual says gives the same series and pages, or the move names each rule that will differ.
 
-## The second fix
+## What is fixed
 
 `rules diff` and `apply` name each new recording rule that drops an external label with which its metric is stored, and say what to add. They name its readers too. Package `ruler/moving` finds them. The file is loaded as it is.
 
@@ -41,6 +41,8 @@ A replay also takes a stored series that has the external labels for the one tha
 In b6d1ff4c `apply` added the labels itself, and the steps above gave one series. But it had to guess which rules came from Prometheus, and which labels it had added before. It guessed wrongly in [T1102](t1102-apply-labelled-a-rule-of-another-sender.md) and [T1103](t1103-apply-copied-a-namesakes-label.md). It also took its labels off again under a token without `read`, or after a change of `external_labels`, as mimirtool and the API did.
 
 Labelling only the metrics that are stored with the label would still keep a later `recorded / sum(x)` from matching. Refusing the file would stop deployments that work today.
+
+In a99eb438 the node that took a group gave a new recording rule the label, if every stored series of its metric had it. It also rewrote the readers, to take the label off where the other side lacked it. The steps above gave one series. But whether a side has the label was judged once, from one group and from the stored past. That was wrong in [T1410](t1410-a-move-in-two-stages-lost-pages.md), [T1411](t1411-a-new-slo-never-paged.md), [T1412](t1412-an-edit-took-the-label-off.md), [T1413](t1413-groups-posted-together-lost-pages.md) and [T1414](t1414-alerts-kept-a-moved-rules-label.md). Three of those lose pages for good, in uses that work in 1a1dfa2e, while this bug passes with its ranges and is warned of. Taking the label off both sides would fail on duplicate series wherever a range has both kinds.
 
 ## What else was weighed
 
@@ -53,19 +55,10 @@ Labelling only the metrics that are stored with the label would still keep a lat
 
 None was built. In the rule's own text the label is visible, is backed up, and changes only by an edit.
 
-## The third fix
-
-*A new rule goes on with the series that are stored for it, and no rule's result changes by that.*
-
-The node that takes a group decides, so mimirtool, the UI and a token without `read` get the same (`rulesapi/moved.go`, `moving.Tenant.Adapt`). It goes by what it knows: no running rule records the metric, every stored series of it has the external label, and the rule neither gives that label nor names it. Then the rule gets the label.
-
-That alone would keep `recorded / sum(x)` from matching. So in every group that reads such a metric, also one that came earlier, the label is taken off again wherever the other side lacks it, and before it could reach another recorded metric. That rules out T1102.
-The stored group keeps the written text and what it continues. So a written label is never taken for an added one, which rules out T1103, and neither an edit, a restore nor a change of `external_labels` takes the label off. A replay uses the same code.
-
 ## What it cost
 
-In a tenant with external labels, a group with a new recording rule costs up to three searches of the index for each label, and gets 503 while they cannot be answered. Every posted group costs a read of the catalog. A dashboard's `recorded / sum(x)` matches no better after the move than before it. It needs cluster version 10.
+One more request for each of these commands, and for a tenant with external labels a list of rules and one query for each label. With a token that may not read, the command warns that it has not compared the rules. mimirtool and the API name nothing. No format changes.
 
 ## The tests
 
-`TestAReaderOfContinuedMetricsGivesWhatItGaveInPrometheus` compares about 1,800 expressions with Prometheus's engine on series without the label. `TestMovedRulesGoOnWithTheSeriesOfPrometheus`, `TestTheReadersOfAMovedRulePageAsInPrometheusInAnyOrderAndAfterARestore`, `TestAMoveNamesEachRuleThatWillDiffer` and `TestAMendedRuleGoesOnWithItsSeriesAndNoOtherGetsItsLabel` have real processes.
+`TestAMoveNamesEachRuleThatWillDiffer` and `TestAMendedRuleGoesOnWithItsSeriesAndNoOtherGetsItsLabel` in `test/cluster`, and `TestWhichRulesAreNamed` in `ruler/moving`. `TestMovedRulesGoOnWithTheSeriesOfPrometheus` shows what is left.

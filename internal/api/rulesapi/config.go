@@ -1,7 +1,7 @@
 // Package rulesapi serves a tenant's rule groups over HTTP: their definitions, as
 // Mimir's ruler does, and their state, as Prometheus does. Any node answers.
 //
-// A group is stored only if it parses, and is given back as it was sent, also if moved.go has adapted it. Lists are sent one group at a time,
+// A group is stored as it was sent, and only if it parses. Lists are sent one group at a time,
 // so no request holds all of a tenant's rules in memory.
 package rulesapi
 
@@ -22,9 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
-	"github.com/harborlight/tidemark/internal/ruler/moving"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -62,16 +60,11 @@ type api struct {
 	reporter  Reporter
 	watermark func(ctx context.Context, tenant string) int64
 	admission *admission
-	index     Index
-	version   func() release.Version
 }
 
 // Routes returns the endpoints for rules and alerts. watermark gives a tenant's, or 0. memory is the node's, in bytes.
-func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64, s *scheduler.Scheduler, memory int64, options ...Option) []rest.Route {
-	a := api{catalog: c, reporter: r, watermark: watermark, admission: newAdmission(s, memory)}
-	for _, apply := range options {
-		apply(&a)
-	}
+func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64, s *scheduler.Scheduler, memory int64) []rest.Route {
+	a := api{c, r, watermark, newAdmission(s, memory)}
 	limit := a.admission.limit
 	const root = "/prometheus/config/v1/rules"
 	return []rest.Route{
@@ -83,7 +76,6 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "POST /api/v1/rules/skip", Scope: rest.Rules, Serve: a.skip},
 		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules), TakesMatch: true},
-		{Pattern: "GET /api/v1/rules/continued", Scope: rest.Read, Serve: limit(a.listContinued)},
 		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
 }
@@ -146,7 +138,7 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 // listEntry returns a group's part of the list. The first group of a namespace brings its heading.
 func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 	var written rules.Definition
-	if err := yaml.Unmarshal(moving.OriginOf(g.YAML).Written, &written); err != nil {
+	if err := yaml.Unmarshal(g.YAML, &written); err != nil {
 		return nil, err
 	}
 	// Groups are encoded under a heading that is then cut off, so that they are indented to fit under any other.
@@ -167,7 +159,7 @@ func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
 	if groups, ok := a.configured(w, r, tenant); ok {
 		w.Header().Set("ETag", strconv.Quote(groups[0].ETag()))
-		writeYAML(w, moving.OriginOf(groups[0].YAML).Written)
+		writeYAML(w, groups[0].YAML)
 	}
 }
 
@@ -194,22 +186,18 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text, Exempt: rest.IsVerbatim(r)}
 	isRestored := group.Exempt || a.isMigrated(r, tenant)
 	a.admission.withParser(r, tenant, func() { err = a.check(&group, isRestored) })
-	if err == nil && !group.Exempt && !bytes.Equal(moving.OriginOf(text).Written, text) {
-		err = errors.New("its last line is a comment that only a node may write: remove it")
-	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	readers, err := a.store(r, group)
-	if err != nil {
+	if err := a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r)); err != nil {
 		fail(w, err)
 		return
 	}
 	// A new group has no old definition that could page, unless one of its name was deleted just before.
 	edited := slices.DeleteFunc(a.named(r, tenant), func(g *catalog.RuleGroup) bool { return g.Name != group.Name || g.Revision == g.Created })
-	accepted(w, a.bind(r, slices.Concat(edited, readers, a.unfinished(tenant, namespace, group.Name))))
+	accepted(w, a.bind(r, append(edited, a.unfinished(tenant, namespace, group.Name)...)))
 }
 
 // unfinished returns the superseded revisions of a group, or of a whole namespace if name is empty. Their leaders may not

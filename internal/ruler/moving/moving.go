@@ -4,14 +4,13 @@
 // In Tidemark a rule reads series that have them, and an aggregation takes them off. And Prometheus has an
 // evaluation_interval, which no rule file shows.
 //
-// Tenant.Adapt has a new recording rule go on with the series that are stored for it. Move.Compare names what differs even so.
+// It only names the rules that will differ, and changes none: nothing stored says which rules come from a Prometheus.
 package moving
 
 import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -48,15 +47,6 @@ type Move struct {
 	ExternalLabels map[string]string
 	// MetricsWith has, for each of those, the metrics that are stored with it.
 	MetricsWith map[string][]string
-}
-
-// SeenByRules returns those of a tenant's external labels that its stored series show.
-func SeenByRules(external map[string]string, replicaLabel string) map[string]string {
-	seen := maps.Clone(external)
-	maps.DeleteFunc(seen, func(name, value string) bool {
-		return value == "" || name == replicaLabel || strings.HasPrefix(name, "__")
-	})
-	return seen
 }
 
 // Compare sets the Differences of the files' rules.

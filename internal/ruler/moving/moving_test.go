@@ -66,25 +66,23 @@ func TestWhichRulesAreNamed(t *testing.T) {
 	}
 }
 
-// evaluate returns the result of Prometheus's engine, without some labels.
-func evaluate(t *testing.T, data storage.Queryable, expr string, without ...string) (lines []string) {
-	engine := promql.NewEngine(promql.EngineOpts{Parser: query.Parser(), MaxSamples: 1e6, Timeout: time.Hour})
-	q, err := engine.NewInstantQuery(t.Context(), data, nil, expr, time.Unix(0, 0))
-	require.NoError(t, err)
-	vector, err := q.Exec(t.Context()).Vector()
-	require.NoError(t, err, expr)
-	for _, s := range vector {
-		lines = append(lines, fmt.Sprint(labels.NewBuilder(s.Metric).Del(without...).Labels(), s.F))
-	}
-	return slices.Sorted(slices.Values(lines))
-}
-
 // The oracle is Prometheus's engine, on the same series with and without the external label.
 func TestEachRuleWhoseResultTheLabelChangesIsNamed(t *testing.T) {
 	load := func(more string) storage.Queryable {
 		return promqltest.LoadedStorage(t, fmt.Sprintf("load 1m\nx{job=\"j\"%s} 1\ny{job=\"j\"%[1]s} 2", more))
 	}
 	inside, sent := load(""), load(`,cluster="eu"`)
+	engine := promql.NewEngine(promql.EngineOpts{Parser: query.Parser(), MaxSamples: 1e6, Timeout: time.Hour})
+	evaluate := func(data storage.Queryable, expr string) (lines []string) {
+		q, err := engine.NewInstantQuery(t.Context(), data, nil, expr, time.Unix(0, 0))
+		require.NoError(t, err)
+		vector, err := q.Exec(t.Context()).Vector()
+		require.NoError(t, err, expr)
+		for _, s := range vector {
+			lines = append(lines, fmt.Sprint(labels.NewBuilder(s.Metric).Del("cluster").Labels(), s.F))
+		}
+		return slices.Sorted(slices.Values(lines))
+	}
 	operands := []string{
 		"x", "-abs(y)", "sum(x)", "sum by (job) (x)", "sum by (job, cluster) (x)", "sum without (job) (x)", "sum without (cluster) (x)",
 		"topk(1, x)", "vector(1)", "hour()", "absent(z)", "(x * on (job) y)", "(x * on (job) group_left y)",
@@ -95,7 +93,7 @@ func TestEachRuleWhoseResultTheLabelChangesIsNamed(t *testing.T) {
 			for _, right := range operands {
 				expr := fmt.Sprintf("%s %s (%s)", left, op, right)
 				named := compare(t, "A = "+expr, "", "x y")
-				if !slices.Equal(evaluate(t, inside, expr, "cluster"), evaluate(t, sent, expr, "cluster")) {
+				if !slices.Equal(evaluate(inside, expr), evaluate(sent, expr)) {
 					assert.NotEmpty(t, named, expr)
 				} else if left == right || strings.Contains(op, "on (job)") {
 					assert.Empty(t, named, expr)

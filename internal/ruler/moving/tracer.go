@@ -23,12 +23,10 @@ type tracer struct {
 	// stored are the metrics that are stored with the label.
 	stored   map[string]bool
 	byMetric map[string]presence
-	// ofUnnamed is for a selector that names no metric.
-	ofUnnamed presence
 }
 
 func newTracer(label string, all []*Rule, stored []string) *tracer {
-	t := &tracer{label: label, recorders: map[string][]*Rule{}, stored: map[string]bool{}, ofUnnamed: having}
+	t := &tracer{label: label, recorders: map[string][]*Rule{}, stored: map[string]bool{}}
 	t.byMetric = map[string]presence{"ALERTS": 0, "ALERTS_FOR_STATE": 0}
 	for _, r := range all {
 		if r.Recording {
@@ -97,7 +95,7 @@ func (t *tracer) of(expr parser.Expr) presence {
 		if metrics := metricsIn(n); len(metrics) > 0 {
 			return t.ofMetric(metrics[0])
 		}
-		return t.ofUnnamed
+		return having
 	case *parser.AggregateExpr:
 		picksSeries := slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
 		if !picksSeries && slices.Contains(n.Grouping, t.label) == n.Without {
