@@ -20,6 +20,7 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Backups | A restore puts back a `max_series` that was raised meanwhile, says so, and exits with 0 | Twice |
 | Backups | A second restore reports a later edit of a dashboard that nobody made | Twice |
 | Backups | With every disk full, `backup` says nothing for 40 s | Twice |
+| Queries | [One hung for 60 s](bugs/a43-a-query-hung-once-for-60-s.md) | Once in about 190 runs, and never since |
 | The UI | An import may drop fields without listing them | Read |
 
 ## Not tried

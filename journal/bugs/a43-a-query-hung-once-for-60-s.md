@@ -2,11 +2,9 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
+**This is a lead: it has not shown again.**
 
-## Known issue
-
-One query hung for 60 s, once in about 190 runs of `TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding`. No test shows it yet.
+One query hung for 60 s, once in about 190 runs of `TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding`.
 
 ## How it showed
 
@@ -17,4 +15,4 @@ The reviewer's opinion: Loop it with a dump of goroutines.
 ## What has been tried
 
 We ran the test 260 times, with `GOMAXPROCS=2` on one core that compilers and other tests shared, and with `-test.timeout 58s` so that a hang would dump its goroutines. All passed, the slowest in 3 s.
-Those runs were without the race detector, which CI uses. That is the next thing to try.
+Another 426 runs had the race detector, as in CI, on a machine whose load was up to four times its cores. All passed too. No cause was found, so nothing was fixed.

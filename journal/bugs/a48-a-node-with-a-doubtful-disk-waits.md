@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-A node waits for an operator: with two replicas, an unconfirmed disk, an empty disk without `--cluster-id`, or a very old disk. No test shows it yet.
+A node waits for an operator: with two replicas, an unconfirmed disk, an empty disk without `--cluster-id`, or a very old disk.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ The reviewer's opinion: Safe side; no fix.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+No fix. `TestOneOfTwoReplicasRefillsTheOtherWithoutAnOperator` shows the case of two replicas. One is possible there, since the replica that is left has every acknowledged point.

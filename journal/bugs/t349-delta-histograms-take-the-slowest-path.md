@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-The usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions. It takes plain use. No test shows it yet.
+The usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions. It takes plain use.
 
 ## How it showed
 
@@ -33,4 +33,4 @@ Package `buckets` already makes a column of each bucket. Add those up as `AddDel
 
 ## What has been tried
 
-No fix has been tried yet.
+No fix, since it is a matter of speed alone. `TestALatencyPanelOfDeltasIsComputedOnTheNodes` shows the path.
