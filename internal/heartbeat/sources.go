@@ -76,12 +76,22 @@ func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.I
 	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
+	several := machine == watermark.SeveralHosts
 	// A source without a name may be a node that its senders have merely left.
-	if machine != watermark.SeveralHosts && f.entrance == "" && f.source != "" && areShares(batch) &&
-		s.lookalikes.hasShared(f.terms.Tenant, seed, batch) {
+	switch {
+	case f.entrance != "" || f.source == "" || !areShares(batch) || (several && slices.ContainsFunc(batch, namesAMachine)):
+	case !s.lookalikes.hasShared(f.terms.Tenant, seed, batch):
+	case several:
+		machine = watermark.SeveralShares
+	default:
 		machine = watermark.OnlyShares
 	}
 	return source, machine
+}
+
+func namesAMachine(s model.Series) bool {
+	names := machineNamesOf(s.Labels)
+	return names.hasLabel()
 }
 
 // reportLeft tells the partitions of a request's tenant that a site is no more.

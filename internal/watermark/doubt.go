@@ -291,6 +291,9 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 			}
 			selection := Selection{Tenant: t.Tenant, Via: d.via(), From: d.quietFrom, To: d.quietTo}
 			if s.leavesSumsShort(d.source) {
+				if d.source.target == SeveralShares { // Some of its sums may be its own.
+					selections, doubts = append(selections, selection), append(doubts, d)
+				}
 				selection.Via = model.SeveralSources
 			}
 			selections = append(selections, selection)
@@ -300,8 +303,13 @@ func (s *State) countSeries(teams []*team, shard Shard, all bool) {
 	if len(doubts) == 0 {
 		return
 	}
-	for i, running := range shard.CountRunning(selections) {
-		t, d := s.teams[selections[i].Tenant], doubts[i]
+	counts := shard.CountRunning(selections)
+	for i, d := range doubts {
+		t, running := s.teams[selections[i].Tenant], counts[i]
+		if i+1 < len(doubts) && doubts[i+1] == d {
+			counts[i+1] += running
+			continue
+		}
 		if d.source != nil {
 			s.noteCount(d, running)
 		}

@@ -17,7 +17,7 @@ const (
 type Heard struct {
 	// At is the time of the latest, and Age that of their oldest point on arrival, in whole seconds' milliseconds.
 	At, Age int64
-	// Target is NoHost, SeveralHosts, OnlyShares, HasLeft, or a number for the one machine that they were about.
+	// Target is NoHost, SeveralHosts, OnlyShares, SeveralShares, HasLeft, or a number for the one machine that they were about.
 	Target uint32
 	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load
 	// balancer.
@@ -41,7 +41,9 @@ func (h Heard) With(other Heard) Heard {
 		h.At, h.Home = other.At, other.Home
 	}
 	h.Age = max(h.Age, other.Age)
-	if h.Target = cmp.Or(h.Target, other.Target); other.Target != NoHost && other.Target != h.Target {
+	if areShares(h.Target) && areShares(other.Target) {
+		h.Target = max(h.Target, other.Target)
+	} else if h.Target = cmp.Or(h.Target, other.Target); other.Target != NoHost && other.Target != h.Target {
 		h.Target = SeveralHosts
 	}
 	return h

@@ -16,7 +16,7 @@ import (
 // One that sends only shares has named itself, and its series seem to roam because they are shared.
 func (d *doubt) isAboutANode() bool {
 	c := d.source
-	return c != nil && c.name != "" && c.token == "" && !c.isRelayed() && d.quietFrom != 0 && c.target != OnlyShares
+	return c != nil && c.name != "" && c.token == "" && !c.isRelayed() && d.quietFrom != 0 && !areShares(c.target)
 }
 
 // acquitRoamers ends such doubts at once, open or closed, if all the tenant's series show signs of roaming.

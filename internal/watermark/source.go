@@ -146,12 +146,10 @@ func (c *source) hear(h Heard) {
 	if c.first == 0 {
 		c.first, c.last, c.target, c.home = h.At, h.At, h.Target, h.Home
 	}
-	if c.hasSeveralHosts() { // The others may still be backing off from an outage.
+	if c.hasSeveralTargets() { // The others may still be backing off from an outage.
 		c.severalAt += max(h.At-c.last-c.gap, 0)
 	}
-	if h.Target == OnlyShares && !c.isFollowed() { // Its first request could not show that it shares.
-		c.target = OnlyShares
-	}
+	h.Target = c.noteShares(h.Target)
 	if h.Target == SeveralHosts || (h.Target != NoHost && c.target != NoHost && h.Target != c.target) {
 		c.severalAt = h.At
 	}
@@ -223,7 +221,9 @@ func (c *source) isOverdue(clock int64) bool { return clock > c.dueBy() && c.isF
 // runningSince is the earliest that a series was last written, if it was running when the source was last heard.
 func (c *source) runningSince() int64 { return c.last - max(c.gap, Recent) }
 
-func (c *source) hasSeveralHosts() bool { return c.severalAt > c.last-max(2*c.gap, Recent) }
+func (c *source) hasSeveralHosts() bool { return c.target == SeveralShares || c.hasSeveralTargets() }
+
+func (c *source) hasSeveralTargets() bool { return c.severalAt > c.last-max(2*c.gap, Recent) }
 
 // onlyNode returns the address of the one intake that the source knows, or zero.
 func (c *source) onlyNode() uint32 {

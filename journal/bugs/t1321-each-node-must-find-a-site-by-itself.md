@@ -30,4 +30,4 @@ An address tag has 11 bits. So one lone host in 2,047 that dies before or as a s
 
 ## The tests
 
-`TestASitesSeriesAreAwaitedWhicheverIntakeTookThem` failed before, and also has the series that must not wait. `TestASiteThatNoIntakeSeesThreeHostsOfIsFound` is marked.
+`TestASitesSeriesAreAwaitedWhicheverIntakeTookThem` failed before, and also has the series that must not wait. `TestASiteThatNoIntakeSeesThreeHostsOfIsFound` is marked. The finder's three cases with vmagent each passed once.

@@ -26,4 +26,4 @@ A host that writes by OTLP, really stops in such a time and is back at its end, 
 
 ## The tests
 
-`TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts`, `TestAChannelThatLeavesADarkNodeHasAGap` and `TestAConnectionToADarkNodeCostsOneExport` failed before. Each also has gaps that must not be excused.
+`TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts`, `TestAChannelThatLeavesADarkNodeHasAGap` and `TestAConnectionToADarkNodeCostsOneExport` failed before. Each also has gaps that must not be excused. The finder's pause of 40 s and dark node with HTTP each passed once, with the notice.

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A site that only adds to a shared count is not awaited if no node gets both its requests and those of another source of that count. A load balancer that spreads requests avoids it, and so does sending the hosts' own series.
+A site that only adds to a shared count is not awaited if no node gets both its requests and those of another source of that count, or for about a minute after it first writes to a node that has restarted. Sending the hosts' own series avoids both.
 
 ## How it showed
 
