@@ -26,8 +26,6 @@ type Backend struct {
 	Ready func() error
 	// Admits, unless nil, reports whether the node would admit a write all the same, as it does while it stops.
 	Admits func() bool
-	// Probed, unless nil, is told of each probe.
-	Probed func()
 }
 
 const (
@@ -133,9 +131,6 @@ func (f *FrontHandler) serveReady(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("X-Tidemark-Node", b.Node)
-	if b.Probed != nil && r.Header.Get(ProbeHeader) != "" {
-		b.Probed()
-	}
 	err := b.Ready()
 	f.readiness.Store(&readiness{at: time.Now(), ready: err == nil})
 	if err != nil {

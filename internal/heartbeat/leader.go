@@ -152,7 +152,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		if in.Name == hb.Name {
 			hb.Name = ""
 		}
-		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone || in.Unreached != hb.Unreached
+		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone
 		if tick.All == 0 || changed || hb.HasNews() {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}

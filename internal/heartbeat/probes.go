@@ -98,9 +98,6 @@ func (s *Sender) probe(ctx context.Context, keptConnection bool) {
 			s.probes.outcomes = nil // Those failures did not count then, and must not now.
 		}
 		s.probes.answeredAt = outcome.at
-		if !s.leaving {
-			s.reach.passedOver++
-		}
 	}
 	isOld := func(o probeOutcome) bool { return o.at < outcome.at-probeMemory }
 	s.probes.outcomes = append(slices.DeleteFunc(s.probes.outcomes, isOld), outcome)

@@ -106,7 +106,6 @@ type Sender struct {
 	resumes            int64 // the epoch before, if only a short pause has ended it
 	pausedSince        int64 // when a pause began that no heartbeat has followed yet, in monotonic time, or zero
 	probes             probeLog
-	reach              reach
 	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
 	repeated           int64 // when the intake last repeated a heartbeat
 	goodbye            int64 // the time from which heartbeats say so, or zero
@@ -345,7 +344,7 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	s.unanswered++
 	hb := watermark.Heartbeat{
 		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
-		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0, Unreached: s.isUnreached(),
+		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
 	}
 	hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
 	return hb, true
@@ -485,7 +484,6 @@ func (s *Sender) checkTouch(mono int64) (lost bool) {
 	lost = s.inTouch
 	s.inTouch = false
 	s.ready = false
-	s.reach = reach{}
 	clear(s.waitedFor)
 	return lost
 }

@@ -156,7 +156,7 @@ func (r Request) From(a Addressing) {
 	r.active.route, r.active.channel = route, channel
 	r.active.address, r.active.entrance = address, common
 	if route.relayed {
-		r.sender.probes.relayedAt, r.sender.reach.passedOver = r.sender.mono(), 0
+		r.sender.probes.relayedAt = r.sender.mono()
 	}
 }
 

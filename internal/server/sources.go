@@ -21,12 +21,6 @@ import (
 
 func (n *node) admitsWrites() bool { return n.sender != nil && n.sender.Ready() }
 
-func (n *node) probed() {
-	if n.sender != nil {
-		n.sender.Probed()
-	}
-}
-
 // newProbe returns the probe of an external URL, or nil if that is empty.
 func newProbe(externalURL string) heartbeat.Probe {
 	if externalURL == "" {

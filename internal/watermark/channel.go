@@ -22,8 +22,6 @@ const (
 	longestRedial = 164 * second
 	// longestReexport is the longest that an OpenTelemetry exporter then waits to use the connection.
 	longestReexport = 45 * second
-	// droppedWithin is how long after the last failed probe an intake finds that it has been dropped, at most.
-	droppedWithin = 30 * second
 	// atProxy stands for the intake of a channel that ends at a proxy.
 	atProxy rpc.NodeID = 0
 )
@@ -45,25 +43,6 @@ func (t *team) putChannel(intake rpc.NodeID, seen int64) {
 func (t *team) hasChannelTo(intake rpc.NodeID) bool {
 	_, has := t.channels[intake]
 	return has
-}
-
-// noteReach awaits the channels to an intake that the load balancer has dropped as probes failed. Without that it has
-// only been drained, and its connections work or are closed.
-func (s *State) noteReach(in *Intake, unreached bool) {
-	isNews := unreached && !in.Unreached
-	in.Unreached = unreached
-	hinderedProbes := func(r *roughSpan) bool {
-		return (r.cause == probesFailed || r.cause == probesHang) && r.end.at > s.now-droppedWithin
-	}
-	if !isNews || !slices.ContainsFunc(s.rough, hinderedProbes) {
-		return
-	}
-	lost := &cutoff{nodes: []rpc.NodeID{in.ID}, unsteered: true}
-	for _, t := range s.teams {
-		if t.hasChannelTo(in.ID) {
-			s.doubtLost(t, lost)
-		}
-	}
 }
 
 // expireChannels spares those of a tenant whose senders are awaited, since they may be the very ones.

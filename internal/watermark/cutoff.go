@@ -146,12 +146,10 @@ func (s *State) noteCutoff() {
 }
 
 // stillAway returns those of the nodes that have not returned, been replaced or removed, or been declared dead.
-// To unsteered senders, one that is unreached is away too.
 func (s *State) stillAway(lost *cutoff) (away []*Intake) {
 	away = make([]*Intake, 0, len(lost.nodes))
 	for _, id := range lost.nodes {
-		i, ok := s.find(id)
-		if ok && (s.intakes[i].LostAt != 0 || (lost.unsteered && s.intakes[i].Unreached && !s.intakes[i].Away)) {
+		if i, ok := s.find(id); ok && s.intakes[i].LostAt != 0 {
 			away = append(away, &s.intakes[i])
 		}
 	}
@@ -164,7 +162,7 @@ func (s *State) isCutOff(lost *cutoff) bool {
 	}
 	away := s.stillAway(lost)
 	if lost.unsteered {
-		return len(away) == 1 && (away[0].LostAt == 0 || !away[0].Ended)
+		return len(away) == 1 && !away[0].Ended
 	}
 	// The machine of a process that has ended has answered, so its zone is within reach.
 	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || (!away[0].Ended && s.isZoneLost(away[0].Zone))))

@@ -61,8 +61,6 @@ type Heartbeat struct {
 	Leaving, Goodbye bool
 	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
 	Split bool
-	// Unreached says that the load balancer has stopped coming to it, and serves on. It needs cluster version 10.
-	Unreached bool
 	Ingress
 	Holds []Hold
 	// Stored are requests that it has accepted, and that a partition may be awaiting as retries.

@@ -74,7 +74,6 @@ func (in Intake) toProto() *watermarkpb.Intake {
 	return &watermarkpb.Intake{
 		Id: uint64(in.ID), Name: []byte(in.Name), Epoch: in.Epoch, Joined: in.Joined, At: in.At,
 		Away: in.Away, Unready: in.Unready, Leaving: in.Leaving, Zone: []byte(in.Zone), LostAt: in.LostAt, Ended: in.Ended,
-		Unreached: in.Unreached,
 	}
 }
 
@@ -82,7 +81,6 @@ func intakeFromProto(m *watermarkpb.Intake) Intake {
 	return Intake{
 		ID: rpc.NodeID(m.Id), Name: string(m.Name), Epoch: m.Epoch, Joined: m.Joined, At: m.At,
 		Away: m.Away, Unready: m.Unready, Leaving: m.Leaving, Zone: string(m.Zone), LostAt: m.LostAt, Ended: m.Ended,
-		Unreached: m.Unreached,
 	}
 }
 

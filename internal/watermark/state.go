@@ -73,8 +73,6 @@ type Intake struct {
 	LostAt int64
 	// Ended says that the process which fell silent is known to have ended, so it is not just cut off.
 	Ended bool
-	// Unreached is its last heartbeat's.
-	Unreached bool
 }
 
 // address stands for the name by which senders know the intake. A node that is wiped gets a new ID, but keeps its address.

@@ -107,7 +107,6 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	}
 	in.Epoch, in.At, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Unready, hb.Leaving
 	in.Name, in.Zone = cmp.Or(hb.Name, in.Name), hb.Zone
-	s.noteReach(in, hb.Unreached)
 	switch {
 	case hb.Goodbye:
 		s.noteAway(in, intakeStopped, shard)

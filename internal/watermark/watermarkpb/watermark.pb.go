@@ -598,10 +598,8 @@ type Heartbeat struct {
 	SignAge   int64 `protobuf:"varint,12,opt,name=sign_age,json=signAge,proto3" json:"sign_age,omitempty"`
 	Unvisited bool  `protobuf:"varint,13,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
 	// These two are set from cluster version 9 on, and unreachable, sign_age and unvisited no longer.
-	Zone    []byte `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
-	Resumes int64  `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
-	// It is set from cluster version 10 on.
-	Unreached     bool `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	Zone          []byte `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
+	Resumes       int64  `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,13 +737,6 @@ func (x *Heartbeat) GetResumes() int64 {
 		return x.Resumes
 	}
 	return 0
-}
-
-func (x *Heartbeat) GetUnreached() bool {
-	if x != nil {
-		return x.Unreached
-	}
-	return false
 }
 
 type Terms struct {
@@ -2061,11 +2052,9 @@ type Intake struct {
 	Unready bool                   `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
 	Leaving bool                   `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// These three are set from cluster version 9 on.
-	Zone   []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
-	LostAt int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
-	Ended  bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
-	// It is set from cluster version 10 on.
-	Unreached     bool `protobuf:"varint,12,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	Zone          []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	LostAt        int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	Ended         bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2173,13 +2162,6 @@ func (x *Intake) GetLostAt() int64 {
 func (x *Intake) GetEnded() bool {
 	if x != nil {
 		return x.Ended
-	}
-	return false
-}
-
-func (x *Intake) GetUnreached() bool {
-	if x != nil {
-		return x.Unreached
 	}
 	return false
 }
@@ -2930,7 +2912,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\"\xb8\x03\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"\x9a\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -2947,8 +2929,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\bsign_age\x18\f \x01(\x03R\asignAge\x12\x1c\n" +
 	"\tunvisited\x18\r \x01(\bR\tunvisited\x12\x12\n" +
 	"\x04zone\x18\x0e \x01(\fR\x04zone\x12\x18\n" +
-	"\aresumes\x18\x0f \x01(\x03R\aresumes\x12\x1c\n" +
-	"\tunreached\x18\x10 \x01(\bR\tunreached\"U\n" +
+	"\aresumes\x18\x0f \x01(\x03R\aresumes\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
@@ -3070,7 +3051,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x02to\x18\n" +
 	" \x01(\x03R\x02to\x12\x10\n" +
 	"\x03via\x18\v \x01(\aR\x03via\x12\x18\n" +
-	"\apartial\x18\f \x01(\bR\apartial\"\x93\x02\n" +
+	"\apartial\x18\f \x01(\bR\apartial\"\xf5\x01\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -3083,8 +3064,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x04zone\x18\t \x01(\fR\x04zone\x12\x17\n" +
 	"\alost_at\x18\n" +
 	" \x01(\x03R\x06lostAt\x12\x14\n" +
-	"\x05ended\x18\v \x01(\bR\x05ended\x12\x1c\n" +
-	"\tunreached\x18\f \x01(\bR\tunreached\"3\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +

@@ -88,7 +88,6 @@ func (l *life) newProbe() heartbeat.Probe {
 }
 
 func (l *life) admitsAs() rpc.NodeID {
-	l.sender.Probed()
 	if l.sender.Ready() {
 		return l.id
 	}
