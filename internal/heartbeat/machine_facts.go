@@ -9,7 +9,7 @@ import (
 )
 
 // This file keeps what a sender's metrics state about its machines. A name in a label may be that of a machine, a container
-// or a gateway, but a machine has one operating system, and its container runtime lists what runs on it.
+// or a gateway, but a machine has one operating system.
 //
 // Invariant: a fact overrules the names. The lack of one shows nothing, since a site need not report its machines' systems.
 
@@ -41,7 +41,7 @@ func systemExporterOf(labels model.Labels) string {
 		}
 	}
 	switch {
-	case containersIn(labels) == nil:
+	case !isAboutAContainer(labels):
 		return ""
 	case len(labels.Get("name")) > 0:
 		return "cAdvisor"
@@ -49,21 +49,15 @@ func systemExporterOf(labels model.Labels) string {
 	return "an agent"
 }
 
-// containersIn returns the names of the container that a runtime's series is about. A pod's containers have no address.
-func containersIn(labels model.Labels) (names [][]byte) {
+// isAboutAContainer reports whether a series is a runtime's, about a container that is in no pod.
+func isAboutAContainer(labels model.Labels) bool {
+	has := func(label string) bool { return len(labels.Get(label)) > 0 }
 	metric := bytes.TrimPrefix(labels.Get("__name__"), []byte("docker_"))
-	if !bytes.HasPrefix(metric, []byte("container_")) || len(labels.Get("pod")) > 0 {
-		return nil
-	}
-	for _, label := range [...]string{"name", "container_name", "container_label_com_docker_compose_service"} {
-		if name := labels.Get(label); len(name) > 0 {
-			names = append(names, name)
-		}
-	}
-	return names
+	return bytes.HasPrefix(metric, []byte("container_")) && !has("pod") &&
+		(has("name") || has("container_name") || has("container_label_com_docker_compose_service"))
 }
 
-// machineFacts are those of one source, or of one origin.
+// machineFacts are those of one source.
 type machineFacts struct {
 	hints  *lookalikes
 	sender uint64
@@ -85,12 +79,20 @@ func (f machineFacts) note(labels model.Labels, names *machineNames) (otherSyste
 	if kind == "" {
 		return false
 	}
-	system := xxh3.HashSeed(instance, xxh3.HashSeed(names[byNode], uint64(names.number())))
-	if !names.hasLabel() {
-		system = xxh3.HashSeed(labels.Get("pod"), system)
+	// Each name is compared with the last that was given, since an exporter may put one on a single metric.
+	compare := func(way int, name []byte) {
+		if len(name) > 0 && f.hints.swap(f.key(kind, []byte{byte(way)}), uint32(xxh3.Hash(name))) {
+			otherSystem = true
+		}
 	}
-	if otherSystem = f.hints.swap(f.key(kind, nil), uint32(system)); otherSystem {
-		f.hints.mark(f.key("has several systems", nil))
+	for way, name := range names {
+		if way == byInstance {
+			name = instance // Its port counts too.
+		}
+		compare(way, name)
+	}
+	if !names.hasLabel() {
+		compare(namings, labels.Get("pod"))
 	}
 	return otherSystem
 }
@@ -98,25 +100,4 @@ func (f machineFacts) note(labels model.Labels, names *machineNames) (otherSyste
 // isMachine reports whether a name in `instance` is known to be a machine's, so that its ports are that one's exporters.
 func (f machineFacts) isMachine(name []byte) bool {
 	return f.hints.isMarked(f.key("is a machine", name))
-}
-
-// noteContainers takes a series, and reports whether it lists one that was not known.
-func (f machineFacts) noteContainers(labels model.Labels) (isNews bool) {
-	for _, name := range containersIn(labels) {
-		isNews = !f.hints.mark(f.key("is a container", name)) || isNews
-	}
-	return isNews
-}
-
-// isContainer reports whether a series' target is one that the runtime of the sender's only system has listed.
-func (f machineFacts) isContainer(labels model.Labels) bool {
-	isListed := func(name []byte) bool { return len(name) > 0 && f.hints.isMarked(f.key("is a container", name)) }
-	address := withoutPort(labels.Get("instance"))
-	// Other machines may have a container of the same name, so a label counts only at an address such as Docker gives out.
-	byLabel := bytes.HasPrefix(address, []byte("172.")) && (isListed(labels.Get("container")) || isListed(labels.Get("container_name")))
-	return (isListed(address) || byLabel) && len(labels.Get("pod")) == 0 && !f.hasSeveralSystems()
-}
-
-func (f machineFacts) hasSeveralSystems() bool {
-	return f.hints.isMarked(f.key("has several systems", nil))
 }

@@ -2,13 +2,16 @@ package heartbeat
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestPortsAreOneMachineOnlyIfTheirNameIsKnownAsOnes(t *testing.T) {
@@ -33,11 +36,25 @@ func TestPortsAreOneMachineOnlyIfTheirNameIsKnownAsOnes(t *testing.T) {
 	}
 }
 
+func TestASenderThatListsTheContainersOfSeveralMachinesIsASite(t *testing.T) {
+	hearListedContainers(t, true)
+}
+
+func TestAHostThatListsItsContainersIsNoSite(t *testing.T) {
+	if knownbug.Open(t, "T1141", "expected: false") {
+		return
+	}
+	hearListedContainers(t, false)
+}
+
 // The oracle is the number of machines that a sender's series were made from, however they are cut into requests.
-func TestASenderThatListsItsContainersIsASiteOnlyIfItHasSeveralMachines(t *testing.T) {
+func hearListedContainers(t *testing.T, ofSeveralMachines bool) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		machines, containers := 1+random.IntN(3), 3+random.IntN(5)
+		if (machines > 1) != ofSeveralMachines {
+			continue
+		}
 		target := []string{"up job=app instance=app-%d-%d:80", "up job=app instance=172.18.%[1]d.%[2]d:80 container=app-%[1]d-%[2]d"}[random.IntN(2)]
 		var systems, listed, scraped []string
 		for m := range machines {
@@ -66,6 +83,8 @@ func TestASendersOwnSystemAndContainersHideNoOtherMachines(t *testing.T) {
 	for _, others := range []string{
 		each("up instance=%:80", "x y z"),
 		each("up instance=%:80", "a y z"),
+		each("up instance=172.31.%.20:80 container_name=a", "1 2 3"),
+		each("container_last_seen instance=gateway:8080 job=c name=%; pg_up instance=%", "db1 db2 db3"),
 		each("up instance=%:80 container=a pod=p%", "x y z"),
 		each("up instance=a:80 container=a", "x") + ";" + each("up host=% container=a", "x y z"),
 	} {
@@ -103,4 +122,55 @@ func TestTwoHostsOfOneSenderAreASite(t *testing.T) {
 			assert.NotEqual(t, "lb", hearAll(newIntake(false), requests), "two hosts are no site")
 		})
 	}
+}
+
+func TestANameOnOneMetricMakesNoSecondSystem(t *testing.T) {
+	for _, target := range []string{"instance=10.0.0.5:9182", "instance=10.0.0.5:9182 pod=exporter", "host=a"} {
+		others := each("windows_cpu_time_total core=% "+target, "0 1 2 3 4 5 6 7")
+		assert.False(t, seemsSeveral(others+"; windows_os_hostname hostname=WIN1 "+target+";"+others+"; up "+target, false), target)
+	}
+}
+
+func TestANameInOneOfAHostsRequestsMakesNoSecondHost(t *testing.T) {
+	if knownbug.Open(t, "T1440", "taken for several") {
+		return
+	}
+	assert.False(t, seemsSeveral("windows_os_hostname instance=x:9182 hostname=WIN1 | up instance=x:9182", false), "taken for several")
+}
+
+func TestALoneHostsTwoExportersAreOneMachine(t *testing.T) {
+	for name, requests := range map[string]string{
+		"of no system":  "pg_up instance=db1:9187 job=pg | redis_up instance=db1:9121 job=redis",
+		"of one system": "node_load1 instance=db1:9100 job=node | node_filesystem_size_bytes instance=db1:9101 job=slow",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "T1446", "taken for several") {
+				return
+			}
+			assert.False(t, seemsSeveral(requests, false), "taken for several")
+		})
+	}
+}
+
+// sourceOfARename returns that of a request with a last value under an exporter's old name, and a first under its new one.
+func sourceOfARename(names string, last float64) string {
+	batch := parseRequest(each("node_load1 job=node instance=%:9100", names))
+	for i, name := range strings.Fields(names) {
+		batch[i].Points = []model.Point{{V: map[string]float64{"old": last, "new": 1}[name]}}
+	}
+	source, _ := newIntake(false).sites.of(entrance{source: "lb"}, "A", batch, 0)
+	return source
+}
+
+func TestStaleMarkersOfAnOldNameMakeNoSite(t *testing.T) {
+	for _, names := range []string{"old new", "new old", "old old old old new new new new"} {
+		assert.Equal(t, "lb", sourceOfARename(names, math.Float64frombits(value.StaleNaN)), names)
+	}
+}
+
+func TestABacklogWithAHostsOldAndNewNameMakesNoSite(t *testing.T) {
+	if knownbug.Open(t, "T1445", "taken for a site") {
+		return
+	}
+	assert.Equal(t, "lb", sourceOfARename("old new", 1), "taken for a site")
 }

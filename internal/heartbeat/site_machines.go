@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -72,44 +73,36 @@ func (j surveyedJob) showsSite() bool { return !j.probes && len(j.ids) >= leastM
 
 func (v *survey) address() uint16 { return uint16(v.origin) }
 
-func (v *survey) facts() machineFacts { return machineFacts{v.hints, v.origin} }
-
 // read goes by the sample. It reads all of an origin's series once a minute, since a scraper may have a few of its hosts'
 // among many of its own, and whenever a machine has moved.
 func (v *survey) read(sample []model.Labels, batch []model.Series) {
-	stamp := uint32(v.minute) + 1
-	isDue := v.hints.replace(v.origin, stamp) != stamp
-	if isDue || slices.ContainsFunc(sample, v.facts().noteContainers) {
-		for i := range batch {
-			v.facts().noteContainers(batch[i].Labels)
-		}
-	}
 	for _, labels := range sample {
 		v.add(labels)
 	}
-	if isDue || len(v.takenFrom) > 0 {
+	if stamp := uint32(v.minute) + 1; v.hints.replace(v.origin, stamp) != stamp || len(v.takenFrom) > 0 {
 		for i := range batch {
 			v.add(batch[i].Labels)
 		}
 	}
+	if v.twoSystems != nil && slices.ContainsFunc(batch, endsASystem) {
+		v.twoSystems = nil // They may be one machine's old name and its new one.
+	}
+}
+
+// endsASystem reports whether a series is a system exporter's, and ends with a stale marker.
+func endsASystem(s model.Series) bool {
+	return len(s.Points) > 0 && value.IsStaleNaN(s.Points[len(s.Points)-1].V) && systemExporterOf(s.Labels) != ""
 }
 
 func (v *survey) add(labels model.Labels) {
 	names := plainNamesOf(labels)
-	if v.facts().note(labels, &names); names.surest() == nil {
+	if names.surest() == nil {
 		return
 	}
 	key := xxh3.Hash(labels.Get("job"))
 	id := machineIDOf(labels, key, names.surest())
 	if v.claim(id); v.isShared(id) {
 		return
-	}
-	exporter := systemExporterOf(labels)
-	if !names.hasLabel() && v.facts().isContainer(labels) { // All of those count as their one machine.
-		exporter = ""
-		v.hints.mark(v.keyOf(id) ^ v.origin)
-		names[byInstance] = []byte("localhost")
-		id = machineIDOf(labels, key, names[byInstance])
 	}
 	for way := range names { // Only names of one kind can be compared.
 		if names[way] != nil {
@@ -128,7 +121,7 @@ func (v *survey) add(labels model.Labels) {
 		v.hints.mark(key ^ v.origin) // The next sample may have only the job's `up`.
 	}
 	job.probes = v.hints.isMarked(key ^ v.origin)
-	if exporter != "" {
+	if exporter := systemExporterOf(labels); exporter != "" {
 		if last := job.system; last.exporter == exporter && last.names.isPlainlyNot(&names) {
 			v.twoSystems = []machineID{last.id, id}
 		}
@@ -157,11 +150,6 @@ func (v *survey) keyOf(id machineID) uint64 {
 func (v *survey) isShared(id machineID) bool {
 	_, turns := v.lastClaim(id)
 	return turns > sharedChanges
-}
-
-// isRefuted reports whether a witness has turned out to be no machine of the origin's own.
-func (v *survey) isRefuted(id machineID) bool {
-	return v.isShared(id) || (v.hints.isMarked(v.keyOf(id)^v.origin) && !v.facts().hasSeveralSystems())
 }
 
 // claim notes that a machine has come from the request's address.

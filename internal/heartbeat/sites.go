@@ -95,7 +95,7 @@ func (s *sites) of(e entrance, address string, batch []model.Series, now int64) 
 	v.read(sample, batch)
 	left, fromSite := s.takeMachines(e, v.takenFrom)
 	known, ok := s.hear(e, origin, now)
-	stands := ok && !slices.ContainsFunc(known.witnesses, v.isRefuted)
+	stands := ok && !slices.ContainsFunc(known.witnesses, v.isShared)
 	if stands && len(known.witnesses) > 1 {
 		return known.name, left
 	}
