@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // end has some hosts' sender end their series with stale markers.
@@ -44,4 +46,23 @@ func TestADeployHidesNoMove(t *testing.T) {
 		r.pass(3 * minute)
 		require.Zero(t, r.delay(a), deployed)
 	}
+}
+
+func TestASourceThatMovesJustAfterStaleMarkersIsNotAwaited(t *testing.T) {
+	if knownbug.Open(t, "T1442", "the old source is awaited") {
+		return
+	}
+	r, a := newCurrentRig(t)
+	site := r.add(a, "eu", 20)
+	r.add(a, "us", 10)
+	r.pass(3 * minute)
+	r.end(site)
+	site = r.add(a, "eu", 20)
+	r.pass(20 * second)
+	stop(site[:1], true)
+	for _, h := range site[1:] {
+		h.Name = "renamed"
+	}
+	r.pass(3 * minute)
+	require.Zero(t, r.delay(a), "the old source is awaited")
 }

@@ -36,3 +36,7 @@ No such pair covers `Connection: close`. The node closes that socket at once, an
 ## The tests
 
 `TestASenderThatNeverGetsItsAnswerPagesOnlyOnceItsHostDies` in test/cluster fails without the fix. `TestAnAnswerIsLostOnlyIfItsClientDidNotGetIt` has the ways in which a client leaves, with and without TLS. `TestAnAnswerThatItsClientResetsUnreadIsLost` is marked.
+
+## The second reader's verdict
+
+A second reader agrees for an answer that a proxy has acknowledged and lost: the node sees the same packets as after a host's death, and only a longer lateness for all would cover both. The pair is weaker for a reset, since a request that names the node's own address and has no proxy's header is unlikely to be a load balancer's, and the intake already tells those apart. `Connection: close` is a fix not yet tried, as the page says.

@@ -22,6 +22,8 @@ Many hosts of one sender that stop together are not believed. From cluster versi
 
 Two relays without an address or a label can be told apart only by which hosts share a request. That is evidence, so no two histories are claimed. The design page says why it is not used.
 
+Two hosts are a site once a request has both their system exporters, and no stale marker of one. A renamed host can pass for that ([T1445](t1445-a-renamed-host-stays-a-site.md)).
+
 ## The tests
 
 `TestOneOfTwoPrometheusServersBehindALoadBalancerIsAwaited` has real servers, with and without addresses. `TestOneOfTwoSitesBehindALoadBalancerIsAwaited` has agents behind two routers, one of which dies alone and pages after 17 to 18 s. `TestOneMachineStaysInTheCommonSource` guards the other side. `TestSitesWithoutAnAddressOrASiteLabelAreToldApart` is marked.

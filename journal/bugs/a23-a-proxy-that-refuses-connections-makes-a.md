@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A proxy that closes and refuses other nodes' connections to both of a node's ports makes a split-off zone's only node seem ended, and its hosts page.
+A proxy that closes and refuses other nodes' connections to a node's ports makes a split-off zone's only node seem ended, and its hosts page. A proxy before the peer port alone is enough if no probe of `--external-url` reaches the node, and its own URL hangs, cannot be reached from the other nodes, or has a certificate that they do not trust.
 
 ## How it showed
 
@@ -34,3 +34,9 @@ The other nodes get the same packets in both, and a killed process can leave no 
 ## The tests
 
 `TestAnIntakeThatAnswersClientsHasNotEnded` in `heartbeat`. `TestAnIntakeWithBothPortsBehindAStoppedProxyHasNotEnded` is marked.
+
+## The second reader's verdict
+
+A second reader agrees where every address of the node is behind the stopped proxy and no probe of `--external-url` reaches it, since the other nodes then see what a killed process leaves. The known issue is narrower than what is left, though. By the code, a proxy before the peer port alone is still enough if the node's own URL hangs, cannot be reached from the other nodes, or has a certificate that they do not trust, and the histories do not cover those, because a killed process's port would refuse.
+
+The known issue now has those cases.

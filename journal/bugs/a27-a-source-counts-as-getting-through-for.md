@@ -26,10 +26,10 @@ A source has moved if only a quarter of its series are silent. A stale marker ta
 
 ## The fix
 
-A record need not keep the source, since the write that ends a series names it. From cluster version 10 on, the shard counts the running series that their own source ends, and the partition takes them out of that source's size at once, as it does after a deletion. The size is also no less than a silence's first count, so that a source which moves just after a deploy is still seen to have moved.
+A record need not keep the source, since the write that ends a series names it. From cluster version 10 on, the shard counts the running series that their own source ends, and the partition takes them out of that source's size at once, as it does after a deletion. The size is also no less than a silence's first count, so that a source which pauses and moves just after a deploy is still seen to have moved.
 
 `TestASiteThatHasJustShrunkIsAwaited` failed before, and `TestADeployHidesNoMove` guards the other side. `TestASiteThatHasJustShrunkWithoutStaleMarkersIsAwaited` is marked.
 
 ## The cost
 
-A site that ends most of its series and is then shut down is awaited for the rest, as it would have been two minutes later.
+A site that ends most of its series and is then shut down is awaited for the rest, as it would have been two minutes later. A source that moves just after its stale markers, with no pause, is not seen to have moved ([T1442](t1442-a-move-after-stale-markers-is-awaited.md)).

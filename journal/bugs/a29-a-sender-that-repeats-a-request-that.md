@@ -34,3 +34,7 @@ The requests are the same bytes at the same times. The first must not page, and 
 ## The test
 
 `TestASenderIsAwaitedWhileItRepeatsARequestThatGot400` is marked.
+
+## The second reader's verdict
+
+A second reader agrees that the two histories send the same bytes at the same times and need opposite answers, and that a wait for a request that always gets 400 would have no end. The second history needs a job that puts its own timestamps on its points, and that had a new result for every post. So no rule is right for all senders, though the rule that was not built would be right for more of them.

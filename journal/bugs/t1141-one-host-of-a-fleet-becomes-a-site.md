@@ -4,11 +4,11 @@ Area: Late data
 
 Harm: Lost pages
 
-**This bug is open** for three or more names that no other sender uses, and that nothing shows to be containers.
+**This bug is open** for three or more names that no other sender uses.
 
 ## Known issue
 
-A host that scrapes three or more containers in one job, under names that no other host uses and that no cAdvisor or agent of its own lists, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
+A host that scrapes three or more containers in one job, under names that no other host uses, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
 
 ## How it showed
 
@@ -41,6 +41,12 @@ A second reader found that the histories hold where the series name their target
 
 ## What a machine's own metrics add
 
-Containers that the runtime of a sender's only system lists now [count as that machine](../one-host-or-many.md). `TestASenderThatListsItsContainersIsASiteOnlyIfItHasSeveralMachines` failed before.
+Commit 9c7fefc0 counted the containers that the runtime of a sender's only system lists as that machine. Real sites then paged falsely ([T1441](t1441-a-sites-machines-pass-for-containers.md)), so it was undone. `TestAHostThatListsItsContainersIsNoSite` is marked.
 
 One system alone is not enough. Give the sender in both histories a node_exporter on its own machine, and the bytes are still the same. So that host is awaited, since the other answer pages falsely.
+
+## A later verdict
+
+A second reader agrees that one system exporter does not part the histories, since a site's scraper may have the only one. But a listed container has a twin too: exporters in containers that are named after the remote machines which they report, or machines at 172.31 addresses that run a container of the same name as the scraper's. On a real node such a site paged for every machine when it fell silent (T1441), so this part of the fix is a choice between the two faults, and not a proof.
+
+That part has been undone.

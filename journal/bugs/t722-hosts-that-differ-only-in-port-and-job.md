@@ -40,3 +40,9 @@ An outside test of the fixes to late data read the histories, at 754a05b2:
 Ports are now one machine only if [their name is known as a machine's](../one-host-or-many.md), and two ports or pods that both report a system are two. `TestPortsAreOneMachineOnlyIfTheirNameIsKnownAsOnes` failed before. [Three older cases changed](../changed-tests/ports-of-an-unknown-name.md).
 
 The histories still hold if `x:9101` is a node_exporter and `x:9102` a database's. That pages, because it is what nearly every single host sends, and to await it would undo T495.
+
+## A later verdict
+
+A second reader agrees that the histories hold for one system exporter and another exporter under one name. No pair is written for the known issue's case of pods. The fix also gives the second history, as it is written, the wrong answer: on a real node, a lone host with two exporters and no system exporter was awaited when it died, as in 1a1dfa2e, and that late page belongs among the known issues, and not only under a design's cost.
+
+It is now [T1446](t1446-a-lone-host-with-two-exporters-is-awaited.md).

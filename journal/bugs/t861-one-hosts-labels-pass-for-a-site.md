@@ -56,3 +56,7 @@ Since then, neither those names nor a `host` that is scraped from `localhost` ma
 ## What a machine's own metrics add
 
 [Nothing](../one-host-or-many.md). The gateway of the second history may have a node_exporter too, and the machines behind it need not. So the doubt stays, and the host is awaited with a notice, since the other answer pages for every machine behind a gateway.
+
+## A later verdict
+
+A second reader agrees that a machine's own metrics add nothing here. A gateway with a node_exporter, which reports other machines in `host`, sends the same bytes as one machine with virtual hosts in an unknown metric, and they need opposite answers. Waiting with a notice is a choice, and the known issue states its cost.

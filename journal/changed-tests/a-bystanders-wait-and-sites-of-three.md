@@ -12,3 +12,7 @@ A second reader found the tests as strict for a site of three hosts as they were
 ## Since then
 
 The sites of two hosts are back, in `TestTwoHostsOfOneSenderAreASite`, with a mark of A20 for each. `TestTwoSystemsInOneRequestAreASite` has those that are found again.
+
+## A later verdict
+
+A second reader finds that `TestTwoHostsOfOneSenderAreASite` gives the marked test that was asked for: five shapes of a site of two, of which some are plainly machines. It checks only the source that the intake gives them, and not that a cut site is awaited, which is enough to show the bug. Those sites still page, so this records a reopened bug and does not mend it.

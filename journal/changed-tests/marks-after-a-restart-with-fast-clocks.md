@@ -11,3 +11,7 @@ A second reader does not find the rule met: the old checks were not wrong, since
 ## Since then
 
 Both checks are back as they were, in marked tests of A33. `TestNodesThatRestartAheadKeepTheTrueTimeOrMarkTheirAnswers` plays the same seeds, and `TestQueriesStayMarkedWhileAClusterIsAheadOfItsSenders` has one node and three, and both restarts.
+
+## A later verdict
+
+A second reader compared the marked tests with the checks that were removed. For fast clocks they have the same condition, seeds and lengths of time, and the second restart is now a case of its own. The seeds share one mark, so one failing seed would hide a fix of the others, but no partial fix can pass.

@@ -105,3 +105,33 @@ func TestACollectorIsAwaitedIfOnlyTheLoadBalancersWayToItsNodeIsDark(t *testing.
 		w.Pass(10 * time.Minute)
 	})
 }
+
+func TestACollectorIsAwaitedIfTheWayToItsNodeGoesDarkAndNoProbeFails(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T1443", "early watermark") {
+		return
+	}
+	playCollectors(t, 1, func(w *world, _, _ *agent) {
+		w.nodes[0].unreachedUntil = w.Now + 8*time.Minute
+		w.nodes[0].droppedUntil = w.nodes[0].unreachedUntil
+		w.Pass(10 * time.Minute)
+	})
+}
+
+func TestANodeThatTheLoadBalancerDrainsDelaysNoPage(t *testing.T) {
+	t.Parallel()
+	playCollectors(t, 1, func(w *world, _, _ *agent) {
+		w.nodes[0].droppedUntil = w.Now + time.Hour
+		requireDeathPaged(t, w.teams[0].agents[0], "as it is drained", time.Minute)
+		requireNoNotice(w)
+	})
+}
+
+func TestALoadBalancerThatRestartsWithoutANodeHoldsNoPage(t *testing.T) {
+	t.Parallel()
+	playCollectors(t, 1, func(w *world, _, _ *agent) {
+		w.balancerDownUntil, w.nodes[0].droppedUntil = w.Now+3*sec, w.Now+time.Hour
+		requireDeathPaged(t, w.teams[0].agents[0], "as it restarted", 110*sec)
+		requireNoNotice(w)
+	})
+}
