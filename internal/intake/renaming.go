@@ -77,13 +77,18 @@ func (r *request) findRetagged(plain []byte, j *job) {
 	}
 	r.replaces = map[string][]model.Series{}
 	var successor string
+	goesOn := map[string]bool{}
 	for _, s := range b.Series {
-		if s.Points[0].V == decode.Successor {
+		switch s.Points[0].V {
+		case decode.Successor:
 			successor = string(s.Labels)
-		} else {
+		case decode.Unrenamed:
+			goesOn[string(s.Labels)] = true
+		default:
 			r.retagged, r.replaces[successor] = append(r.retagged, s), append(r.replaces[successor], s)
 		}
 	}
+	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return goesOn[string(s.Labels)] })
 }
 
 // limiterFor returns what decides on a request's new series.

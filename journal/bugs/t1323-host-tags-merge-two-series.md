@@ -2,7 +2,13 @@
 
 Area: Queries, the UI and the commands
 
-An outside test of senders found it. No release before 0.4.0 had it.
+Harm: Lost data
+
+**Most of this bug is open.** An outside test of senders found it. No release before 0.4.0 had it.
+
+## Known issue
+
+Two Datadog series that differ only in a tag which their host also has become one, so one of their gauges gets 400. For ten minutes after that tag of the host changes, the renamed one also ends the other, unless they share a request. Give each program a tag of its own, or set `datadog_host_tags=false`.
 
 ## How it showed
 
@@ -12,24 +18,15 @@ A host had `env:prod`. Two programs sent `queue`, and one tagged it `env:prod` i
 
 Adding a host's tags is not one-to-one, and [a change of them](t1184-a-change-of-host-tags-doubled-sums.md) ends the former labels whoever else has them.
 
-**The rule:** two series that were sent apart never become one by our own renaming.
+## What has been done
 
-## The fix
+A request no longer ends a series that it also writes under the same labels as before the change. We weighed two ways to keep the series apart.
 
-A series that gets tags from its host also gets `__host_tags__`, which lists their keys. Taking those away gives back what was sent, so no two series meet, at one time or across a change. One that gets none has the labels that 1a1dfa2e gave it.
-
-| What else we tried or weighed | Why not |
+| Option | Why not |
 |---|---|
-| A request ends no series that it also writes (71299c94) | It left the merge, and the ending across requests. It is removed. |
-| A label on a series that repeats its host's tag | Fewer series get it. But a change of the tag hands one program's labels to the other. |
-| A label only where two series of a request meet | An Agent cuts a flush into several requests, so the labels would come and go. |
-
-## What it costs
-
-One more label, which counts against `max_labels_per_series`. `ignoring(env)` and `without(env)` tell a series with its own `env` from one with its host's, unless they name `__host_tags__` too.
-
-An Agent with a short `expected_tags_duration` sends its tags itself at first, and then stops. That renames its series, and a sum counts both for five minutes, as in 1a1dfa2e.
+| A label that names the inherited keys | It is one-to-one. But an Agent with `expected_tags_duration` sends its tags itself at first and then stops, which would rename all its series unseen, and double their sums. Commit b642862c built it all the same. An outside test showed that false page (T1480) and two lost ones (T1481, T1482), so it is undone: a 400 is at least seen. |
+| A label on a series that repeats its host's tag | The same. Also, a change of the tag hands one program's labels to the other. |
 
 ## The tests
 
-`TestHostTagsNeitherMergeNorInvalidateAnySeries` in `intake/decode` tries every pair of some own tags and some host's tags. `TestAHostsTagMergesNoneOfItsSeries`, `TestTwoProgramsStayApartWhileTheirHostGainsChangesAndLosesATag` and `TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith` are in `test/cluster`. [One test changed](../changed-tests/the-labels-that-a-host-gives.md).
+`TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith` in `test/cluster`. `TestAHostsTagMergesNoneOfItsSeries` is marked as expected to fail.

@@ -2,6 +2,14 @@
 
 Area: Queries, the UI and the commands
 
+Harm: Wrong answers
+
+**This bug is open** in part.
+
+## Known issue
+
+`h == h offset 1m` and `!=` take two native histograms for unequal if only one lists an empty bucket. Prometheus takes them for equal if they share a chunk.
+
 ## How it showed
 
 An outside test of clients and connectors found it, in 2 of 2 runs. Ten equal histograms, every other with an empty last bucket, gave 9 changes. Prometheus gave 0. 0.3.0 has it too.
@@ -16,12 +24,10 @@ The broken rule: values are Prometheus's.
 
 `promengine/equality.go` drops empty buckets in `changes`. Dropping them at the intake would have left the stored points. Dropping them in every read would have changed what a remote read returns. Only `changes` pays for it.
 
-Commit 92b80138 also dropped them in every query with `==` or `!=`. That changed other answers ([T1122](t1122-an-equality-changed-other-histograms.md)), and is undone.
+Commit 92b80138 also dropped them in every query with `==` or `!=`. That changed other answers ([T1122](t1122-an-equality-changed-other-histograms.md)), and is undone. To match Prometheus, a comparison would have to know that its operands are points of one stored series.
 
-Now the right side of `==` or `!=` takes the left one's layout where both have the same name and labels, and differ only in empty buckets. The result is made of left points, so no answer has a changed histogram. Each side that reads stored points costs one more pass in the engine.
-
-Prometheus takes two such points for unequal if a chunk happens to end between them. We never do.
+Commit 18dbba65 told it so, by wrapping both sides of each comparison. That broke `info` on plain numbers ([T1483](t1483-info-over-a-comparison-read-the-wrong-time.md)), and missed two series ([T1484](t1484-two-equal-histogram-series-differ.md)). It is undone too.
 
 ## The tests
 
-`TestEmptyBucketsAreNoChange` and `TestEmptyBucketsMakeNoHistogramsUnequal`, for one sender and for a pair.
+`TestEmptyBucketsAreNoChange`, for one sender and for a pair. `TestEmptyBucketsMakeNoHistogramsUnequal` is marked as expected to fail.

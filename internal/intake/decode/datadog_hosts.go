@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -22,10 +21,6 @@ const (
 	// These are above what Datadog allows.
 	maxHostTags, maxHostTagBytes = 256, 512
 )
-
-// hostTagsLabel names the keys that a series has from its host. So its labels say which tags it was sent with, and two
-// series that were sent apart stay apart, whatever tags their host has or had.
-var hostTagsLabel = []byte("__host_tags__")
 
 // DatadogHost is the Decoder of what an Agent sends to /intake/. It gives no series, and passes over all but a host's tags.
 func DatadogHost(body []byte, b *Builder) error {
@@ -89,7 +84,10 @@ func (h *hostLabels) of(period int, rules *Rules) []pair {
 			pairs = append(pairs, p)
 		}
 	}
-	pairs = slices.DeleteFunc(joinTags(pairs), rules.isTooLong)
+	isTooLong := func(p pair) bool {
+		return rules.MaxLabelBytes > 0 && max(len(p.name), len(p.value)) > rules.MaxLabelBytes
+	}
+	pairs = slices.DeleteFunc(joinTags(pairs), isTooLong)
 	if h.byPeriod == nil {
 		h.byPeriod = map[int][]pair{}
 	}
@@ -114,41 +112,16 @@ func (s *datadogSeries) find(name []byte) int {
 	return slices.IndexFunc(s.tags, func(p pair) bool { return bytes.Equal(p.name, name) })
 }
 
-// appendHostTags fills an empty list with those whose keys the series lacks, and hostTagsLabel, as far as it has room.
-// They must not cost it its points.
+// appendHostTags fills an empty list with those whose keys the series lacks, as far as it has room. They must not cost
+// it its points.
 func (s *datadogSeries) appendHostTags(to []pair, period int) []pair {
-	const others = 3 // the name, the temporality and hostTagsLabel
-	keys := pair{name: hostTagsLabel}
+	const nameAndTemporality = 2
 	for _, p := range s.ofHost.of(period, &s.b.rules) {
-		if len(s.tags)+len(to)+others >= s.b.mostLabels() || s.find(p.name) >= 0 {
-			continue
-		}
-		if more := (pair{keys.name, appendKey(keys.value, p.name)}); !s.b.rules.isTooLong(more) {
-			to, keys = append(to, p), more
+		if len(s.tags)+len(to)+nameAndTemporality < s.b.mostLabels() && s.find(p.name) < 0 {
+			to = append(to, p)
 		}
 	}
-	if len(to) == 0 || s.find(hostTagsLabel) >= 0 {
-		return to[:0]
-	}
-	return append(to, keys)
-}
-
-// appendKey extends a list that can be read in only one way.
-func appendKey(list, key []byte) []byte {
-	const usualBytes = 64
-	if len(list) > 0 {
-		list = append(list, ',')
-	} else {
-		list = make([]byte, 0, usualBytes)
-	}
-	if bytes.ContainsAny(key, `,"`) {
-		return strconv.AppendQuote(list, string(key))
-	}
-	return append(list, key...)
-}
-
-func (r *Rules) isTooLong(p pair) bool {
-	return r.MaxLabelBytes > 0 && max(len(p.name), len(p.value)) > r.MaxLabelBytes
+	return to
 }
 
 // tagAsOf gives the series the tags that its host had at a point's time. No series may be open.
@@ -170,9 +143,13 @@ func (s *datadogSeries) noteFormer(t int64, delta bool) {
 		}
 		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
 		current := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
-		if ended.b.Size() < 2*s.b.rules.PartBytes && !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag) {
+		switch {
+		case ended.b.Size() >= 2*s.b.rules.PartBytes:
+		case !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag):
 			current.only(t, Successor, delta)
 			ended.only(t, math.Float64frombits(value.StaleNaN), delta)
+		case !slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)):
+			current.only(t, Unrenamed, delta)
 		}
 	}
 }
@@ -184,8 +161,13 @@ func (s *datadogSeries) only(t int64, v float64, delta bool) {
 	s.b.End()
 }
 
-// Successor is the value that EndingsOf gives the series which replaces the next marker's.
-const Successor = 0
+// These are the values that EndingsOf gives besides stale markers.
+const (
+	// Successor is that of the series which replaces the next marker's.
+	Successor = iota
+	// Unrenamed is that of a series whose own tags hide the change. It goes on, even if another had its labels.
+	Unrenamed
+)
 
 // EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
 // series. The marker is in the former series, at the point's time. Before each comes its Successor.

@@ -139,7 +139,6 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 		})
 	}
 	makeExact(q.statement().Expr, plan.NewPlanner(ctx))
-	alignComparisons(q.statement().Expr, plans)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -160,7 +159,7 @@ func (q *Query) findSelections(plans map[*parser.VectorSelector]Selection) {
 
 	q.Selections = make([]Selection, len(q.source.sets))
 	parser.Inspect(q.statement().Expr, func(n parser.Node, path []parser.Node) error {
-		if selector, ok := n.(*parser.VectorSelector); ok && len(selector.LabelMatchers) > 0 {
+		if selector, ok := n.(*parser.VectorSelector); ok {
 			set := selector.UnexpandedSeriesSet.(*seriesSet)
 			q.selectors[selector] = set.index
 			q.Selections[set.index] = set.selection

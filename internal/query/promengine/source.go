@@ -38,9 +38,6 @@ func (s *source) Querier(int64, int64) (storage.Querier, error) {
 func (s *source) Close() error { return nil }
 
 func (s *source) Select(_ context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if len(matchers) == 0 {
-		return newComparison()
-	}
 	set := &seriesSet{source: s, index: len(s.sets), selection: Selection{Matchers: matchers, MinT: hints.Start, MaxT: hints.End}}
 	s.sets = append(s.sets, set)
 	return set
