@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 // challenge goes with every 401.
@@ -142,6 +143,7 @@ func RefuseWithoutRole(routes []rest.Route, role string) []rest.Route {
 	refusals := make([]rest.Route, len(routes))
 	for i, route := range routes {
 		route.Serve = func(w http.ResponseWriter, _ *http.Request, _ string) {
+			w.Header().Set(client.LacksRoleHeader, role)
 			rest.Fail(w, http.StatusServiceUnavailable, "%s", message)
 		}
 		refusals[i] = route

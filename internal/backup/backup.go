@@ -60,6 +60,8 @@ const (
 type Manifest struct {
 	Format int       `json:"format"`
 	Began  time.Time `json:"began"`
+	// Ended is zero in older backups, and in a bucket's catalog.
+	Ended time.Time `json:"ended,omitzero"`
 	// Attempt counts the runs in this place that came as far as their manifest. It is 0 in older backups.
 	Attempt int `json:"attempt,omitempty"`
 	// Tenant is set in a backup of one tenant.
@@ -155,6 +157,7 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 	if err != nil {
 		return m, err
 	}
+	m.Ended = time.Now()
 	return m, m.save(ctx, to)
 }
 

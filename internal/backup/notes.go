@@ -1,18 +1,22 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // restoreNotes must precede a tenant's points, so that no answer has those without their warnings.
-func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant) error {
+// A retention rule of the source's that is not in force here becomes a former one, since the source lacks what it deleted.
+func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, inForce tenant.RetentionRules) error {
+	former := t.FormerRules.After(cmp.Or(r.Ended, time.Now()).UnixMilli(), t.Settings.RetentionRules, inForce)
 	_, wasHere := r.here.Tenants[t.ID]
-	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: t.FormerRules, Learned: t.Learned, Running: wasHere}
+	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere}
 	if notes.IsEmpty() {
 		return nil
 	}

@@ -247,13 +247,13 @@ func (r *restore) goOn(err error, format string, args ...any) error {
 }
 
 func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
-	retention, err := r.restoreSettings(ctx, t)
+	now, err := r.restoreSettings(ctx, t)
 	if err == nil {
-		err = r.restoreNotes(ctx, t)
+		err = r.restoreNotes(ctx, t, now.RetentionRules)
 	}
 	if err == nil {
 		var kept reach
-		kept, err = r.askReach(ctx, t.ID, retention)
+		kept, err = r.askReach(ctx, t.ID, now.Retention())
 		r.note(func() { r.reaches[t.ID] = kept })
 	}
 	return r.goOn(err, "all of tenant %s", t.ID)

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -167,8 +166,8 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 }
 
 // restoreSettings gives a tenant its settings from the backup. If it already has a larger
-// shard size or a longer retention in this cluster, it keeps them. It returns the retention that the tenant then has.
-func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.Duration, error) {
+// shard size or a longer retention in this cluster, it keeps them. It returns the settings that the tenant then has.
+func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant.Settings, error) {
 	var here settingsHere
 	err := get(ctx, r.to, tenantPath(t.ID), &here)
 	exists := err == nil
@@ -176,13 +175,13 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 		err = get(ctx, r.to, tenantPath(tenant.Template), &here.Settings)
 	}
 	if err != nil {
-		return 0, err
+		return tenant.Settings{}, err
 	}
 
 	o := here.replacedBy(r.catalog.Overrides(t.ID))
 	if !r.lineages[t.ID].isSame {
 		if err := r.pinInherited(t, o); err != nil {
-			return 0, err
+			return tenant.Settings{}, err
 		}
 	}
 	if here.Partitions > t.Settings.Partitions {
@@ -218,5 +217,5 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	if err == nil {
 		r.noteNaming(ctx, t.ID, now)
 	}
-	return now.Retention(), err
+	return now, err
 }

@@ -144,22 +144,11 @@ func (s source) checkMember(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	anonymous := s.node
-	anonymous.Token = ""
-	var header http.Header
-	answer, err := anonymous.Do(ctx, http.MethodGet, "/-/ready", nil)
-	if refusal, ok := errors.AsType[*client.Refusal](err); ok {
-		header = refusal.Header // A node that is not ready may still have the partition.
-	} else if err != nil {
-		return err
-	} else {
-		header = answer.Header
-		_ = answer.Body.Close()
-	}
-	if !slices.Contains(s.members, header.Get("X-Tidemark-Node")) {
+	id, err := s.node.NodeID(ctx)
+	if err == nil && !slices.Contains(s.members, id) {
 		return errors.New("what listens there is no node of this cluster")
 	}
-	return nil
+	return err
 }
 
 // openArchive also returns the names of the blocks that the node has left out because they are lost.

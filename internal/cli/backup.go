@@ -107,6 +107,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 }
 
 func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
+	c.cluster = c.cluster.WithAllRoles()
 	how := backup.RestoreOptions{
 		Only: strings.Fields(c.cluster.Tenant), Replace: replace, Waiting: c.waiting, LoadOrder: rules.LoadOrder, NewMending: c.newMending,
 	}

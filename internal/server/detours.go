@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -32,14 +33,18 @@ func (n *node) reachesAnyMajority() bool {
 	first := int(uint64(n.self.ID) % uint64(partitions))
 	found := false
 	for i := range min(sample, partitions) {
-		replicas := n.catalog.Replicas(model.Partition((first + i) % partitions))
-		reachable := 0
-		for _, id := range replicas {
+		replicas, reachable := 0, 0
+		for _, id := range n.catalog.Replicas(model.Partition((first + i) % partitions)) {
+			// A recovery has taken the lost nodes' votes, though a placement lists them until there are others.
+			if m, _ := n.catalog.Member(id); m.State == catalog.Removed {
+				continue
+			}
+			replicas++
 			if n.network.Reachable(id) {
 				reachable++
 			}
 		}
-		found = found || 2*reachable > len(replicas)
+		found = found || 2*reachable > replicas
 	}
 	return found
 }

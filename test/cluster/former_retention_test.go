@@ -53,3 +53,20 @@ func TestOnlyARetentionThatHasDroppedPointsWarnsOnceRaisedAndAlsoAfterARestore(t
 		require.NotContains(t, team{t, url, "young"}.instant("x_old[11d]"), "expired:")
 	}
 }
+
+func TestARetentionRuleThatARestoreLeavesOutStillWarns(t *testing.T) {
+	t.Parallel()
+	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	rulesHere := map[string]string{"none": ``, "longer": `{"match": "x", "hours": 48}`, "same": `{"match": "x", "hours": 2}`}
+	for id, rules := range rulesHere {
+		team{t, from.URL, id}.must("PUT", "/admin/tenants/"+id, `{"retention_rules": [`+rulesHere["same"]+`]}`)
+		team{t, to.URL, id}.must("PUT", "/admin/tenants/"+id, `{"retention_rules": [`+rules+`]}`)
+	}
+	shell{node: from}.run(t, "backup "+folder, 0)
+	shell{node: to}.run(t, "restore "+folder, 3, "the retention rule")
+	for id := range rulesHere {
+		m := team{t, to.URL, id}
+		assert.Contains(t, m.instant("count_over_time(x[11h])"), "expired:", id)
+		assert.NotContains(t, m.instant("count_over_time(x[1h]) or count_over_time(y[11h])"), "expired:", id)
+	}
+}
