@@ -11,10 +11,11 @@ import (
 )
 
 // lackedBy returns those of a bucket's deletions of series that came after one of a partition's lists.
+// A restore's own is left out, since it was made for the sake of the list's points.
 func lackedBy(list shard.SavedList, p model.Partition, all []deletion.Object) (lacked []*shard.Deletion, _ error) {
 	for _, d := range all {
 		at, isHere := d.Committed[p]
-		if !isHere || d.Series == nil || d.Version != list.Generations[d.Tenant] ||
+		if !isHere || d.Series == nil || d.OfRestore || d.Version != list.Generations[d.Tenant] ||
 			cmp.Or(cmp.Compare(list.Term, at.Term), cmp.Compare(list.Index, at.Index)) >= 0 {
 			continue
 		}

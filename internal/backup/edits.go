@@ -146,11 +146,23 @@ func (r *restore) mayHaveLostDocuments() bool { return r.here.recoveredAt > r.Be
 
 // staysDeleted reports whether a whole tenant is passed over, and then names it.
 func (r *restore) staysDeleted(t *tenant.Tenant) bool {
-	if r.how.Replace || r.namesTenants() || !r.fillsInALoss() || !r.wasDeleted(t) {
+	if r.how.Replace || r.namesTenants() || !r.fillsInALoss() {
 		return false
 	}
-	r.tell(&r.done.Kept, "the removal of tenant %s", t.ID)
-	return true
+	living, isInUse := r.here.Tenants[t.ID]
+	wasDeleted := r.wasDeleted(t)
+	// Cluster version 9 keeps no record of a restore, and a deletion takes that record away.
+	mayBeBack := wasDeleted && isInUse && r.Catalog.Versions.Current.WritesV9()
+	mayHaveBeenHere := !wasDeleted && !r.lineages[tenant.Template].isSame && !r.lineages[t.ID].isRelated() &&
+		max(living.Generation, r.here.deletedAt[t.ID]) > 0
+	switch {
+	case mayBeBack || mayHaveBeenHere:
+		r.leaveOut("all of tenant %s, since this cluster has deleted a tenant of that name, and cannot tell whether the backup's "+
+			"is still wanted; give --tenant %[1]s if it is", t.ID)
+	case wasDeleted:
+		r.tell(&r.done.Kept, "the removal of tenant %s", t.ID)
+	}
+	return wasDeleted || mayHaveBeenHere
 }
 
 // wasDeleted reports whether the cluster has had one of the backup's tenants, and has deleted it. The name may be in use again.

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -25,5 +27,54 @@ func TestACatalogFollowsNoBackupThatAnyOfItsRecoveriesMissed(t *testing.T) {
 				assert.Equal(t, had, l.follows, "tenant %s at version %d, and a backup of %d", id, survivor.Version, taken)
 			}
 		}
+	}
+}
+
+// afterARecovery is a restore of tenant a into cluster 1, where a tenant of some generation has that name.
+func afterARecovery(source uint64, version release.Version, generation uint64) *restore {
+	snapshot := func(cluster, at, generation uint64) catalog.Snapshot {
+		s := catalog.InitialSnapshot(catalog.InitialCluster{Cluster: catalog.Cluster{ID: cluster}})
+		s.Version, s.Versions.Current, s.Tenants = at, release.V9+1, map[string]catalog.TenantRecord{"a": {Generation: generation}}
+		return s
+	}
+	r := &restore{Manifest: Manifest{Catalog: snapshot(source, 5, 0)}, here: target{Snapshot: snapshot(1, 10, generation).Restarted(1), recoveredAt: 1}}
+	r.Catalog.Versions.Current = version
+	r.lineages = map[string]lineage{"a": r.here.lineageOf("a", r.Manifest), tenant.Template: r.here.lineageOf(tenant.Template, r.Manifest)}
+	return r
+}
+
+func TestATenantThatMayBeAnotherIsNamedAsLeftOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		*restore
+		kept, leftOut int
+	}{
+		"never deleted":                           {afterARecovery(1, release.V9, 0), 0, 0},
+		"another cluster's, never deleted":        {afterARecovery(2, release.V9+1, 0), 0, 0},
+		"known to be a later one":                 {afterARecovery(1, release.V9+1, 7), 1, 0},
+		"perhaps brought back before the upgrade": {afterARecovery(1, release.V9, 7), 0, 1},
+		"perhaps moved here and deleted":          {afterARecovery(2, release.V9+1, 7), 0, 1},
+	} {
+		assert.Equal(t, c.kept+c.leftOut > 0, c.staysDeleted(&tenant.Tenant{ID: "a"}), name)
+		assert.Len(t, c.done.Kept, c.kept, name)
+		assert.Len(t, c.done.LeftOut, c.leftOut, name)
+		c.how.Only = []string{"a"}
+		assert.False(t, c.staysDeleted(&tenant.Tenant{ID: "a"}), name)
+	}
+}
+
+func TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted(t *testing.T) {
+	for _, version := range []release.Version{release.V9, release.V9 + 1} {
+		r := afterARecovery(1, version, 0)
+		r.here.RuleGroups, r.provisional = map[string][]*catalog.RuleGroup{"a": {{}}}, map[string]*provisionalRecords{}
+		var err error
+		r.catalog, err = catalog.New(catalog.Config{}, catalog.InitialSnapshot(catalog.InitialCluster{}))
+		assert.NoError(t, err)
+		var distrusted []bool
+		r.how.NewMending = func(_ context.Context, _ string, loss Loss) (Mending, error) {
+			distrusted = append(distrusted, loss.HasDeleted)
+			return nil, nil
+		}
+		assert.NoError(t, r.findProvisional(t.Context(), &tenant.Tenant{ID: "a"}))
+		assert.Equal(t, []bool{version == release.V9}, distrusted)
 	}
 }

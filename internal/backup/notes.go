@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -22,7 +23,7 @@ func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, inForce te
 	}
 	body, err := json.Marshal(notes)
 	if err == nil {
-		_, err = call(ctx, r.to, http.MethodPost, tenantPath(t.ID)+"/notes", body, verbatim()...)
+		_, err = call(ctx, r.to, http.MethodPost, tenantPath(t.ID)+"/notes", body, client.Verbatim()...)
 	}
 	return r.goOn(err, "the warnings and the hosts' tags of tenant %s", t.ID)
 }

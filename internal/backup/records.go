@@ -58,7 +58,7 @@ func (r *restore) findProvisional(ctx context.Context, t *tenant.Tenant) error {
 		// The later records have been served as final, and their input may have been deleted since.
 		loss.Newest = min(r.Began.UnixMilli(), loss.RecoveredAt)
 	}
-	loss.HasDeleted = r.here.Tenants[t.ID].Deletions != t.Deletions
+	loss.HasDeleted = r.here.Tenants[t.ID].Deletions != t.Deletions || r.Catalog.Versions.Current.WritesV9() // That counts none.
 	loss.Outdated = r.outdatedGroups(t.ID)
 	mending, err := r.how.NewMending(ctx, t.ID, loss)
 	if err == nil {

@@ -119,7 +119,7 @@ func (s *sender) flush(ctx context.Context) error {
 	try := func() error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		receipt, err := s.to.Backfill(ctx, request, points, verbatim()...)
+		receipt, err := s.to.Backfill(ctx, request, points, client.Verbatim()...)
 		receipt, err = s.lost.PassOver(points, receipt, err)
 		s.receipt.Add(receipt)
 		return err

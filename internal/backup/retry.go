@@ -78,11 +78,7 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 
 // sendVerbatim is send for what a cluster has once stored, which no limit of its tenant may then keep out.
 func sendVerbatim(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
-	return send(ctx, to, method, path, body, append(headers, verbatim()...)...)
-}
-
-func verbatim() (headers []string) {
-	return []string{"X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true"}
+	return send(ctx, to, method, path, body, append(headers, client.Verbatim()...)...)
 }
 
 // get is call for a question whose answer is JSON.

@@ -56,7 +56,7 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 	if err != nil {
 		return now, err
 	}
-	answer, err := call(ctx, r.to, http.MethodPut, tenantPath(id), body, verbatim()...)
+	answer, err := call(ctx, r.to, http.MethodPut, tenantPath(id), body, client.Verbatim()...)
 	if err != nil {
 		return now, err
 	}

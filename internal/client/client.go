@@ -172,3 +172,8 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 
 // DeletionStepsHeader comes with a tenant's settings, and has its tenant.Deletions.Steps.
 const DeletionStepsHeader = "X-Tidemark-Deletion-Steps"
+
+// Verbatim returns the headers that mark a request as a restore's.
+func Verbatim() []string {
+	return []string{"X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true"}
+}

@@ -58,7 +58,7 @@ type Config struct {
 	Bucket bucket.Bucket
 	// MayDelete reports whether there is evidence that no copy of the cluster shares the bucket. See blockstore.Claim.
 	MayDelete func() bool
-	// EvaluatedThrough returns a time after which a tenant's rules have finished no window.
+	// EvaluatedThrough returns a time after which a tenant's rules have finished no window, or 0 if it knows none.
 	EvaluatedThrough func(ctx context.Context, tenant string) int64
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
@@ -193,14 +193,16 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
 	if err == nil && !s.cfg.ClusterVersion().WritesV9() {
-		begin := catalog.BeginDeletion{ID: d.ID, Tenant: t.ID, Through: min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))}
-		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &begin})
+		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &catalog.BeginDeletion{ID: d.ID, Tenant: t.ID}})
 	}
 	if err != nil {
 		return err
 	}
 	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
 	if err == nil {
+		if !s.cfg.ClusterVersion().WritesV9() {
+			recent.Through, recent.OfRestore = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID)), d.OfRestore
+		}
 		err = s.note(ctx, recent)
 	}
 	if err != nil {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/harborlight/tidemark/internal/api/promapi"
@@ -35,8 +34,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
 		EvaluatedThrough: func(ctx context.Context, id string) int64 {
-			latest := n.time.Latest().UnixMilli()
-			return min(latest, cmp.Or(n.watermarkBy(watermarks)(ctx, id), latest))
+			return min(n.time.Latest().UnixMilli(), n.watermarkBy(watermarks)(ctx, id))
 		},
 		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
 			return n.notifier.ResolveAll(ctx, id, pages)

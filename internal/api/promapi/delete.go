@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -42,7 +43,9 @@ func (a api) deleteMatching(q *request) error {
 	if search.Selectors, err = q.filter.Narrow(search.Selectors); err != nil {
 		return err
 	}
-	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT})
+	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{
+		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT, OfRestore: rest.IsVerbatim(q.Request),
+	})
 	if errors.Is(err, shard.ErrDeletionTooLarge) || errors.Is(err, deletion.ErrNotFinalized) {
 		q.fail("match[]", "%v", err)
 	}

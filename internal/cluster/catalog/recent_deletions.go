@@ -21,6 +21,9 @@ type RecentDeletion struct {
 	Version uint64 `json:"version,omitempty"`
 	// Committed has, for each partition, a place in its log that was reached with the deletion, before the client was answered.
 	Committed map[model.Partition]LogPosition `json:"committed"`
+	// Through is as in tenant.Deletions, and OfRestore as in shard.Deletion. Both are set from cluster version 10.
+	Through   int64 `json:"through,omitempty"`
+	OfRestore bool  `json:"of_restore,omitempty"`
 }
 
 // A LogPosition is a place in a partition's log.
@@ -50,7 +53,7 @@ func (s *state) keepDeletion(d RecentDeletion) error {
 	if s.RecentDeletions = append(others, d); d.Series == nil || isRepeated {
 		return nil
 	}
-	return s.endDeletion(d.Tenant)
+	return s.endDeletion(d.Tenant, d.Through)
 }
 
 // checkDeletionRoom lets each tenant's deletions of series hold as much of the bound as they leave free, so that one which

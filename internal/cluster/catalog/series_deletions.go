@@ -4,8 +4,6 @@ package catalog
 type BeginDeletion struct {
 	ID     uint64 `json:"id"`
 	Tenant string `json:"tenant"`
-	// Through is as in tenant.Deletions.
-	Through int64 `json:"through"`
 }
 
 func (s *state) beginDeletion(c BeginDeletion) error {
@@ -14,16 +12,17 @@ func (s *state) beginDeletion(c BeginDeletion) error {
 		return nil
 	}
 	d := &record.Deletions
-	d.Steps, d.Last, d.Through = d.Steps+1, c.ID, max(d.Through, c.Through)
+	d.Steps, d.Last = d.Steps+1, c.ID
 	return s.setTenant(c.Tenant, record)
 }
 
 // endDeletion does nothing for a tenant that has had no BeginDeletion, as replicas of cluster version 9 would not.
-func (s *state) endDeletion(id string) error {
+func (s *state) endDeletion(id string, through int64) error {
 	record := s.Tenants[id]
 	if record.Deletions.Steps == 0 {
 		return nil
 	}
 	record.Deletions.Steps++
+	record.Deletions.Through = max(record.Deletions.Through, through)
 	return s.setTenant(id, record)
 }

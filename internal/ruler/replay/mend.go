@@ -275,7 +275,7 @@ func (s *stretch) replace(ctx context.Context, first, last int64) error {
 	err := client.Retry(ctx, patience, nil, func() (err error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
 		defer cancel()
-		_, deleting := s.replay.Cluster.Send(ctx, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+span.Encode(), nil)
+		_, deleting := s.replay.Cluster.Send(ctx, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+span.Encode(), nil, client.Verbatim()...)
 		if deleting == nil {
 			s.deletionSteps += tenant.StepsPerDeletion
 		}

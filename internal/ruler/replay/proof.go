@@ -19,7 +19,8 @@ import (
 var (
 	errUnproven  = errors.New("some differ from what its rules give, and stay, since a deletion, a sender or an interrupted restore may be the cause")
 	errOutdated  = errors.New("some differ from what its rules give, and stay, since their group was edited or deleted in the lost time")
-	errInputGone = errors.New("some differ from what its rules give, and stay, since the tenant has deleted points since the backup or the loss")
+	errInputGone = errors.New("some differ from what its rules give, and stay, since the tenant has deleted points since the backup or the loss, " +
+		"or the backup is from before the upgrade was finalized")
 )
 
 // A proof says which of a metric's series may be replaced by what its rules give.
