@@ -67,7 +67,7 @@ func TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted(t *testing.
 		r := afterARecovery(1, version, 0)
 		r.here.RuleGroups, r.provisional = map[string][]*catalog.RuleGroup{"a": {{}}}, map[string]*provisionalRecords{}
 		var err error
-		r.catalog, err = catalog.New(catalog.Config{}, catalog.InitialSnapshot(catalog.InitialCluster{}))
+		r.catalog, err = catalog.New(catalog.Config{}, catalog.InitialSnapshot(catalog.InitialCluster{Cluster: catalog.Cluster{ID: 1, Partitions: 1, Replicas: 1}}))
 		assert.NoError(t, err)
 		var distrusted []bool
 		r.how.NewMending = func(_ context.Context, _ string, loss Loss) (Mending, error) {

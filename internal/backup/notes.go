@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
@@ -13,17 +14,25 @@ import (
 )
 
 // restoreNotes must precede a tenant's points, so that no answer has those without their warnings.
-// A retention rule of the source's that is not in force here becomes a former one, since the source lacks what it deleted.
-func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, inForce tenant.RetentionRules) error {
-	former := t.FormerRules.After(cmp.Or(r.Ended, time.Now()).UnixMilli(), t.Settings.RetentionRules, inForce)
+// A retention of the source's that is not in force here becomes a former one, since the source lacks what it deleted.
+func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, now tenant.Settings) error {
+	ended := cmp.Or(r.Ended, time.Now())
+	former := t.FormerRules.After(ended.UnixMilli(), t.Settings.RetentionRules, now.RetentionRules)
+	keepsLonger := now.RetentionDays > t.Settings.RetentionDays
+	if t.Expiring && keepsLonger {
+		former = former.With(tenant.FormerRule{DeletedBefore: ended.Add(-t.Settings.Retention()).UnixMilli()})
+	}
 	_, wasHere := r.here.Tenants[t.ID]
-	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere}
-	if notes.IsEmpty() {
+	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere, Expiring: t.Expiring && !keepsLonger}
+	if notes.IsEmpty() || (r.here.Versions.Current.WritesV9() && len(notes.Rejections) == 0) {
 		return nil
 	}
 	body, err := json.Marshal(notes)
 	if err == nil {
 		_, err = call(ctx, r.to, http.MethodPost, tenantPath(t.ID)+"/notes", body, client.Verbatim()...)
+	}
+	if client.StatusOf(err) == http.StatusNotFound {
+		err = errors.New("the node does not take them; restore again once it has been upgraded")
 	}
 	return r.goOn(err, "the warnings and the hosts' tags of tenant %s", t.ID)
 }

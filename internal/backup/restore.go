@@ -249,7 +249,7 @@ func (r *restore) goOn(err error, format string, args ...any) error {
 func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 	now, err := r.restoreSettings(ctx, t)
 	if err == nil {
-		err = r.restoreNotes(ctx, t, now.RetentionRules)
+		err = r.restoreNotes(ctx, t, now)
 	}
 	if err == nil {
 		var kept reach

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -136,4 +137,27 @@ func TestANodeThatMovesAgainAndAgainGoesOnWithItsOwnHeadsOnly(t *testing.T) {
 	require.Error(t, moved.MayWriteHead(Continuing), "it was a copy after all")
 	w.renew(original)
 	require.NoError(t, original.MayWriteHead(Usurping))
+}
+
+func TestACopyLeavesTheHeadsToAnOriginalThatIsStopped(t *testing.T) {
+	if knownbug.Open(t, "T1303", "the copy may replace a head") {
+		return
+	}
+	w := newClaimWorld(t)
+	w.renew(w.start())
+	copied := w.startAt("there")
+	w.renew(copied)
+	require.Error(t, copied.MayWriteHead(Continuing), "the copy may replace a head")
+}
+
+func TestANodeThatHasMovedDeletesFromTheBucketAgain(t *testing.T) {
+	if knownbug.Open(t, "A53", "it may delete nothing") {
+		return
+	}
+	w := newClaimWorld(t)
+	require.Positive(t, w.renew(w.start()))
+	moved := w.startAt("there")
+	w.renew(moved)
+	w.now += 365 * 24 * time.Hour
+	require.Positive(t, w.renew(moved), "it may delete nothing")
 }

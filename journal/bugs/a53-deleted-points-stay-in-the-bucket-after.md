@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-Deleted points stay in the bucket for good once a node has changed its address or path, until an operator removes `CLUSTER/shared`. No test shows it yet.
+Deleted points stay in the bucket for good once a node has changed its address or path, until an operator removes `CLUSTER/shared`.
 
 ## How it showed
 
@@ -14,6 +14,10 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 The reviewer's opinion: An alert says so.
 
-## What has been tried
+## Two histories
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+They are those of [T1303](t1303-a-copy-replaces-a-stopped-originals-heads.md). A node that has moved must remove the blocks of deleted points. A copy whose original is stopped must not, since the original has no others. A longer wait tells them apart no better, as the original may be stopped for any time. No fix was built, and no second reader has checked this.
+
+## The marked test
+
+`TestANodeThatHasMovedDeletesFromTheBucketAgain` in `internal/blockstore`.

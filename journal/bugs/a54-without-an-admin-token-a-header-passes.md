@@ -31,3 +31,7 @@ For rebinding: a browser calls a node `metrics.example.org`, of which the node w
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed for the header, and for rebinding at a node that was told no name. Where `--external-url` names the node, `Host` is evidence, and accepting other names is then a choice for compatibility.
+
+## The check that was taken back
+
+Commit 80860169 has an insecure node with `--external-url` refuse a browser under any other public domain. The next commit reverts it. That URL is the senders' address, so a dashboard may rightly use another domain. And it knew a browser by `Accept-Language`, which a proxy passes on and a probe may send. All of those work in 1a1dfa2e.

@@ -36,7 +36,9 @@ Both leave the same token and the same requests. We kept 401, which is what the 
 
 An outside test of the fixes to the intake did not agree. The argument is only about the token, and its histories do not need different answers: a 503 that names the expiry, for a bounded grace, stores nothing of the trial and saves the forgetful operator's points. docs/security.md already has such a 503 after a long stop. An administrator who wants 401 at once can also leave different evidence, by revoking the token.
 
-So a fix is possible, and has yet to be built.
+## The grace that was taken back
+
+Commit a1c6ed81 answers a live write with 503 for a tenth of its expired token's life, and a day at most. The next commit reverts it: the manual of 1a1dfa2e promises 401, and programs renew their tokens on it.
 
 ## The tests
 

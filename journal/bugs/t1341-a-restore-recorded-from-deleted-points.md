@@ -14,7 +14,7 @@ The mending took whatever differed after the load for owed to lost points. That 
 
 *Rules are evaluated again only for a tenant without any deletion in between.* The catalog counts each tenant's deletions, and so a backup has that count too. If the two differ, or the count rises during the restore, the tenant gets only the backup's records, and the restore names what else differs and exits with 3.
 
-The cost is that this holds for a deletion of any metric, also by a retention rule or an earlier mending. Deletions from before cluster version 10 are not counted.
+The cost is that this holds for a deletion of any metric, also by a retention rule or an earlier mending. Deletions from before cluster version 10 are not counted, so it also holds for every backup of that time.
 
 ## The test
 

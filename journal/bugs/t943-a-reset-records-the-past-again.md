@@ -16,11 +16,11 @@ Such a group could begin at the recovery. But it would then skip the outage, who
 
 ## The fix
 
-*No window whose output may have been deleted is evaluated again.* Before each deletion, the catalog notes for the tenant how far it reaches, but no further than the watermark. A group whose state a recovery has lost begins after that time. The windows of the outage, and those that were held at the deletion, are later, so they are still evaluated. A tenant without deletions is as before.
+*No window whose output may have been deleted is evaluated again.* As each deletion ends ([T1430](t1430-a-failed-deletion-skipped-an-outage.md)), the catalog notes for the tenant how far it reaches, but no further than the watermark. A group whose state a recovery has lost begins after that time. The windows of the outage, and those that were held at the deletion, are later, so they are still evaluated. A tenant without deletions is as before.
 
 ## What it cost
 
-A deletion makes one more change of the catalog, from cluster version 10. The catalog keeps no selectors, so any deletion of the tenant counts, and the lost records from before it come back only from a backup or a replay. A group that was behind the watermark at a deletion, and had not caught up when its state was lost, skips those windows. A window that is finished while the deletion is on its way can still come back.
+A deletion makes one more change of the catalog, from cluster version 10. The catalog keeps no selectors, so any deletion of the tenant counts, and the lost records from before it come back only from a backup or a replay. A group that was behind the watermark at a deletion, and had not caught up when its state was lost, skips those windows.
 
 ## The test
 

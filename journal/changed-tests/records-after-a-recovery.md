@@ -20,3 +20,5 @@ The third test again requires that all records outlast the restores, also those 
 `TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` required that a second restore fills a deleted span, which is [T1161](../bugs/t1161-a-restore-recorded-a-deleted-series.md). That step has moved to T1161's test, which requires the backup's records, no others, and exit 3.
 
 After the second verdict, T1161's test compares every record of the deleted span with what the backup gives an empty cluster, and the third test allows no hole after the edit.
+
+A second reader found that both changes answer the second verdict. T1161's test compares the times and values of the whole deleted span with a restore that mends nothing, and the check before it keeps that from being a comparison of two empty lists; the third test requires one second between all records from the edit on. Both restore from a backup, so no test had the hole of a killed restore from the bucket, which a second run did not fill (T1431).

@@ -14,3 +14,5 @@ Each fix had caused a regression. None of these tests was in a release.
 A second reader found that the marked tests of T900 and T144 keep their assertions, and that `TestWhichRulesAreNamed` is as strict about what is now promised, which is less: both false pages are known issues again. The replay's new test is stricter about `--from`, and still allows no partial sum. But it has dropped the rule `b offset 30m`, so no test of the replay has a reader that reaches before `--from` by an offset. Nor does it count the windows of `short` and `long`, so one right point of each would pass, where the old test required all eleven of its last rule; it is as strict only once both checks are back.
 
 Both checks are back. The replay's test has the reader with `offset 30m`, and requires the count and the sum of all eleven windows of it and of both ranges.
+
+A second reader found both checks back, so the replay's test is as strict as the old one. The reader with an offset must have no point after the short replay, and it and both ranges must have eleven windows with the right sum after the long one. The count of eight also pins which windows of `short` the first replay may leave out.

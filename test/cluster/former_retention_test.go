@@ -70,3 +70,29 @@ func TestARetentionRuleThatARestoreLeavesOutStillWarns(t *testing.T) {
 		assert.NotContains(t, m.instant("count_over_time(x[1h]) or count_over_time(y[11h])"), "expired:", id)
 	}
 }
+
+func TestARetentionThatIsRaisedAroundARestoreWarnsOfWhatHadExpired(t *testing.T) {
+	t.Parallel()
+	from, folder := start(t, 1, "--block-duration", "1s").Nodes[0], t.TempDir()
+	source := team{t, from.URL, "a"}
+	source.importLines(fmt.Sprint("x old=1 ", time.Now().Add(-10*24*time.Hour).Unix()))
+	source.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
+	eventually(t, func(t *assert.CollectT) {
+		require.Regexp(t, `"expiring": ?true`, source.call("GET", "/admin/backup/catalog", "").body)
+	})
+	shell{node: from}.run(t, "backup "+folder, 0)
+	for _, isRaisedFirst := range []bool{true, false} {
+		to := start(t, 1).Nodes[0]
+		m := team{t, to.URL, "a"}
+		if isRaisedFirst {
+			m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)
+		}
+		shell{node: to}.run(t, "restore "+folder, 0)
+		if !isRaisedFirst {
+			require.NotContains(t, m.instant("x_old[11d]"), "expired:")
+			m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)
+		}
+		assert.Contains(t, m.instant("x_old[11d]"), "expired:", isRaisedFirst)
+		assert.NotContains(t, m.instant("x_old[20h]"), "expired:", isRaisedFirst)
+	}
+}

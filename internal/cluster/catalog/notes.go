@@ -12,12 +12,16 @@ type Notes struct {
 	Rejections  tenant.Rejections    `json:"rejections,omitempty"`
 	FormerRules tenant.FormerRules   `json:"former_rules,omitempty"`
 	Learned     tenant.LearnedLabels `json:"learned,omitempty"`
+	// Expiring says that points have been dropped for their age.
+	Expiring bool `json:"expiring,omitempty"`
 	// Running says that the hosts may have been writing here without their tags, so that those are a change.
 	Running bool `json:"running,omitempty"`
 }
 
 // IsEmpty reports whether there is nothing to adopt.
-func (n Notes) IsEmpty() bool { return len(n.Rejections)+len(n.FormerRules)+len(n.Learned) == 0 }
+func (n Notes) IsEmpty() bool {
+	return len(n.Rejections)+len(n.FormerRules)+len(n.Learned) == 0 && !n.Expiring
+}
 
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
 type AdoptNotes struct {
@@ -35,6 +39,7 @@ func (s *state) adoptNotes(c AdoptNotes) error {
 	for _, former := range c.FormerRules {
 		record.FormerRules = record.FormerRules.With(former)
 	}
+	record.Expiring = record.Expiring || c.Expiring
 	all := tenant.LearnedLabels{}
 	for key, learned := range c.Learned {
 		if c.Running {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -29,4 +30,21 @@ func TestABackupsValueIsComparedExactly(t *testing.T) {
 	}
 	require.NoError(t, s.wantOnlyProven())
 	require.Equal(t, map[place]bool{backedUp: true}, s.differing())
+}
+
+func TestARightRecordOfLostInputDoesNotKeepItsSeriesFromBeingMended(t *testing.T) {
+	if knownbug.Open(t, "T1348", "the wrong record stays") {
+		return
+	}
+	sealed, wrong := place{"m", 60_000}, place{"m", 120_000}
+	s := stretch{
+		p:      &provisional{rules: []Member{everyMinute}, proof: proof{reproduced: map[string]bool{}}},
+		ruled:  map[string]bool{"m": true},
+		stored: points{sealed: 120, wrong: 81},
+		wanted: points{sealed: 110, wrong: 81},
+	}
+	s.noteReproduced()
+	s.wanted, s.backup = points{sealed: 120, wrong: 120}, points{sealed: 120}
+	require.NoError(t, s.wantOnlyProven(), "the wrong record stays")
+	require.Equal(t, points{sealed: 120, wrong: 120}, s.wanted)
 }

@@ -1,0 +1,31 @@
+# T1303: a copy at another address replaces the heads of its stopped original
+
+Area: Storage, backups and imports
+
+Harm: Wrong answers
+
+**This bug is open.**
+
+## Known issue
+
+A copy of a cluster that runs on its stopped original's bucket takes that over, so `restore --from-bucket` lacks what the copy has deleted, and exits with 0. The original has all its points when it returns, but marks its answers. Give a copy its own copy of the bucket.
+
+## How it showed
+
+An outside check of the promises found it. A copy of a stopped node ran on its bucket, and deleted a metric. A restore from that bucket then gave 0 of 1,000 points, and exited with 0. The original still had them all, and marked its answers when it returned. 1a1dfa2e does the same. The story `shared-bucket` in `test/promises` fails on it, for D12.
+
+## The cause
+
+A node that has moved and meets no other process seals after 40 seconds. That was [chosen](../one-head-in-the-bucket.md) because recreated containers sealed nothing.
+
+## Two histories
+
+In one, a container is recreated at another address, and a team deletes a metric. A restore from the bucket must lack it. In the other, a copy starts at another address while the original is stopped, and deletes the metric. A restore must have it. The folder and the bucket are the same in both. No second reader has checked this.
+
+## What was considered
+
+By reading only. To seal nothing until an operator speaks is safe in both, but brings back the containers' fault. To do so only where the cluster secret has changed too would pass the story, but a copy may keep its secret, and a redeployment may change it. To set the inherited head aside brings back a moved node's deleted points. A restore that exits with 3 beside `CLUSTER/shared` would do so for every cluster whose node has moved.
+
+## The marked test
+
+`TestACopyLeavesTheHeadsToAnOriginalThatIsStopped` in `internal/blockstore`.
