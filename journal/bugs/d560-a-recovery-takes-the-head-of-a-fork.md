@@ -36,3 +36,5 @@ Two runs from the same cold copies of all disks may hold the same elections at t
 ## The marked test
 
 `TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms` in `internal/shard` shows what is left. A random number in each term would tell the two logs apart. That changes the replicated log, and has not been tried.
+
+Two smaller changes were judged by reading. A random leap in term at every start would change a log's life after some hundreds of restarts, which passes for a recovery. To decline every head that is ahead of the survivor would leave each ordinary recovery without the sealed points until a restore.

@@ -29,6 +29,8 @@ The manual got a step that turned the three newer kinds of label off for `_defau
 
 ## What it cost
 
+The import creates the tenants, so they get the new cluster's default `partitions`, as they do when their senders come before the restore. By reading, every other old default still reaches them.
+
 An older `tidemark tenant set` that lifts those same six limits in one command is taken for that restore. Senders without a tenant's token that come before the restore have the newer labels until then, which is [T231](t231-senders-before-a-restore.md).
 
 ## The tests

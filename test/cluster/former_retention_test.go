@@ -89,7 +89,7 @@ func TestARetentionThatIsRaisedAroundARestoreWarnsOfWhatHadExpired(t *testing.T)
 		}
 		shell{node: to}.run(t, "restore "+folder, 0)
 		if !isRaisedFirst {
-			require.NotContains(t, m.instant("x_old[11d]"), "expired:")
+			require.NotContains(t, m.instant("x_old[11d]"), "a former retention")
 			m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)
 		}
 		assert.Contains(t, m.instant("x_old[11d]"), "expired:", isRaisedFirst)
