@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -66,9 +68,9 @@ func TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted(t *testing.
 	for _, version := range []release.Version{release.V9, release.V9 + 1} {
 		r := afterARecovery(1, version, 0)
 		r.here.RuleGroups, r.provisional = map[string][]*catalog.RuleGroup{"a": {{}}}, map[string]*provisionalRecords{}
-		var err error
-		r.catalog, err = catalog.New(catalog.Config{}, catalog.InitialSnapshot(catalog.InitialCluster{Cluster: catalog.Cluster{ID: 1, Partitions: 1, Replicas: 1}}))
-		assert.NoError(t, err)
+		r.Catalog.InitialCluster.Cluster.Partitions, r.Catalog.Placements = 1, map[multiraft.Group]catalog.Placement{0: {}, catalog.Group: {}}
+		clear(r.Catalog.Tenants)
+		require.NoError(t, r.plan())
 		var distrusted []bool
 		r.how.NewMending = func(_ context.Context, _ string, loss Loss) (Mending, error) {
 			distrusted = append(distrusted, loss.HasDeleted)
@@ -76,5 +78,18 @@ func TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted(t *testing.
 		}
 		assert.NoError(t, r.findProvisional(t.Context(), &tenant.Tenant{ID: "a"}))
 		assert.Equal(t, []bool{version == release.V9}, distrusted)
+	}
+}
+
+func TestARestoreThatPassedOverATenantDoesNotCountAsBringingItBack(t *testing.T) {
+	r := afterARecovery(1, release.V9+1, 0)
+	deletedAt := r.here.Version + 1
+	r.here.Tenants["a"] = catalog.TenantRecord{Generation: deletedAt}
+	r.here.Version = deletedAt + 1
+	r.here.Baselines = map[string]catalog.Baseline{tenant.Template: {Cluster: 1, Version: r.Catalog.Version, Began: 1, Since: r.here.Version}}
+	for recoveries := range 3 {
+		r.lineages = map[string]lineage{"a": r.here.lineageOf("a", r.Manifest), tenant.Template: r.here.lineageOf(tenant.Template, r.Manifest)}
+		assert.True(t, r.staysDeleted(&tenant.Tenant{ID: "a"}), "after %d more recoveries", recoveries)
+		r.here.Snapshot = r.here.Restarted(1)
 	}
 }

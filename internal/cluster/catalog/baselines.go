@@ -22,6 +22,8 @@ type Baseline struct {
 	// Since is this catalog's version when it went on from that.
 	Since uint64 `json:"since,omitempty"`
 	Sums  Sums   `json:"sums,omitempty"`
+	// Inherited says that it is the template's, so no restore has left it for this tenant.
+	Inherited bool `json:"inherited,omitempty"`
 	// Earlier are the baselines that later recoveries have replaced, the newest first. Each recovery leaps over versions
 	// that the catalog never had, so a backup's being older than the last one does not say that the catalog has seen it.
 	Earlier []Baseline `json:"earlier,omitempty"`
@@ -45,8 +47,7 @@ func (s Snapshot) BaselineAt(id string, version uint64) (_ Baseline, known bool)
 func (s Snapshot) BaselineFrom(id string, cluster uint64) (_ Baseline, known bool) {
 	latest := s.Baselines[id]
 	for _, base := range append([]Baseline{latest}, latest.Earlier...) {
-		// A later tenant of a deleted one's name has the template's earlier baselines.
-		if base.Cluster == cluster && base.Began != 0 && s.Tenants[id].Generation <= base.Since {
+		if base.Cluster == cluster && base.Began != 0 && !base.Inherited && s.Tenants[id].Generation <= base.Since {
 			return base, true
 		}
 	}
@@ -59,9 +60,9 @@ func (s Snapshot) latestBaseline(id string) (_ Baseline, known bool) {
 		return base, true
 	}
 	base, known := s.Baselines[tenant.Template]
-	base.Sums, base.Earlier = nil, slices.Clone(base.Earlier)
+	base.Sums, base.Inherited, base.Earlier = nil, true, slices.Clone(base.Earlier)
 	for i := range base.Earlier {
-		base.Earlier[i].Sums = nil
+		base.Earlier[i].Sums, base.Earlier[i].Inherited = nil, true
 	}
 	return base, known
 }
