@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-The warning `rejected:` is missing after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so. No test shows it yet.
+The warning `rejected:` is missing after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so.
 
 ## How it showed
 
@@ -35,3 +35,4 @@ A backup has the rejections in its catalog, but a restore works through the API,
 ## The tests
 
 `TestANodeThatHasMissedARejectionMarksItsAnswers` and `TestARemoteReadHasItsWarningsInHeaders` in `test/cluster`. `TestARestoredTenantStillWarnsOfItsRejectedSeries` has the restore.
+`TestARecoveredCatalogThatMissedARejectionStillWarnsOfIt` is marked as expected to fail.

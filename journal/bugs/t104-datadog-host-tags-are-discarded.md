@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A tenant from before 0.4.0 lacks its Datadog hosts' tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog. No test shows it yet.
+A tenant from before 0.4.0 lacks its Datadog hosts' tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog.
 
 ## How it showed
 
@@ -42,3 +42,4 @@ The first version of this fix had four faults: [T1184](t1184-a-change-of-host-ta
 ## The tests
 
 `TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster`, and `TestAHostsTagsCostItsSeriesNothing` in `intake/decode`. `TestARestoredTenantKnowsItsHostsTags` has the restore.
+`TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce` is marked as expected to fail.

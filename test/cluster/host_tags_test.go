@@ -152,3 +152,16 @@ func TestAHostsTagMergesNoneOfItsSeries(t *testing.T) {
 	a := postUntilFinal(t, n.URL+"/datadog/api/v1/series", queuesOfTwoPrograms(at, at), "Content-Type", "application/json")
 	require.Equal(t, http.StatusAccepted, a.status, a.body)
 }
+
+func TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T104", "the retry counts too") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	ahead := time.Now().Add(8 * time.Minute).Unix()
+	flushOfHost(t, n, ahead)
+	announceTags(t, n, "system", "version:1")
+	flushOfHost(t, n, ahead)
+	require.Equal(t, 7.0, instantValue(t, n.URL, "sum(increase(orders[1h]))", fmt.Sprint("time=", ahead)), "the retry counts too")
+}

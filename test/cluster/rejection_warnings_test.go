@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 const rejectedOrders = "rejected: new series of orders_total"
@@ -84,4 +86,33 @@ func TestARestoredTenantStillWarnsOfItsRejectedSeries(t *testing.T) {
 	shell{node: from}.run(t, "backup "+folder, 0)
 	shell{node: to}.run(t, "restore "+folder, 0)
 	require.Contains(t, team{t, to.URL, "a"}.must("GET", "/api/v1/query?query=orders_total[1h]", "").body, rejectedOrders, "the warning is lost")
+}
+
+// The survivor was down as the series was rejected.
+func TestARecoveredCatalogThatMissedARejectionStillWarnsOfIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A11", "the warning is lost") {
+		return
+	}
+	c := start(t, 3)
+	well, survivor := c.Nodes[0], c.Nodes[2]
+	if savedCatalog(t, survivor).Placements[catalog.Group].Voters[0].String() == survivor.ID() {
+		well, survivor = survivor, well
+	}
+	m := team{t, survivor.URL, "a"}
+	m.must("POST", "/api/v2/write", "orders,code=200 total=1")
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, savedCatalog(t, survivor).Tenants, "a") })
+	survivor.Stop()
+	eventually(t, func(collect *assert.CollectT) {
+		require.Equal(collect, http.StatusOK, call("PUT", well.URL+"/admin/tenants/a", `{}`).status)
+	})
+	rejectAnOrder(t, team{t, well.URL, "a"})
+	c.Kill()
+	recoverWithout(t, without(c.Nodes, survivor), []*localcluster.Node{survivor})
+	var body string
+	eventually(t, func(t *assert.CollectT) {
+		body = m.call("GET", "/api/v1/query?query=orders_total[1h]", "").body
+		require.Contains(t, body, `"complete":true`)
+	})
+	require.Contains(t, body, "rejected:", "the warning is lost")
 }
