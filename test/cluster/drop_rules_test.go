@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
@@ -87,4 +89,37 @@ func TestEveryDroppedBurstFreesItsRoomAndMustAskForItAgain(t *testing.T) {
 		expect("healthy", true)
 		require.GreaterOrEqual(t, pointsIn(t, c.Nodes[1], m.id, `m{kind="b"}[1h]`), 90, "the points of dropped series stay")
 	}
+}
+
+// dropByMistake has 80 series of a rejected metric dropped while some others are created, under a limit of 100. It returns
+// how many of them take a point once the rule is lifted.
+func dropByMistake(t *testing.T, others int) int {
+	n := start(t, 1).Nodes[0]
+	write := func(body string) answer {
+		return postUntilFinal(t, n.URL+"/api/v1/write", body, "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	}
+	m := team{t, n.URL, "default"}
+	m.must("PUT", "/admin/tenants/default", `{"max_series": 100}`)
+	require.Equal(t, http.StatusNoContent, write(pointOfEachHost("http", 80, time.Now().Add(-time.Second))).status)
+	m.must("POST", "/api/v1/new_series/reject?metric=http", "")
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": [{"action": "drop", "source_labels": ["__name__"], "regex": "http"}]}`)
+	time.Sleep(1100 * time.Millisecond) // The next new series then has the tenant counted again.
+	require.Equal(t, http.StatusNoContent, write(pointOfEachHost("other", others, time.Now())).status)
+	time.Sleep(time.Second) // Nothing waits for series to be forgotten.
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": []}`)
+	write(pointOfEachHost("http", 80, time.Now()))
+	return pointsIn(t, n, m.id, "http[1h]") - 80
+}
+
+func TestDroppedSeriesWhoseRoomNobodyNeededComeBack(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 80, dropByMistake(t, 1))
+}
+
+func TestOnlyAsManyDroppedSeriesLoseTheirRoomAsOthersNeeded(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "T1420", "old series are refused") {
+		return
+	}
+	require.GreaterOrEqual(t, dropByMistake(t, 25), 60, "old series are refused")
 }

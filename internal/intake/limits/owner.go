@@ -67,6 +67,8 @@ type account struct {
 	// See freeDroppedRoom.
 	dropped  int
 	releases uint32
+	// hadRoom says that the last count had no need to look for dropped series.
+	hadRoom bool
 
 	// The series granted lately, which may not be in any count yet. Each has the releases at that time. Asking for one
 	// again is free until the next release, which may have given its room to another.
@@ -148,7 +150,8 @@ func (a *account) rotate(now time.Duration) {
 // needsCount does not trust an old count, however far that was from the limit. Any intake that failed to reach this node
 // has gone to another quota owner, and only a count shows what that has granted.
 func (a *account) needsCount(c *quotaRequest, now time.Duration) bool {
-	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || now-a.countedAt >= recountAfter)
+	becameShort := a.hadRoom && a.estimate+len(c.fresh) > c.maxSeries
+	return c.maxSeries > 0 && (becameShort || c.maxSeries != a.countedFor || now-a.countedAt >= recountAfter)
 }
 
 func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant) {
@@ -209,9 +212,14 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 		total += n
 	}
 	total -= owner.freeDroppedRoom(ctx, c, a, total)
-	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
+	a.estimate = a.corrected(total)
 	a.countedAt = owner.clock.Mono()
 	a.countedFor = c.maxSeries
+}
+
+// corrected returns the estimate, given a count that may lack the latest grants.
+func (a *account) corrected(total int) int {
+	return min(max(a.estimate, total), total+len(a.recent)+len(a.older))
 }
 
 // askCounts leaves out the partitions of which the node has no replica.

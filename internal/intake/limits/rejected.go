@@ -22,11 +22,12 @@ type Containment interface {
 }
 
 // freeDroppedRoom takes the series that a tenant drops off its estimate, and returns how many of the active ones they
-// are. They are looked for only if room is short.
+// are. They are looked for only if the request does not fit beside them, since one that is forgotten must ask for room again.
 func (owner *QuotaOwner) freeDroppedRoom(ctx context.Context, c *quotaRequest, a *account, active int) int {
 	before := a.dropped
 	a.dropped = 0
-	if owner.containment == nil || active+len(c.fresh) < c.maxSeries/4*3 {
+	a.hadRoom = owner.containment != nil && a.corrected(active)+len(c.fresh) <= c.maxSeries
+	if owner.containment == nil || a.hadRoom {
 		return 0
 	}
 	if released, ok := owner.containment.Release(ctx, c.tenant, a.counts); ok {
