@@ -16,14 +16,15 @@ import (
 // errNodeTooSmall is final. A sender that retried such a request would be stuck on it, and hold its tenant's alerts (T1183).
 var errNodeTooSmall = fmt.Errorf("%w", decode.ErrTooLarge)
 
-// isHopeless reports whether a request must not be sent again, after leaders have had no memory for some of its new series.
-// One of a size that the node can take whole may wait for memory like any other. A larger one can fill the node by itself,
-// and its retries keep it full. So it is worth another try only if this one has created series, and a node that those
-// have made budget.Tight, which has half the room for requests, could still read it in parts.
-func (j *job) isHopeless(created bool) bool {
-	most := int(j.pool.Most())
-	isOversize := j.kept.rules.PartSize > 0 && 2*j.builder.UncutSize() > most
-	return isOversize && (!created || j.base > most*3/8)
+// isOversize reports whether a decoded request is too large to be taken whole even by an empty node. It can fill the node
+// by itself, and its retries would keep it full. So unlike any other, it is not asked to wait for memory.
+func (j *job) isOversize() bool {
+	return j.kept.rules.PartSize > 0 && 2*j.builder.UncutSize() > int(j.pool.Most())
+}
+
+func storedInPart(shortage error) error {
+	return fmt.Errorf("%w: it has more series than there is room for, and only some may be stored; "+
+		"send fewer, or raise --memory (%v)", errNodeTooSmall, shortage)
 }
 
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.

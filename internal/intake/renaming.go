@@ -91,75 +91,20 @@ func (r *request) findRetagged(plain []byte, j *job) {
 	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return goesOn[string(s.Labels)] })
 }
 
-// limiterFor returns what decides on a request's new series.
-func (in *Intake) limiterFor(r *request) seriesLimiter {
-	if len(r.replaces) == 0 {
-		return in.limiter
-	}
-	return &successorQuota{in.limiter, in.writer.seed, r.replaces}
-}
-
-// A successorQuota lets in the series that replace active ones, up to twice max_series. Their senders have added nothing,
-// but the former series count until they are idle.
-type successorQuota struct {
-	limiter  *limits.Limiter
-	seed     uint64
-	replaces map[string][]model.Series
-}
-
-func (q *successorQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) ([]byte, *limits.Refusal) {
-	allowed, refusal := q.limiter.Series(ctx, t, fresh)
-	if refusal == nil || refusal.Reason == limits.MaxNewSeries {
-		return allowed, refusal
-	}
-	var former []model.Series
-	var heirs []int // beside former, the positions of their successors
-	hasher := model.NewHasher(q.seed, t.ID)
-	for i := range fresh {
-		if allowed[i] != 0 {
-			continue
-		}
-		for _, s := range q.replaces[string(fresh[i].Labels)] {
-			s.ID = hasher.ID(s.Labels)
-			former, heirs = append(former, s), append(heirs, i)
-		}
-	}
-	if len(former) == 0 {
-		return allowed, refusal
-	}
-	active, sure := q.limiter.Active(ctx, t, former)
-	var successors []model.Series
-	var positions []int
-	for n, i := range heirs {
-		if active[n] != 0 {
-			successors, positions = append(successors, fresh[i]), append(positions, i)
-		}
-	}
-	for n, yes := range q.limiter.SeriesWithHeadroom(ctx, t, successors, t.Settings.MaxSeries) {
-		allowed[positions[n]] = yes
-	}
-	switch {
-	case !slices.Contains(allowed, 0):
-		return nil, nil
-	case !sure && refusal.Final:
-		return allowed, limits.Refuse(limits.Unavailable, time.Second,
-			"a host's tags have changed, and a partition cannot say just now whether some series are new; send them again")
-	}
-	return allowed, refusal
-}
-
-// spareRetagged lets the former series of a metric go on, if a limit has kept out any new one of it.
+// spareRetagged lets the former series go on whose successors a limit has kept out.
 func (r *request) spareRetagged(job *write) {
 	if len(r.retagged) == 0 {
 		return
 	}
-	metrics := map[string]bool{}
+	spared := map[string]bool{}
 	for i, state := range job.states {
 		if state == omitted {
-			metrics[string(job.sorted[i].Labels.Get(model.MetricName))] = true
+			for _, former := range r.replaces[string(job.sorted[i].Labels)] {
+				spared[string(former.Labels)] = true
+			}
 		}
 	}
-	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return metrics[string(s.Labels.Get(model.MetricName))] })
+	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return spared[string(s.Labels)] })
 }
 
 // endingOf returns a stale marker in the place of a series' first point.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -42,12 +41,10 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 // out does not stop the rest.
 func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Written, _ error) {
 	var final, limited, uncompared, noMemory error
-	var created bool
 	j.covered, j.overLimit = false, nil
 	for {
 		written, err := in.storePart(ctx, j, r)
 		all.add(written)
-		created = created || (j.created > 0 && slices.Contains(j.states, withLabels))
 		switch refusal, refused := errors.AsType[*limits.Refusal](err); {
 		case !refused || refusal.Final:
 			final = cmp.Or(final, err)
@@ -63,16 +60,19 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		if !j.builder.HasMoreParts() {
 			break
 		}
+		j.outgrown = false
 		if err := in.decodeNextPart(ctx, j, r); err != nil {
+			if j.outgrown && j.isOversize() {
+				return all, storedInPart(err)
+			}
 			return Written{}, err
 		}
 	}
 	if noMemory != nil {
-		if limited != nil || uncompared != nil || !j.isHopeless(created) {
+		if !j.isOversize() {
 			return Written{}, noMemory
 		}
-		final = fmt.Errorf("%w: it has more new series than there is room for, and only its other series are stored; "+
-			"send fewer, or raise --memory (%v)", errNodeTooSmall, noMemory)
+		return all, storedInPart(noMemory)
 	}
 	if limited != nil {
 		if err := in.endRenamed(ctx, r, r.retagged); err != nil {
@@ -171,7 +171,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
 		j.write.source = r.source()
-		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiterFor(r))
+		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
 		}

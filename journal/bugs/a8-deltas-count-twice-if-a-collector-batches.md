@@ -23,6 +23,8 @@ The same bytes come from the same gateway, and no request to Tidemark has failed
 
 An outside test of the fixes to the intake agreed, for a resource that is repeated to the byte and names no process. That does not cover one with `process.pid` and `host.name`, which tell the histories apart: by reading, `namesOneProcess` looks only at `telemetry.sdk.name` and `service.instance.id`. That part is now fixed, as `TestTheBatchedRetryOfAProcessThatItsHostAndPidNameCountsOnce` shows.
 
+A later outside test read it again. Agreed, for a resource that is repeated to the byte and names no process. On a real node, one with `process.pid` and `host.name` now counts once, whether the pid is a number or a string. One with `process.pid` and `host.id` or `container.id` names a process as well, and still counts twice (T1427), which the argument does not cover.
+
 ## The test
 
 `TestAnExportThatIsBatchedWithItsRetryCountsOnce` in `test/cluster` is marked as expected to fail.

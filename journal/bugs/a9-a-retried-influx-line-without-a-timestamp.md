@@ -23,6 +23,8 @@ A 503 that the node itself sent tells no more. A client without a queue drops th
 
 An outside test of the fixes to the intake agreed, for the whole bug. A retry and an equal new measurement are the same bytes and need one point and two, and the node's own 503 does not tell it whether the client retries.
 
+A later outside test read it again. Agreed, for the whole bug, by reading. A retry after an answer that a proxy lost and an equal new measurement are the same bytes from the same address, and need one point and two. A 503 does not tell them apart either, since the line may be committed after it and the client may or may not send it again.
+
 ## The test
 
 `TestALineWithoutATimestampIsStoredOnceIfItIsRetried` in `test/cluster` is marked as expected to fail.

@@ -22,12 +22,12 @@ We could have kept 503 and not waited for that sender. But then all that it has 
 
 A request that could be read in parts still got 503 without end, if its series did not fit: 150,000 new metrics at 128 MiB. Its first tries filled the node, which shrank the pool for writes. Its parts were cut for the whole pool, so later tries could not even be read.
 
-Parts are now cut for the pool as it is, and any request that outgrows that is taken in parts. A part whose new series find no memory no longer stops the later ones. If the request is too large to be taken whole, which 0.3.0 answered with 413, it gets 503 only after a try that created series, and otherwise 413. With a body of over three eighths of its allowance it gets 413 at the first shortage, since a tight node could not read it again.
+Parts are now cut for the pool as it is, and any request that outgrows that is taken in parts. A part whose new series find no memory no longer stops the later ones. If the request is too large to be taken whole, which 0.3.0 answered with 413, it gets 413 at the first shortage. Allowing it retries while they created series was [T1425](t1425-an-oversize-request-still-held-alerts.md).
 
 The series that did fit stay, and keep the node tight until they are idle, where 0.3.0 stored none. A request of ordinary size at a full node gets 503, as promised and as before.
 
 ## The tests
 
-`TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd` in `test/cluster` has 150,000 and 300,000 metrics.
+`TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory` in `test/cluster` has 150,000 and 300,000 metrics.
 
 `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster` demands 413 at the first try, without `Retry-After`.

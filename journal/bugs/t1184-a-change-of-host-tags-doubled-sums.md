@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. For about 20 minutes after a change, a host's former series also take room that other new series may need. `datadog_host_tags=false` avoids both.
+If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. A change of tags also needs room under the limits on series for both sets of the host's series, or its points are refused for about 20 minutes. Those of a rejected metric get 400. `datadog_host_tags=false` avoids both.
 
 ## How it showed
 
@@ -20,11 +20,11 @@ The fix of [T104](t104-datadog-host-tags-are-discarded.md) renamed the host's se
 
 ## The fix
 
-The catalog keeps a host's former tags. For ten minutes after a change, by the points' own times, each point also writes a stale marker to the series that those tags gave it. If a limit keeps out a new series, the former ones of its metric go on, and the others end.
+The catalog keeps a host's former tags. For ten minutes after a change, by the points' own times, each point also writes a stale marker to the series that those tags gave it. If a limit keeps out a new series, its former one goes on, and the others end.
 
 It costs a second decoding and a second write for such requests. It also covers a tenant that has just set `datadog_host_tags`, whose series are renamed only at each host's next announcement.
 
-A series that a limit refuses is let in after all if its former one is active, up to twice `max_series`, as after a resharding. That also holds for a metric's cap and a rejected metric, which had lost a renamed host's points.
+Letting renamed series in beyond the limits held pages ([T1424](t1424-renamed-series-took-the-room-of-rules.md)), and is undone.
 
 ## What is left
 
@@ -35,4 +35,4 @@ We kept the tags all the same, since without them every alert that selects on on
 
 ## The tests
 
-`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum`, `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` is marked as expected to fail.
+`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` and `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` are marked as expected to fail.

@@ -33,6 +33,8 @@ The docs had no setting that avoids that case, and now say to batch deltas once.
 
 An outside test of the fixes to the intake agreed, for the count of byte-equal deltas in two requests: a lost answer behind a proxy leaves the same evidence, and needs 1 where two clients need 2. That does not cover queries' answers being unmarked, since the node has seen the doubtful repeat and could warn in both histories.
 
+A later outside test read it again. Agreed for the count, by reading: byte-equal deltas in two requests need 2 from two clients and 1 from a retry, and nothing at the node tells which it was. The argument still does not cover answers being unmarked, since a warning would be right in both histories. That part has a fix left to try.
+
 ## How it showed
 
 One OTLP request had the deltas 1 without `user`, 100 with `user=""`, and 10 with `user="a"`. It got 200, and `increase` was 11.

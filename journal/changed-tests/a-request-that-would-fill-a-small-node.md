@@ -7,3 +7,7 @@ Such a request is now stored in parts, and `TestASmallNodeTakesALargeRequestInPa
 ## The second reader's verdict
 
 An outside test of the fixes to the intake read an earlier form, which wanted 503, and found it narrower. The old input was in neither test, and earlier tries could get any status. The test now judges the first try. The old input is in `TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried`. That wants the 503 which such a request gets at its first try, which creates series. [Its retries end in 413](../bugs/t1183-a-request-that-never-fits-held-alerts.md). Nobody has read these mends.
+
+A later outside test read it again. For its new input the test is stricter than the old one: it judges the first try, forbids `Retry-After`, and checks that nothing is stored. For the old input the tests are weaker than 0.3.0's, which wanted 413 at once: `TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd` tries every 100 ms, allows any status before the first 413, and never checks that alerts go on. It should bound the number of tries and have more sizes, since 110,000 or 130,000 new series in line protocol got 503 on each of 18 tries at a real node, and held an alert for all of 170 s (T1425).
+
+Both tests of the old input are since replaced by `TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory`. It wants 413, forbids a first 503 for memory, and has 130,000 lines too. Nobody has read that.

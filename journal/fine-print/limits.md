@@ -40,7 +40,6 @@ its node's `--memory`: about 100,000 series on a node of 256 MiB.
 
 | When | The tenant may go over by |
 |---|---|
-| A Datadog host's tags have changed | The series that replace its active ones, up to twice `max_series`, until those are idle. They pass `max_series_per_metric` and `rejected_metrics` too. |
 
 ## How tenants share a node
 

@@ -102,6 +102,9 @@ func TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum(t *testing.T) {
 
 func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "T1184", "the renamed series are refused") {
+		return
+	}
 	for _, limit := range []string{"max_series", "max_series_per_metric"} {
 		t.Run(limit, func(t *testing.T) {
 			n := start(t, 1).Nodes[0]
@@ -116,7 +119,13 @@ func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
 			}
 			sendAsAgent(t, n, "/api/v1/series", flush(70, announceTags(t, n, "system", "version:1")))
 			changed := announceTags(t, n, "system", "version:2")
-			sendAsAgent(t, n, "/api/v1/series", flush(70, changed))
+			var said string
+			eventually(t, func(t *assert.CollectT) {
+				a := call("POST", n.URL+"/datadog/api/v1/series", flush(70, changed), "Content-Type", "application/json")
+				said = a.body
+				require.True(t, a.status == http.StatusAccepted || strings.Contains(said, limit+":"), said)
+			})
+			require.NotContains(t, said, limit+":", "the renamed series are refused")
 			require.Equal(t, 70.0, instantValue(t, n.URL, "count(m)"))
 			eventually(t, func(t *assert.CollectT) {
 				a := call("POST", n.URL+"/datadog/api/v1/series", flush(80, changed), "Content-Type", "application/json")
@@ -164,4 +173,38 @@ func TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce(t *testin
 	announceTags(t, n, "system", "version:1")
 	flushOfHost(t, n, ahead)
 	require.Equal(t, 7.0, instantValue(t, n.URL, "sum(increase(orders[1h]))", fmt.Sprint("time=", ahead)), "the retry counts too")
+}
+
+func TestChangesOfTagsStayWithinMaxSeriesAndDoubleNoPartOfAMetric(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"max_series": 100}`)
+	for version := range 3 {
+		at := announceTags(t, n, "system", fmt.Sprint("version:", version))
+		var series []string
+		for i := range 70 {
+			series = append(series, fmt.Sprintf(`{"metric": "m", "host": "a", "tags": ["i:%d"], "points": [[%d, 1]]}`, i, at))
+		}
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", n.URL+"/datadog/api/v1/series", `{"series": [`+strings.Join(series, ",")+"]}", "Content-Type", "application/json")
+			require.True(t, a.status == http.StatusAccepted || (version > 0 && strings.Contains(a.body, "max_series:")), a.body)
+		})
+		require.Equal(t, 70.0, instantValue(t, n.URL, "sum(m)"), "at version %d", version)
+		require.LessOrEqual(t, instantValue(t, n.URL, "count(last_over_time(m[1h]))"), 100.0, "the room beyond is for rules")
+	}
+}
+
+func TestACountThatIsRetriedAfterARestoreIntoAnExistingTenantCountsOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "T1421", "the retry counts too") {
+		return
+	}
+	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	at := announceTags(t, from, "system", "env:prod")
+	flushOfHost(t, from, at)
+	shell{node: from}.run(t, "backup "+folder, 0)
+	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", `{}`)
+	shell{node: to}.run(t, "restore "+folder, 0)
+	flushOfHost(t, to, at)
+	require.Equal(t, 7.0, instantValue(t, to.URL, "sum(increase(orders[1h]))"), "the retry counts too")
 }

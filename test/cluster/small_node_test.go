@@ -39,28 +39,34 @@ func pointOfEachMetric(metrics int) []prompb.TimeSeries {
 	return series
 }
 
-// The first try creates series, so a second may create the rest.
-func TestMoreSeriesThanASmallNodeCanHoldGetARefusalThatCanBeRetried(t *testing.T) {
+// T1183 and T1425: the retries kept the node full, and each held the tenant's alerts anew.
+func TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory(t *testing.T) {
 	t.Parallel()
-	series := pointOfEachMetric(150_000)
-	n := start(t, 1, "--memory=128MiB").Nodes[0]
-	a := post(n.URL, remoteWrite(series...))
-	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
-	require.NotEmpty(t, a.header.Get("Retry-After"))
-}
-
-// T1183: the retries kept the node full, and each held the tenant's alerts anew.
-func TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd(t *testing.T) {
-	t.Parallel()
-	for _, metrics := range []int{150_000, 300_000} {
-		t.Run(strconv.Itoa(metrics), func(t *testing.T) {
-			n, body := start(t, 1, "--memory=128MiB").Nodes[0], remoteWrite(pointOfEachMetric(metrics)...)
-			eventually(t, func(t *assert.CollectT) {
-				a := post(n.URL, body)
-				require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
-				require.Contains(t, a.body, "--memory")
-				require.Empty(t, a.header.Get("Retry-After"))
-			})
+	for _, c := range []struct {
+		series  int
+		asLines bool
+	}{{150_000, false}, {300_000, false}, {130_000, true}} {
+		t.Run(strconv.Itoa(c.series), func(t *testing.T) {
+			n, body := start(t, 1, "--memory=128MiB").Nodes[0], remoteWrite(pointOfEachMetric(c.series)...)
+			send := func() answer { return post(n.URL, body) }
+			if c.asLines {
+				var lines []byte
+				for i := range c.series {
+					lines = fmt.Appendf(lines, "m,i=%d,p=x value=1 %d\n", i, time.Now().UnixNano())
+				}
+				send = func() answer { return call("POST", n.URL+"/api/v2/write", string(lines)) }
+			}
+			a := send()
+			if a.status != http.StatusRequestEntityTooLarge {
+				// A starved machine may time the write out before memory is short.
+				require.NotContains(t, a.body, "memory:")
+				eventually(t, func(t *assert.CollectT) {
+					a = send()
+					require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
+				})
+			}
+			require.Contains(t, a.body, "--memory")
+			require.Empty(t, a.header.Get("Retry-After"))
 		})
 	}
 }

@@ -57,7 +57,11 @@ func TestTheBatchedRetryOfAProcessThatItsHostAndPidNameCountsOnce(t *testing.T) 
 	for metric, c := range map[string]struct {
 		attributes string
 		want       float64
-	}{"of_both": {host + "," + pid, 1}, "of_host": {host, 2}, "of_pid": {pid, 2}} {
+	}{
+		"of_both": {host + "," + pid, 1}, "of_host": {host, 2}, "of_pid": {pid, 2},
+		"of_host_id":   {strings.Replace(host, "host.name", "host.id", 1) + "," + pid, 1},
+		"of_container": {strings.Replace(host, "host.name", "container.id", 1) + "," + pid, 1},
+	} {
 		export := `{"resource": {"attributes": [` + c.attributes + `]},` + strings.Replace(statsdResource(time.Now().Add(-time.Minute)), "requests", metric, 1)[1:]
 		require.True(t, exportJSON(t, n, `{"resourceMetrics": [`+export+","+export+`]}`))
 		require.Equal(t, c.want, instantValue(t, n.URL, "sum(increase("+metric+"[10m]))"), metric)

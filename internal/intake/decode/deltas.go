@@ -36,7 +36,8 @@ func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 func (a *attributes) namesSDK() bool { return a.get("telemetry.sdk.name") != nil }
 
 func (a *attributes) namesOneProcess() bool {
-	return a.namesSDK() || a.get("service.instance.id") != nil || (a.get("process.pid") != nil && a.get("host.name") != nil)
+	return a.namesSDK() || a.get("service.instance.id") != nil ||
+		(a.get("process.pid") != nil && (a.get("host.name") != nil || a.get("host.id") != nil || a.get("container.id") != nil))
 }
 
 // A deltaKey names a series and a millisecond.

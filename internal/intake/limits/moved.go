@@ -59,29 +59,13 @@ func (l *Limiter) allowMoved(ctx context.Context, t *tenant.Tenant, fresh []mode
 	if t.Layout.Fixed() {
 		return true
 	}
-	return l.markActive(ctx, t, fresh, allowed, func(s *model.Series) []model.Partition { return l.otherHomes(t.Layout, s) })
-}
-
-// Active returns a nonzero byte for each series that is active in any of the tenant's partitions, and whether the others
-// are certain not to be. Each series must have one float.
-func (l *Limiter) Active(ctx context.Context, t *tenant.Tenant, series []model.Series) (active []byte, sure bool) {
-	active = make([]byte, len(series))
-	return active, l.markActive(ctx, t, series, active, func(s *model.Series) []model.Partition {
-		return append(l.otherHomes(t.Layout, s), t.Layout.Route(s.ID, s.Points[0].T))
-	})
-}
-
-// markActive sets allowed for the series that are active in one of their homes.
-func (l *Limiter) markActive(
-	ctx context.Context, t *tenant.Tenant, fresh []model.Series, allowed []byte, homes func(*model.Series) []model.Partition,
-) (sure bool) {
 	var questions []*question
 	byPartition := map[model.Partition]*question{}
 	for i := range fresh {
 		if allowed[i] != 0 {
 			continue
 		}
-		for _, p := range homes(&fresh[i]) {
+		for _, p := range l.otherHomes(t.Layout, &fresh[i]) {
 			if byPartition[p] == nil {
 				byPartition[p] = &question{partition: p}
 				questions = append(questions, byPartition[p])
