@@ -9,8 +9,10 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -51,4 +53,23 @@ func TestManyPointsForOneWideTallyCostOneSumAndCanBeStopped(t *testing.T) {
 		_, err := sh.ReadBack(&impatientContext{t.Context(), points / 2}, "t", []model.Series{sent}, []int{0})
 		require.ErrorIs(t, err, context.Canceled)
 	}
+}
+
+// ReadBack is handed no budget, so it may take only what needs no permission.
+func TestReadingBackOnePointOfADenseHeadTakesNoMemoryUnasked(t *testing.T) {
+	if knownbug.Open(t, "A45", "memory in no budget") {
+		return
+	}
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	dense := delta("n", 0, 1)
+	for at := int64(1); at < 1<<20; at++ {
+		dense.Points = append(dense.Points, model.Point{T: at, V: 1 / float64(at)})
+	}
+	sh.Append("t", Origin{}, []model.Series{dense})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := sh.ReadBack(t.Context(), "t", []model.Series{delta("n", 0, 1)}, []int{0})
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4*chunk.LargeRead), "memory in no budget")
 }

@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-Memory in no budget: reading back for retried points (32 MiB and more, limited only by tenant), lanes, a pager's lists (7 times its alerts), routes (H30). No test shows it yet.
+Memory in no budget: reading back for retried points (32 MiB and more, limited only by tenant), lanes, a pager's lists (7 times its alerts), routes (H30).
 
 ## How it showed
 
@@ -16,4 +16,8 @@ The reviewer's opinion: Fixable: charge it. All tenants retry after an outage.
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+Reading back was charged to its tenant's memory for queries, and read smaller parts where that had no room. It passed a test of the shard, but no outside test could try it, so it was left out. It also missed the copy of a head's stream, which does not shrink with the span that is read.
+
+## The test
+
+`TestReadingBackOnePointOfADenseHeadTakesNoMemoryUnasked` in `shard` is marked as expected to fail. Lanes, a pager's lists and routes have none.

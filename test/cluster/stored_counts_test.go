@@ -78,9 +78,10 @@ func TestAReplayLosesNoPointWhereASeriesPassesBetweenTwoRules(t *testing.T) {
 	require.Equal(t, 30, pointsIn(t, n, "default", "cost[2h]"))
 	require.JSONEq(t, `{"cost": 0, "short": 0, "reader": 0}`, shell{node: n}.run(t, command, 0))
 
-	// The first replay has ended the series three times, and those markers stay.
+	// The first replay has ended the series three times, and those markers give way.
 	corrected := recordCommand(t, "{record: short, expr: queue_size}") + span
-	require.JSONEq(t, `{"short": 12}`, shell{node: n}.run(t, corrected, 3, "3 of 15 points", "delete the series"))
+	require.JSONEq(t, `{"short": 15}`, shell{node: n}.run(t, corrected, 0))
+	require.Equal(t, 30, pointsIn(t, n, "default", "short[2h]"))
 	shell{node: n}.run(t, "delete short --yes", 0)
 	require.JSONEq(t, `{"short": 30}`, shell{node: n}.run(t, corrected, 0))
 }
