@@ -116,9 +116,9 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 		last = ahead.Through
 	}
 	// Without a hold, a rule that is made any later would not be known yet.
-	latest, changedAt := end, end
+	latest := end
 	if g != nil {
-		latest, changedAt = max(end, s.source.UpdatedAt), s.beganAt()
+		latest = max(end, s.source.UpdatedAt)
 	}
 	lateness := s.tenant.Settings.Lateness().Milliseconds()
 	latest += lateness
@@ -129,14 +129,9 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 			return nil // This revision has no window in which to take over, so the next decides.
 		}
 		for _, id := range s.tenantGroups.graph().Recorders(metric) {
-			if id == s.id {
-				continue
+			if id != s.id {
+				handovers = append(handovers, s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed))
 			}
-			h := s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed)
-			if h.At > end && s.seams().IsNeighbour(id, s.id, metric, changedAt, latest) {
-				h = rules.Handover{}
-			}
-			handovers = append(handovers, h)
 		}
 		if handovers != nil && g != nil {
 			handovers = append(handovers, rules.Handover{Rules: g.RecordersOf(metric), At: end})

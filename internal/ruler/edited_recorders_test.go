@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -159,12 +160,12 @@ func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T
 }
 
 // deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s.
-func deleteBesideANewSlowRecorder(t *testing.T, addedAt int) *world {
+func deleteBesideANewSlowRecorder(t *testing.T) *world {
 	w := newWorld(t, "http://a")
 	w.send(`load 0-40=0 40-900=1`)
 	w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 	w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 0}, {alert: Gone, expr: absent(slo)}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
-	w.runTo(addedAt)
+	w.runTo(15)
 	w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
 	w.runTo(35)
 	w.delete("a")
@@ -173,17 +174,25 @@ func deleteBesideANewSlowRecorder(t *testing.T, addedAt int) *world {
 
 func TestASlowHandoverHoldsOnlyTheReadersOfItsMetric(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t, 15)
+		w := deleteBesideANewSlowRecorder(t)
 		require.Equal(t, "a: Busy{} fires from 40s\n", w.runTo(90))
 		require.Regexp(t, `^a: Burn{slo="b"} fires from 16\ds\n$`, w.runTo(400))
 	})
 }
 
-func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
+func TestARuleThatIsReplacedInTwoStepsLeavesNoGap(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t, 15)
-		w.runTo(400)
-		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
+		w := newWorld(t, "http://a")
+		w.send(`load 0-900=1`)
+		w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
+		w.load(`{name: other, interval: 2s, rules: [{record: slo, expr: min(load), labels: {slo: other}}]}`, 1)
+		w.runTo(15)
+		w.load(`{name: b, interval: 5m, rules: [{record: slo, expr: max(load), labels: {slo: b}}]}`, 1)
+		w.load(`{name: reader, interval: 2s, rules: [{alert: Few, expr: count(slo) < 2}]}`, 1)
+		pages := w.runTo(35)
+		w.delete("a")
+		require.Empty(t, pages+w.runTo(400))
+		require.Regexp(t, ` 16\ds=stale`, w.points(`slo{slo="a"}`))
 	})
 }
 
@@ -203,4 +212,37 @@ func TestAStandInAddsNoPointsToARange(t *testing.T) {
 			assert.Equal(t, strings.ReplaceAll(w.points("want"), "want", "got"), w.points("got"), function)
 		})
 	}
+}
+
+// A new host is busy in every second. Each move has a new interval, an overlap of the two groups, and a pause.
+func TestQuickMovesOfARecorderLeaveNoEndedSeries(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { moveQuickly(t, seed) })
+	}
+	t.Run("the heir begins over an interval after the deletion", func(t *testing.T) { moveQuickly(t, 251) })
+}
+
+func moveQuickly(t *testing.T, seed uint64) {
+	bubble.Test(t, func(t *testing.T) {
+		const group = `{name: g%d, interval: %ds, rules: [{record: busy, expr: load > 5}, {record: chained, expr: busy * 1}]}`
+		w, random := newWorld(t, "http://a"), rand.New(rand.NewPCG(seed, 0))
+		w.tenant.Settings.LatenessSeconds = 3
+		for i := range 40 {
+			w.send(fmt.Sprintf(`load{host="%d"} %[1]d-%d=9`, i, i+1))
+		}
+		w.load(fmt.Sprintf(group, 0, 1), 0)
+		at := 10
+		for move := range 3 {
+			w.runTo(at)
+			w.load(fmt.Sprintf(group, move+1, 1+random.IntN(3)), random.IntN(partitions))
+			at += []int{0, 1, 4}[random.IntN(3)]
+			w.runTo(at)
+			w.delete(fmt.Sprint("g", move))
+			at += []int{0, 1, 3}[random.IntN(3)]
+		}
+		w.runTo(55)
+		for series := range strings.Lines(w.points(`{__name__=~"busy|chained"}`)) {
+			assert.True(t, strings.HasSuffix(series, "=stale\n"), "an ended series lingers with seed %d: %s", seed, series)
+		}
+	})
 }

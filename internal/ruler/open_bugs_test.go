@@ -11,12 +11,12 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-func TestTheSeriesOfADeletedRecorderEndsThoughASlowOneCameInTheSameStep(t *testing.T) {
+func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
 	if knownbug.Open(t, "T1021", "the series lingers") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t, 35)
+		w := deleteBesideANewSlowRecorder(t)
 		w.runTo(400)
 		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
 	})

@@ -153,7 +153,7 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 	case s.owner.Rules().Ahead(s.lane) == nil && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return len(r.Outputs) > 0 }):
 		return end, true // It has no series to hand over.
 	}
-	return s.tenantGroups.graph().HandedOverBy(s.id, unrecorded, end, s.seams(), s.tenantGroups.changedAt), true
+	return s.tenantGroups.graph().HandedOverBy(s.id, unrecorded, end, s.tenantGroups.changedAt), true
 }
 
 // handoverIsFarOff reports whether a main lane waits only for a slow group's first window. All the groups that read it wait

@@ -36,3 +36,7 @@ Tidemark has the same points in both, and only an alert of that name reaches the
 ## The tests
 
 `TestAnEarlierBreachTakesItsAlertsNameOnlyIfItsReceiverWouldMissIt` in `internal/ruler`. `TestAnEarlierBreachReachesTheRouteOfItsAlert` has the Alertmanager that hides its routes, and is marked.
+
+## The second reader's verdict
+
+A second reader found that the histories hold for an alert that depends on the missing points, while the SDK has sent nothing that tells them apart. A later cumulative point with the same start time does tell that the process lived. They say nothing of the report after a recovery, or of an earlier breach at an Alertmanager that hides its routes: that breach is known to be true, so that part has a fix left to try.

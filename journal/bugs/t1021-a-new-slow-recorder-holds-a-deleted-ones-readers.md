@@ -2,11 +2,11 @@
 
 Area: Rules and the pager
 
-**This bug is open** in part.
+**This bug is open.**
 
 ## Known issue
 
-If a recording rule is deleted, and within 15 s of that a slow group is added that records the same metric, the rules that read that metric wait for up to five minutes, and the deleted series lasts as long.
+If a recording rule is deleted while a new group that records the same metric has yet to begin, the rules that read that metric wait for up to five minutes, and the deleted series lasts as long.
 
 ## How it showed
 
@@ -20,15 +20,11 @@ The new rule may be the old one with new labels, and may yet be edited. So `Hand
 
 A group without series no longer waits: [T1020](t1020-a-renamed-recorder-stalled-its-readers.md). Two more fixes were weighed, and not built. Taking a rule with other labels and another expression for a mere neighbour is wrong for a renamed SLO, whose derived rules change in both. Writing the marker ahead of time is wrong if the new rule is then edited to give that series. A handover that is over 30 s off now waits in a lane of its own, as an owed one does. That frees all but the metric's readers.
 
-## The fix
-
-A group is a mere neighbour if its rules for the metric have other expressions, their fixed labels contradict the old rule's, and it was changed more than the tenant's lateness before. Nobody waits for a neighbour, and it keeps no series alive. A reader that would find nothing until its first window is passed over, as for any rule that may replace another.
-
-It costs this: a rule whose labels and expression both change, in two steps, leaves a gap if the old one is deleted before the new one's first window. So it does in Prometheus.
+In 3938864c a group counted as a mere neighbour if it had other labels and expressions, and was changed more than a lateness before. That was undone, for [T1417](t1417-a-rename-in-two-steps-paged.md).
 
 ## Two histories
 
-These are for changes that are made together. One `rules apply` deletes the rule of `slo{slo="a"}` and adds one of `slo{slo="b"}`, with another expression.
+One `rules apply` deletes the rule of `slo{slo="a"}` and adds one of `slo{slo="b"}`, with another expression.
 
 1. The SLO was renamed. A reader such as `count(slo) < 3` must see no gap, so the old series must last until the new begins.
 2. The two have nothing to do with each other. The old series must end at once.
@@ -37,4 +33,8 @@ The catalog and the points are the same in both. We choose the delay over the fa
 
 ## The tests
 
-`TestASlowHandoverHoldsOnlyTheReadersOfItsMetric` in `internal/ruler`. `TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne` has the neighbour, and `TestTheSeriesOfADeletedRecorderEndsThoughASlowOneCameInTheSameStep` shows what is left.
+`TestASlowHandoverHoldsOnlyTheReadersOfItsMetric` in `internal/ruler`. `TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne` shows what is left.
+
+## The second reader's verdict
+
+A second reader found that the histories leave the same evidence, but show only that the old series cannot end at once while the new one has yet to begin. They do not show that no fix is possible: a first window of the new group at the time of the change would serve both, and neither history needs the readers to wait. The first history also occurs in two steps, where the fix now leaves the gap, and `count(slo) < 2` pages where it did not before (T1417).

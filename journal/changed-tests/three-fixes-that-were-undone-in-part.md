@@ -13,3 +13,5 @@ Each fix had caused a regression. The assertions for the part that was undone mo
 A second reader found that every assertion of the three tests survives with the same data and expected answers, and that each marked part is a known issue. The old tests were not wrong, so these are bugs that are open again, and nothing here shows that they have no fix. The marked test of rates stops at its first failure and accepts an error of any size, so nothing holds the rates of its five histories to the sixth that T628 admits; an unmarked test should. The same commit also took the three rate expressions out of the marked `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown`, so no test has them from 600 to 970 s of that slowdown, and they should be put back.
 
 Both have since been done. The marked `TestAHealthyPairHasOneHalfsRateJustAfterItSlowsDown` has the three rates from 600 s on. The unmarked `TestAHealthyPairsRateStaysNearItsHalvesWhenItsRhythmChanges` checks every step of the five histories: no rate is too high, and in three of them none is below the lower half's by more than a sixth of the true rate. It showed that the sixth was never true of the changes between 15 s and a minute, which reach 0.23 and 0.28. It holds those to 0.25 and 0.3, and the known issue now says so.
+
+Another reader found the three rates back from 600 s, with the same data and tolerance. The bounds of 0.25 and 0.3 are fitted to what was measured, so they guard against a worse error and do not make the rates right. The comparison visits only the steps that the pair's answer has, as it did before, so a rate that is missing altogether passes; it should also require each step that both halves have.

@@ -16,3 +16,5 @@ A second reader found that the marked tests of T900 and T144 keep their assertio
 Both checks are back. The replay's test has the reader with `offset 30m`, and requires the count and the sum of all eleven windows of it and of both ranges.
 
 A second reader found both checks back, so the replay's test is as strict as the old one. The reader with an offset must have no point after the short replay, and it and both ranges must have eleven windows with the right sum after the long one. The count of eight also pins which windows of `short` the first replay may leave out.
+
+Another reader found both checks back: the reader with `offset 30m` must store nothing at first, and then all three readers must have eleven windows with the right sum. The test also counts the eight windows of `short` in the first replay. It is now as strict as the old one.

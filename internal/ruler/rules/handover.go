@@ -84,6 +84,7 @@ type estate struct {
 type heir struct {
 	first int64
 	fixed fixedLabels
+	rule  definition
 	// gives are the series that it would have given in the last window, and novel the labels of those that were not stored.
 	gives map[string]bool
 	novel map[labels.Label]bool
@@ -118,11 +119,13 @@ func (e *estate) end(ctx context.Context, series []model.Labels) error {
 // endOf returns the time of a series' stale marker, if it gets one. The heirs are in the order in which they begin.
 func (e *estate) endOf(ls model.Labels, heirs []*heir) (at int64, ends bool) {
 	var droppedAt, replacedAt, mayGoOnAt int64
+	var droppedBy []definition
 	mostAlike, heirFails := 0, false
 	for _, h := range heirs {
 		switch alike := h.likeness(ls); {
+		case slices.Contains(droppedBy, h.rule): // A later home of the same rule does not bring back what that has ended.
 		case h.drops[string(ls)]:
-			droppedAt = max(droppedAt, h.first-1)
+			droppedAt, droppedBy = max(droppedAt, h.first-1), append(droppedBy, h.rule)
 		case h.gives[string(ls)]:
 			return 0, false
 		case h.first <= e.Written:
@@ -201,7 +204,8 @@ func (e *estate) try(ctx context.Context, r *Rule, first int64) (*heir, error) {
 	if err = e.policy.giveUp(err); err != nil && !isFault(err) {
 		return nil, err
 	}
-	h := &heir{first: first, fails: err != nil, fixed: r.fixedLabels(), gives: map[string]bool{}, novel: map[labels.Label]bool{}}
+	h := &heir{first: first, rule: r.definition(), fails: err != nil, fixed: r.fixedLabels()}
+	h.gives, h.novel = map[string]bool{}, map[labels.Label]bool{}
 	change, _ := r.record(vector, rulestate.Rule{}, &output{at: e.Evaluated})
 	for _, ls := range change.Appeared {
 		if h.gives[string(ls)] = true; first > e.Written && !e.stored[string(ls)] {

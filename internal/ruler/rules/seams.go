@@ -49,26 +49,30 @@ func (s seamSide) ownPrevious() int64 {
 	return usual
 }
 
-// lastElsewhere returns the rule's latest earlier window in a group that still had it after some time, or 0.
+// lastElsewhere returns the rule's latest earlier window in each group that still had it after some time.
 // With onlyLost, that group must have lost the rule by this window.
-func (s seamSide) lastElsewhere(after int64, onlyLost bool) int64 {
+func (s seamSide) lastElsewhere(after int64, onlyLost bool) []int64 {
 	definition := sync.OnceValue(s.rule.definition)
 	hasRule := func(t Tenure) bool { return t.Definitions().has(s.rule.Name, definition()) }
 	hasKey := func(t Tenure) bool { return slices.Contains(t.Flow.keys, s.rule.Key) }
-	var same, edited int64
+	var same []int64
+	var edited int64
 	tenures := s.Tenures[s.rule.Name]
 	for i, t := range tenures {
 		switch hasEnded := t.Until != 0 && t.Until <= s.window; {
 		case t.Group == s.state.GroupID(), hasEnded && t.Until <= after, onlyLost && !hasEnded:
 		case hasRule(t):
-			if !onlyLost || !goesOn(tenures[i:], hasRule) {
-				same = max(same, t.lastBefore(s.window))
+			if last := t.lastBefore(s.window); last != 0 && (!onlyLost || !goesOn(tenures[i:], hasRule)) {
+				same = append(same, last)
 			}
 		case hasEnded && s.isFirst() && hasKey(t) && !goesOn(tenures[i:], hasKey):
 			edited = max(edited, t.lastBefore(s.window)) // Its expression may have changed as it moved.
 		}
 	}
-	return cmp.Or(same, edited)
+	if same == nil && edited != 0 {
+		return []int64{edited}
+	}
+	return same
 }
 
 // goesOn reports whether the first of some tenures is followed by one of its group for which has holds.
@@ -87,7 +91,7 @@ func (s seamSide) arrival() int64 {
 // previous returns the rule's window before this one, in whichever group.
 func (s seamSide) previous() int64 {
 	own := s.ownPrevious()
-	other := s.lastElsewhere(min(own, s.arrival()), false)
+	other := slices.Max(append(s.lastElsewhere(min(own, s.arrival()), false), 0))
 	if s.isFirst() {
 		return cmp.Or(other, own)
 	}
@@ -112,15 +116,28 @@ func (s seamSide) countOnce(ctx context.Context, store Querier, usual promql.Vec
 	return instant(ctx, store, query.PrepareRecorded(s.rule.Expr.String(), expr, since), s.window)
 }
 
-// inherited returns the series that the rule had in the last window of a group which has just lost it. That group has
-// left them unmarked. Where it can, it has marked those that end before a new heir's first window: see findDrops.
-func (s seamSide) inherited(ctx context.Context, store Querier, graph *Graph) ([]model.Labels, error) {
-	last := s.lastElsewhere(s.arrival(), true)
-	if last == 0 || (s.isFirst() && graph.outlastEdits([]*Rule{s.rule})) {
+// inherited returns the series that the rule had in the last window of each group which has just lost it. Those have
+// left them unmarked.
+func (s seamSide) inherited(ctx context.Context, store Querier, graph *Graph) (all []model.Labels, _ error) {
+	windows := s.lastElsewhere(s.arrival(), true)
+	if len(windows) == 1 && s.wasTried(graph) {
 		return nil, nil
 	}
-	series, _, err := s.rule.seriesAt(ctx, store, last)
-	return series, err
+	for _, last := range windows {
+		series, _, err := s.rule.seriesAt(ctx, store, last)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, series...)
+	}
+	return all, nil
+}
+
+// wasTried reports whether the group that lost the rule has itself marked the series that end before this window: see
+// findDrops. It waits an interval for a new heir's first window, but may leave the series to a third group.
+func (s seamSide) wasTried(graph *Graph) bool {
+	return s.isFirst() && graph.outlastEdits([]*Rule{s.rule}) && len(s.lastElsewhere(s.arrival(), false)) == 1 &&
+		len(s.lastElsewhere(s.window-s.interval.Milliseconds(), true)) > 0
 }
 
 // seriesAt returns the series that a recording rule gives in a window, unless it fails there or would owe it.

@@ -115,14 +115,12 @@ func (g *Group) recordsLike(other *Group) bool {
 // HandedOverBy returns a time by which any group that takes over some metrics, which another stops recording at the given
 // end, has had its first window of them. changedAt says when a group was last made or edited, so a neighbour that has long
 // been running adds no wait. Nor does a slow group, since its series are absent most of the time anyway.
-func (g *Graph) HandedOverBy(from uint64, metrics []string, end int64, seams Seams, changedAt func(group uint64) int64) int64 {
+func (g *Graph) HandedOverBy(from uint64, metrics []string, end int64, changedAt func(group uint64) int64) int64 {
 	latest := end
 	for _, metric := range metrics {
 		for _, id := range g.records[metric] {
-			interval := g.flows[id].Interval
-			first := min(changedAt(id), end) + interval.Milliseconds()
-			if id != from && interval <= lookback && first > latest && !seams.IsNeighbour(id, from, metric, end, end+seams.Lateness) {
-				latest = first
+			if interval := g.flows[id].Interval; id != from && interval <= lookback {
+				latest = max(latest, min(changedAt(id), end)+interval.Milliseconds())
 			}
 		}
 	}

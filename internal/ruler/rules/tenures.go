@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/query"
@@ -26,7 +25,6 @@ type Definitions map[string][]definition
 type definition struct {
 	// labels and expr are hashes.
 	labels, expr uint64
-	fixed        fixedLabels
 }
 
 // Definitions returns those of the group's recording rules.
@@ -41,18 +39,11 @@ func (g *Group) Definitions() Definitions {
 }
 
 func (r *Rule) definition() definition {
-	return definition{labels: r.Labels.Hash(), expr: xxh3.HashString(r.plainExpr()), fixed: r.fixedLabels()}
+	return definition{labels: r.Labels.Hash(), expr: xxh3.HashString(r.plainExpr())}
 }
 
 func (all Definitions) has(metric string, d definition) bool {
 	return slices.ContainsFunc(all[metric], func(other definition) bool { return other.labels == d.labels && other.expr == d.expr })
-}
-
-// isApartFrom reports whether two rules compute different things, and can have no series in common.
-func (d definition) isApartFrom(other definition) bool {
-	return d.expr != other.expr && slices.ContainsFunc(d.fixed, func(a labels.Label) bool {
-		return slices.ContainsFunc(other.fixed, func(b labels.Label) bool { return a.Name == b.Name && a.Value != b.Value })
-	})
 }
 
 // plainExpr returns the expression without its author's spaces and comments.
@@ -76,22 +67,4 @@ type Seams struct {
 	Tenures map[string][]Tenure
 	// Lateness is the tenant's. Changes that are no further apart count as one.
 	Lateness int64
-}
-
-// IsNeighbour reports whether another group has no part in a change, at some time, to how a group records a metric. Its own
-// rules for that are apart from the old ones, and it was not changed along with them. So it takes over none of their series.
-// Its revisions count if they were made by the latest time.
-func (s Seams) IsNeighbour(other, group uint64, metric string, changedAt, latest int64) bool {
-	tenures := s.Tenures[metric]
-	old := slices.IndexFunc(tenures, func(t Tenure) bool { return t.Group == group && t.Until == changedAt })
-	mayInherit := func(d definition) bool {
-		return slices.ContainsFunc(tenures[old].Definitions()[metric], func(o definition) bool { return !d.isApartFrom(o) })
-	}
-	wasThere := func(t Tenure) bool { return t.Group == other && t.From < changedAt-s.Lateness }
-	return old >= 0 && slices.ContainsFunc(tenures, wasThere) && !slices.ContainsFunc(tenures, func(t Tenure) bool {
-		if t.Group != other || t.From > latest || (t.Until != 0 && t.Until <= changedAt) {
-			return false
-		}
-		return t.From >= changedAt-s.Lateness || slices.ContainsFunc(t.Definitions()[metric], mayInherit)
-	})
 }
