@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 ## How it showed
 
-An outside test of the third fix of [T144](t144-recorded-series-doubled-by-the-move.md) found it. That fix caused it. `moved unless ignoring (alertname, alertstate) ALERTS` paged, although the other alert fired. The same test saw that `raw / moved` never pages if `raw` first appears after the rule is loaded. That is older, and is the mismatch of T145.
+An outside test of the third fix of [T144](t144-recorded-series-doubled-by-the-move.md) found it. That fix caused it. `moved unless ignoring (alertname, alertstate) ALERTS` paged, although the other alert fired. The same test saw that `raw / moved` never pages if `raw` first appears after the rule is loaded. That is older, and is [T1450](t1450-a-moved-rule-misses-a-later-metric.md).
 
 ## The cause
 
