@@ -19,3 +19,7 @@ An intake that sees a queue notes each lost node, and each tenant's failed reque
 ## The test
 
 `TestARetryThatPassesALongQueueAgainIsAwaited` fails without it. It has lost nodes, and no refusals.
+
+## One seed, two traces
+
+The test failed its replay check, and three places depended on chance. `queues.update` settled laggards while it went through a map of queues, though each laggard is in two; it now settles them once all are judged. `noteFailure` took its figures from whichever queue came last; it now takes the longest wait and the earliest point. The third was a race in `Dispatcher.Repeat`, which woke the dispatcher for a page that still fired, but not for one that had ended and was left firing. A new leader mends all its tenants' stragglers at the same instant, so such a page was repeated in the round that another tenant began, or only in a later one. `Repeat` now wakes the dispatcher for any page that the destination has yet to take as resolved, and notes nothing for the others. That costs a round every four seconds while such a page has a straggler. Printing every event of five runs showed the place. The order of tenants in the ruler's scheduler was a wrong guess: it varies, but does not change this trace. `TestAnEndedPageThatIsNotYetResolvedIsRepeatedAtOnce` tests the third place by itself.

@@ -119,20 +119,27 @@ func (s *stragglers) onTheirWay(a audience, mono time.Duration) (pages []*rulest
 // Repeat has a tenant's pages with some labels sent again at once, if a destination is to have them as firing.
 // It is safe for concurrent use.
 func (d *Dispatcher) Repeat(tenant string, to uint64, labels []model.Labels) {
-	s, a, pages := &d.stragglers, audience{tenant, to}, d.State.Pages(tenant)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.toRepeat[a] == nil {
-		s.toRepeat[a] = map[string]bool{}
+	unresolved, toRepeat := map[string]bool{}, map[string]bool{}
+	for _, page := range d.State.Pages(tenant) {
+		// One that has ended may be left firing.
+		if delivery, _ := page.Delivery(to); !delivery.Resolved && !page.Settled {
+			unresolved[string(page.Labels)] = true
+		}
 	}
 	for _, ls := range labels {
-		s.toRepeat[a][string(ls)] = true
+		if unresolved[string(ls)] {
+			toRepeat[string(ls)] = true
+		}
 	}
-	// A round looks at every tenant, so it is not begun for nothing.
-	fires := func(page *rulestate.Page) bool { return page.EndsAt == 0 && s.toRepeat[a][string(page.Labels)] }
-	if slices.ContainsFunc(pages, fires) {
-		d.Wake()
+	if len(toRepeat) == 0 {
+		return // A round looks at every tenant, so it is not begun for nothing.
 	}
+	s, a := &d.stragglers, audience{tenant, to}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(toRepeat, s.toRepeat[a])
+	s.toRepeat[a] = toRepeat
+	d.Wake()
 }
 
 func (s *stragglers) takeRepeats() (repeats map[audience]map[string]bool) {
