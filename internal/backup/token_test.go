@@ -43,3 +43,12 @@ func TestAMemberThatIsNotReadyIsStillBackedUp(t *testing.T) {
 	require.NoError(t, check("b", "a"))
 	require.Error(t, check("b"))
 }
+
+func TestAProgramThatRedirectsToAMemberIsNone(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("X-Tidemark-Node", "a") }))
+	defer node.Close()
+	other := httptest.NewServer(http.RedirectHandler(node.URL, http.StatusFound))
+	defer other.Close()
+	from := source{sources: &sources{members: []string{"a"}}, node: client.Cluster{URL: other.URL, Token: "secret"}}
+	require.Error(t, from.checkMember(t.Context()))
+}

@@ -57,6 +57,12 @@ func (c Cluster) Open(ctx context.Context, method, path string, body []byte, hea
 
 // Do is Open for a caller that also needs the headers of the answer.
 func (c Cluster) Do(ctx context.Context, method, path string, body []byte, headers ...string) (*http.Response, error) {
+	return c.do(ctx, checkRedirect, method, path, body, headers...)
+}
+
+type redirectPolicy = func(next *http.Request, before []*http.Request) error
+
+func (c Cluster) do(ctx context.Context, redirects redirectPolicy, method, path string, body []byte, headers ...string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -67,7 +73,7 @@ func (c Cluster) Do(ctx context.Context, method, path string, body []byte, heade
 	c.Identify(req.Header)
 	caller := *http.DefaultClient
 	caller.Transport = cmp.Or(c.Transport, caller.Transport)
-	caller.CheckRedirect = checkRedirect
+	caller.CheckRedirect = redirects
 	resp, err := caller.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)

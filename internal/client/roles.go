@@ -21,7 +21,8 @@ const lookupTimeout, searchPause = 5 * time.Second, time.Minute
 func (c Cluster) NodeID(ctx context.Context) (string, error) {
 	const header = "X-Tidemark-Node"
 	c.Token = ""
-	answer, err := c.Do(ctx, http.MethodGet, "/-/ready", nil)
+	followNone := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	answer, err := c.do(ctx, followNone, http.MethodGet, "/-/ready", nil)
 	if unready, ok := errors.AsType[*Refusal](err); ok {
 		return unready.Header.Get(header), nil
 	} else if err != nil {
