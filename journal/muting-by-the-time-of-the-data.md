@@ -7,7 +7,7 @@ Of twelve random histories with silences, intervals, inhibition, twins and a del
 
 Each post of a rule's alert names its *spell*: the page, its true start and end, and how long after its time punctual news comes. The spells that are queued behind it come along, since they may inhibit. The pager keeps an alert's last 32.
 
-Punctual alerts are flushed as in Alertmanager, except [within a lateness of the edge of a silence or time interval](bugs/t1302-silences-were-off-by-the-lateness.md). Where a start, an end or the end of a source came over five seconds late, `plan/late.go` plays the flushes that there would have been, against the silences, intervals and sources of that time. The notification log lists the alerts that were left out, how far each is judged, and whether it is owed a page.
+Punctual alerts are flushed as in Alertmanager. Where a start, an end or the end of a source came over five seconds late, `plan/late.go` plays the flushes that there would have been, against the silences, intervals and sources of that time. The notification log lists the alerts that were left out, how far each is judged, and whether it is owed a page.
 
 ## A page that is owed, and muted now
 

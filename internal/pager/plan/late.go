@@ -15,11 +15,9 @@ import (
 // Whether a rule's alert pages goes by the time of its data, and only when it pages goes by the present. So where
 // an alert, its end or the end of what inhibits it has come late, this file plays the flushes that there would have been.
 // If one of those would have told of the alert, a page is owed, and is sent as soon as nothing mutes it.
-// Even punctual news is a lateness old, so the same goes for an alert near the start or the end of a silence or time interval.
 
 const (
-	// A flush that has only an awaited alert to tell of is tried again after askAgainAfter, until it is overdue by askAgainFor
-	// and the lateness.
+	// A flush that has only an awaited alert to tell of is tried again after askAgainAfter, until it is overdue by askAgainFor.
 	askAgainAfter, askAgainFor = 5 * time.Second, 30 * time.Second
 	// longestAwaited bounds for how long after its mute an alert waits for its rule. It is longer than the wait for a silent source.
 	longestAwaited = 3 * time.Hour
@@ -92,8 +90,6 @@ type stay struct {
 	open []*pagerstate.Spell
 	// awaited says that it is not known to fire now, so that the last span ends where that knowledge does.
 	awaited bool
-	// knownUntil is the time of the data until which a punctual rule has said that it fires, or else unended.
-	knownUntil int64
 }
 
 func (v review) stayOf(a *Alert) stay {
@@ -120,12 +116,10 @@ func (v review) stayOf(a *Alert) stay {
 		}
 		if until, answered := v.planner.answers[s]; answered && pagerstate.IsLate(s, until, v.now) {
 			there.to = max(until+pagerstate.Lag(s), there.from+1, before.GetFrom()+1)
-		} else if answered {
-			st.knownUntil = max(st.knownUntil, until+s.Delay)
 		}
 		st.there = append(st.there, there)
 	}
-	st.there, st.knownUntil = joined(st.there), cmp.Or(st.knownUntil, unended)
+	st.there = joined(st.there)
 	st.awaited = len(st.open) > 0 && st.last().to != unended
 	return st
 }
@@ -162,12 +156,12 @@ func (v review) judge(ctx context.Context, a *Alert) (d verdict) {
 		sureUntil = min(sureUntil, in.unsureFrom)
 	}
 	wasMuted := before != nil
-	p := v.pastOf(ctx, v.group, a, min(st.from, last.to, v.now-pagerstate.Punctuality.Milliseconds())-st.lateness-1)
 	if st.late || st.awaited {
+		p := v.pastOf(ctx, v.group, a, min(st.from, last.to)-st.lateness-1)
 		inhibited := p.inhibitedAt(last.to - 1)
 		for _, there := range st.there {
 			for at := range v.flushesIn(there, st.from) {
-				muted := p.dataMutedAt(at, there, st)
+				muted := p.mutedAt(at, there, st.lateness)
 				d.owed, wasMuted, inhibited = d.owed || !muted, wasMuted || muted, inhibited || p.inhibitedAt(at)
 			}
 		}
@@ -175,17 +169,6 @@ func (v review) judge(ctx context.Context, a *Alert) (d verdict) {
 		d.awaited = st.awaited && !d.owed && p.mutedAt(last.to-1, last, st.lateness) &&
 			(longAgo < last.to || p.inhibitedAt(longAgo) || p.silencedAt(longAgo))
 		d.void = len(st.open) == 0 && !d.owed && (before != nil || inhibited)
-	} else {
-		d.owed = v.missedByLateness(p, st)
-	}
-	if last.to == unended && !d.owed {
-		if v.mayEndBeforeSilence(p, st) {
-			sureUntil = st.from
-		}
-		// The data may not have reached the end of a mute that is over.
-		if p.silencedAt(max(v.now-pagerstate.Punctuality.Milliseconds(), last.from) - st.lateness) {
-			wasMuted, d.awaited = true, st.knownUntil <= v.now && p.silencedAt(st.knownUntil-1)
-		}
 	}
 	if wasMuted {
 		d.assumed = st.open
@@ -197,28 +180,6 @@ func (v review) judge(ctx context.Context, a *Alert) (d verdict) {
 		d.leftOut = &pagerstate.LeftOut{Alert: a.id, From: max(st.from, sureUntil), Owed: d.owed, Awaited: d.awaited}
 	}
 	return d
-}
-
-// missedByLateness reports whether a mute has kept a punctual alert from a flush whose data was from before that mute.
-func (v review) missedByLateness(p past, st stay) bool {
-	for _, there := range st.there {
-		for at := range v.flushesIn(there, st.from) {
-			if p.silencedAt(at) && !p.dataMutedAt(at, there, st) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayEndBeforeSilence reports whether an alert that fires will be owed a page if its end turns out to precede a silence.
-func (v review) mayEndBeforeSilence(p past, st stay) bool {
-	for at := range v.flushesIn(st.last(), st.from) {
-		if p.silencedAt(at) && !p.silencedAt(at-st.lateness) {
-			return true
-		}
-	}
-	return false
 }
 
 // recalls reports whether an alert that was over by the last flush is to page now. If it may yet, it is kept.
@@ -251,32 +212,22 @@ func (v review) mayPay(ctx context.Context, a *Alert) bool {
 	return (v.crowded && !a.FiresAt(v.now)) || !v.isMuted(ctx, v.group, a, v.now)
 }
 
-// endedUnmuted reports whether the resolution of an alert is late or silenced, though nothing muted the alert when it ended.
+// endedUnmuted reports whether the resolution of an alert has come late, and would not have been muted on time.
 func (v review) endedUnmuted(ctx context.Context, a *Alert) bool {
 	if a.FiresAt(v.now) || len(a.Spells) == 0 {
 		return false
 	}
 	s := slices.MaxFunc(a.Spells, func(s, other *pagerstate.Spell) int { return cmp.Compare(s.EndsAt, other.EndsAt) })
-	there, p := v.onTime(a, s), v.pastOf(ctx, v.group, a, s.EndsAt-1)
-	return (endedLate(s) || p.silencedAt(v.now)) && !p.mutedAt(there.to-1, there, s.Lateness)
+	there := v.onTime(a, s)
+	return endedLate(s) && !v.pastOf(ctx, v.group, a, s.EndsAt-1).mutedAt(there.to-1, there, s.Lateness)
 }
 
 // putOff leaves a flush due if it would notify nobody only for an awaited alert, so that a short wait does not cost a whole group_interval.
 func (v review) putOff(n *Notification, told map[uint64]bool, due int64) bool {
 	awaits := slices.ContainsFunc(n.leftOut, (*pagerstate.LeftOut).GetAwaited)
-	if !awaits || v.now-due >= askAgainFor.Milliseconds()+v.group.lateness() || v.reason(n, told) != notify.ReasonDoNotNotify {
+	if !awaits || v.now-due >= askAgainFor.Milliseconds() || v.reason(n, told) != notify.ReasonDoNotNotify {
 		return false
 	}
 	v.planner.Postpone(n.Key, v.now, min(askAgainAfter, n.Group.Route.GroupInterval))
 	return !v.reached(v.planner.postponed[n.Key])
-}
-
-// lateness returns the greatest of the group's spells.
-func (g *Group) lateness() (most int64) {
-	for _, a := range g.Alerts {
-		for _, s := range a.Spells {
-			most = max(most, s.Lateness)
-		}
-	}
-	return most
 }

@@ -107,7 +107,6 @@ func (v *View) inhibitionOf(ctx context.Context, rule int, a *Alert) *inhibition
 type past struct {
 	*View
 	group       *Group
-	silences    []*pagerstate.Silence
 	silenced    spans
 	inhibitions []*inhibition
 }
@@ -125,7 +124,7 @@ func (v *View) pastOf(ctx context.Context, g *Group, a *Alert, since int64) past
 	p := past{View: v, group: g, inhibitions: v.inhibitionsOf(ctx, a)}
 	for _, s := range v.state.Silences {
 		if since < s.EndsAt && v.planner.accepts(ctx, s, a) {
-			p.silences, p.silenced = append(p.silences, s), append(p.silenced, span{s.StartsAt, s.EndsAt})
+			p.silenced = append(p.silenced, span{s.StartsAt, s.EndsAt})
 		}
 	}
 	p.silenced = joined(p.silenced)
@@ -141,20 +140,8 @@ func (p past) silencedAt(at int64) bool {
 	return p.silenced.overlap(span{at, at + 1}) || len(p.planner.config.MutedBy(p.group.Route, at)) > 0
 }
 
-// mutedAt reports whether a flush that goes by the present would have left out an alert that was there for a span. A silence
+// mutedAt reports whether a flush would have left out an alert that was there for a span. A silence
 // makes no difference after the alert's real end, which is a lateness before that of the span.
 func (p past) mutedAt(at int64, there span, lateness int64) bool {
 	return p.inhibitedAt(at) || p.silencedAt(min(at, there.to-lateness-1))
-}
-
-// silencedSince reports whether a silence is in force at a time that was made no sooner than another.
-func (p past) silencedSince(made, at int64) bool {
-	return slices.ContainsFunc(p.silences, func(s *pagerstate.Silence) bool { return made <= s.UpdatedAt && s.StartsAt <= at && at < s.EndsAt })
-}
-
-// dataMutedAt is mutedAt for a flush that goes by the time of the data which it has. A silence that was made while
-// the alert fired also counts at once, or it would only put off the page that it was made to stop.
-func (p past) dataMutedAt(at int64, there span, st stay) bool {
-	return p.inhibitedAt(at) || p.silencedAt(min(at-st.lateness, st.knownUntil-1)) ||
-		p.silencedSince(there.from-st.lateness, min(at, there.to-st.lateness-1))
 }
