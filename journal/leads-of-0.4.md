@@ -21,6 +21,7 @@ Outside tests saw or suspected these, and had no time to repeat them. None has a
 | Backups | A second restore reports a later edit of a dashboard that nobody made | Twice |
 | Backups | With every disk full, `backup` says nothing for 40 s | Twice |
 | Queries | [One hung for 60 s](bugs/a43-a-query-hung-once-for-60-s.md) | Once in about 190 runs, and never since |
+| The pager | After a resolution that was answered with 504, a second spell that begins and ends during the failure never pages | Once |
 | The UI | An import may drop fields without listing them | Read |
 
 ## Not tried

@@ -31,6 +31,8 @@ type realPager struct {
 	w      *world
 	config string
 	state  pagerstate.State
+	// newPlanner makes one for the latest configuration.
+	newPlanner atomic.Pointer[func() *plan.Planner]
 
 	mu    sync.Mutex
 	heard []string
@@ -87,17 +89,25 @@ func (p *realPager) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (w *world) runPager(text string) *realPager {
 	const receivers = `receivers: [{name: a, webhook_configs: [{url: "http://a"}]}, {name: b, webhook_configs: [{url: "http://b"}]}]`
-	p, configuredAt := &realPager{w: w, config: "{" + text + ", " + receivers + "}"}, time.Now().UnixMilli()
-	config, err := amconfig.Parse(amconfig.Document{Config: p.config})
-	require.NoError(w.t, err)
+	p := &realPager{w: w, config: "{" + text + ", " + receivers + "}"}
+	p.configure(p.config)
 	go func() {
 		for clock.Sleep(w.t.Context(), time.Second) {
 			if state := p.state.Tenant(w.tenant.ID); state != nil && !p.away.Load() {
-				p.carryOut(plan.New(config, configuredAt), state) // Each plan is a new leader's.
+				p.carryOut((*p.newPlanner.Load())(), state) // Each plan is a new leader's.
 			}
 		}
 	}()
 	return p
+}
+
+// configure has later plans follow a whole configuration.
+func (p *realPager) configure(text string) {
+	config, err := amconfig.Parse(amconfig.Document{Config: text})
+	require.NoError(p.w.t, err)
+	configuredAt := time.Now().UnixMilli()
+	newPlanner := func() *plan.Planner { return plan.New(config, configuredAt) }
+	p.newPlanner.Store(&newPlanner)
 }
 
 func (p *realPager) carryOut(planner *plan.Planner, state *pagerstate.Tenant) {

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -88,4 +89,51 @@ func TestAnAlertThatOutlastsItsSilenceWaitsOnlyForTheLateness(t *testing.T) {
 		w.runTo(420 + 75 + 7)
 		assert.Equal(t, []string{"a: Warn fires"}, p.told())
 	})
+}
+
+// The pager hears of the alert at about 176 s, and of its end at about 236 s.
+func TestSilencingAnAlertWhoseEndIsOnItsWayLeavesNoPageForLater(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, p := warnBetween(t, 100, 160, 75, "")
+		w.runTo(180)
+		assert.NotEmpty(t, p.state.Tenant(w.tenant.ID).GetAlerts())
+		p.silence("alertname=Warn", 180, 300)
+		w.runTo(450)
+		assert.Empty(t, p.told())
+	})
+}
+
+func TestAnAlertPagesInAShortGapBetweenTwoSilences(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, p := warnBetween(t, 100, 900, 75, "")
+		p.silence("alertname=Warn", 0, 240)
+		p.silence("alertname=Warn", 280, 900)
+		w.runTo(280)
+		assert.Equal(t, []string{"a: Warn fires"}, p.told())
+	})
+}
+
+// The silence lasts from 240 s to 420 s. The pager has heard of the alert by the edit, but not of its end.
+func TestAnEditDoesNotChangeWhatASilenceCovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to, editAt int
+		want             []string
+	}{
+		"wholly silenced":         {250, 400, 380, nil},
+		"over before the silence": {180, 230, 285, []string{"a: Warn fires", "a: Warn resolved"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "T1302", "elements differ") {
+				return
+			}
+			bubble.Test(t, func(t *testing.T) {
+				w, p := warnBetween(t, c.from, c.to, 75, "")
+				p.silence("alertname=Warn", 240, 420)
+				w.runTo(c.editAt)
+				p.configure(strings.Replace(p.config, "[alertname, host]", "[host]", 1))
+				w.runTo(560)
+				assert.ElementsMatch(t, c.want, p.told())
+			})
+		})
+	}
 }

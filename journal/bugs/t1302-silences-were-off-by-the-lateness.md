@@ -22,11 +22,13 @@ Only late news is judged by the time of its data. A punctual alert is muted by t
 
 89dd33a4 judged each flush against the silences and time intervals of its data's time. If only the present muted an alert, its page was owed. After a mute, a page waited until the alert was known to have outlasted it. A silence that was made while the alert's data fired counted at once.
 
-That passed the test below, and was undone, since it broke two ordinary uses:
+That passed the first test below, and was undone, since it broke two ordinary uses:
 
-- T1490: silencing an alert that was listed as active only put off its page, if its data had already ended.
-- T1491: an alert that fired through a short gap between two silences did not page until the second was over.
+- [T1490](t1490-a-silence-only-put-off-the-page.md): silencing an alert that was listed as active only put off its page, if its data had already ended.
+- [T1491](t1491-no-page-between-two-mutes.md): an alert that fired through a short gap between two silences did not page until the second was over.
+
+It also failed after an edit of `group_by` ([T1493](t1493-a-silenced-alert-pages-after-an-edit.md), [T1494](t1494-an-edit-loses-a-page-not-yet-owed.md)).
 
 ## The tests
 
-`TestTheLatenessDoesNotChangeWhatAMuteCovers` in `internal/ruler` is marked. `TestSilencingAnAlertThatFiresLeavesNoPageForLater` and `TestAnAlertThatOutlastsItsSilenceWaitsOnlyForTheLateness` pass, and hold what a fix must keep.
+`TestTheLatenessDoesNotChangeWhatAMuteCovers` and `TestAnEditDoesNotChangeWhatASilenceCovers` in `internal/ruler` are marked. `TestSilencingAnAlertThatFiresLeavesNoPageForLater` and `TestAnAlertThatOutlastsItsSilenceWaitsOnlyForTheLateness` pass, and hold what a fix must keep.

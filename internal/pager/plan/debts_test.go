@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
@@ -53,4 +54,34 @@ func TestAnAlertThatWasInhibitedThroughoutAFailureIsOwedNoPage(t *testing.T) {
 	sent := strings.Join(w.run(atTime(time.Hour)), "\n")
 	require.Contains(t, sent, "firing Hoty")
 	require.NotContains(t, sent, "Hotx")
+}
+
+func TestAnAlertThatArrivesAfterAFailedAttemptIsOwedAPage(t *testing.T) {
+	require.Regexp(t, `firing \S*Hot2`, silencedBeforeTheRetry(t, time.Minute))
+}
+
+func TestAnAlertThatArrivesWhileAnAttemptHangsIsOwedAPage(t *testing.T) {
+	if knownbug.Open(t, "T1492", "firing Hot1.* to match") {
+		return
+	}
+	require.Regexp(t, `firing \S*Hot2`, silencedBeforeTheRetry(t, 80*time.Second))
+}
+
+// silencedBeforeTheRetry returns what is sent if an attempt begins at 60 s and fails, and Hot2 arrives at 62 s and is silenced from 78 s.
+func silencedBeforeTheRetry(t *testing.T, failsAt time.Duration) string {
+	w := newWorld(t)
+	w.configure(oneRoute("group_by: [alertname], group_interval: 2s"))
+	w.post([]string{"Hot host=1"}, atTime(time.Hour))
+	w.now = atTime(time.Minute)
+	p, err := New(w.config, w.configuredAt).Plan(t.Context(), w.state.Tenant("t"), w.now, w.logBytes, func(uint64) bool { return false })
+	require.NoError(t, err)
+	w.now = atTime(62 * time.Second)
+	w.post([]string{"Hot host=2"}, atTime(2*time.Minute))
+	w.now = atTime(78 * time.Second)
+	w.commit(&pagerstate.Change{Silences: []*pagerstate.Silence{{
+		Id: "1", StartsAt: w.now, EndsAt: atTime(3 * time.Minute), UpdatedAt: w.now, Matchers: []*pagerstate.Matcher{{Name: "host", Value: "2"}},
+	}}})
+	w.now = atTime(80 * time.Second)
+	w.commit(&pagerstate.Change{Records: []*pagerstate.Record{p.Notifications[0].Failed(atTime(failsAt), "down")}})
+	return strings.Join(w.run(atTime(5*time.Minute)), "\n")
 }
