@@ -113,7 +113,7 @@ func TestAnAlertPagesInAShortGapBetweenTwoSilences(t *testing.T) {
 	})
 }
 
-// The silence lasts from 240 s to 420 s. The pager has heard of the alert by the edit, but not of its end.
+// The silence is made at 240 s and lasts to 420 s. The pager has heard of the alert by the edit, but not of its end.
 func TestAnEditDoesNotChangeWhatASilenceCovers(t *testing.T) {
 	for name, c := range map[string]struct {
 		from, to, editAt int
@@ -128,6 +128,7 @@ func TestAnEditDoesNotChangeWhatASilenceCovers(t *testing.T) {
 			}
 			bubble.Test(t, func(t *testing.T) {
 				w, p := warnBetween(t, c.from, c.to, 75, "")
+				w.runTo(240)
 				p.silence("alertname=Warn", 240, 420)
 				w.runTo(c.editAt)
 				p.configure(strings.Replace(p.config, "[alertname, host]", "[host]", 1))

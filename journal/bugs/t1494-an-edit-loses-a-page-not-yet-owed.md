@@ -14,4 +14,4 @@ By reading, only a page that is already owed follows its alert through an edit. 
 
 ## The test
 
-The case "over before the silence" of `TestAnEditDoesNotChangeWhatASilenceCovers` in `internal/ruler` is marked as T1302. Its silence is planned, where the finder's was made by hand: one that is made while an alert's end is on its way may rightly stop the page ([T1490](t1490-a-silence-only-put-off-the-page.md)).
+The case "over before the silence" of `TestAnEditDoesNotChangeWhatASilenceCovers` in `internal/ruler` is marked as T1302. Its silence is made before the alert is listed. One that is made after that must stop the page ([T1490](t1490-a-silence-only-put-off-the-page.md)).
