@@ -4,4 +4,4 @@
 
 ## The second reader's verdict
 
-Nobody has read it yet.
+A second reader finds that the old test was wrong, since it required the loss that is T925. The new one has the same input and is stricter: it wants exit 0 and all 15 points, and reads back the 30 that the series must then have. It counts them and does not compare their values, and it no longer covers a replay's report of points that were refused.

@@ -10,4 +10,6 @@ An outside test of the fixes to the intake read an earlier form, which wanted 50
 
 A later outside test read it again. For its new input the test is stricter than the old one: it judges the first try, forbids `Retry-After`, and checks that nothing is stored. For the old input the tests are weaker than 0.3.0's, which wanted 413 at once: `TestRetriesOfMoreSeriesThanASmallNodeCanHoldComeToAnEnd` tries every 100 ms, allows any status before the first 413, and never checks that alerts go on. It should bound the number of tries and have more sizes, since 110,000 or 130,000 new series in line protocol got 503 on each of 18 tries at a real node, and held an alert for all of 170 s (T1425).
 
-Both tests of the old input are since replaced by `TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory`. It wants 413, forbids a first 503 for memory, and has 130,000 lines too. Nobody has read that.
+Both tests of the old input are since replaced by `TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory`. It wants 413, forbids a first 503 for memory, and has 130,000 lines too.
+
+A second reader finds that the test which wanted 503 was wrong, since it required the retries that held alerts, and that the new one is stricter than the two that it replaces. It is still less strict than 0.3.0's, which wanted 413 at the first try: any first answer without `memory:` passes, even a 204 or a 500, and later tries may get 503 for memory until one gets 413. It should allow only a timeout, and check that at every try.

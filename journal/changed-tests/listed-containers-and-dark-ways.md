@@ -10,4 +10,4 @@ Two fixes were undone before any release. Their tests were not wrong, so these a
 
 ## The second reader's verdict
 
-Nobody has read it yet.
+A second reader agrees that the old tests were not wrong, and finds the new ones less strict. The split keeps all 200 seeds and their check, and the collector's test keeps its history, but the seeds of one machine and the collector's test are now expected to fail, so both false pages are allowed again. The removed test has no marked successor, so a later fix of T720 could pass without naming the dark way, or while it holds another tenant's page.
