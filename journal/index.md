@@ -169,6 +169,7 @@
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [Where the last hour lives](the-last-hour.md)
 - [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md)
+- [The third fixes of 0.4, and what they cost](the-third-fixes-of-0.4.md)
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)
 - [What 30,000 tenants cost, in health and without a zone](thirty-thousand-tenants.md)

@@ -109,6 +109,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1341: a restore replaced right records by ones that counted deleted points](t1341-a-restore-recorded-from-deleted-points.md)
 - [T1342: a tenant that was deleted after a recovery came back](t1342-a-tenant-deleted-after-a-recovery-came-back.md)
 - [T1343: a recovery hid an earlier restore, so the next undid later edits](t1343-a-recovery-hid-an-earlier-restore.md)
+- [T1347: nodes without the intake role stayed unready after a recovery](t1347-roles-stayed-unready-after-a-recovery.md)
+- [T1348: with a bucket, a restore after a recovery may leave records wrong **(open)**](t1348-a-bucket-defeats-the-mending.md)
+- [T1430: a deletion that failed in an outage made reset groups skip that outage](t1430-a-failed-deletion-skipped-an-outage.md)
+- [T1432: a restore recorded from points that were deleted before the upgrade](t1432-a-deletion-before-finalizing-was-not-counted.md)
+- [T1433: a tenant that 1a1dfa2e had brought back counted as deleted](t1433-a-tenant-that-was-brought-back-counted-as-deleted.md)
+- [T1434: a later tenant got the data of a deleted one that had come from another cluster](t1434-a-tenant-moved-by-name-leaked-to-its-successor.md)
+- [T1435: after a second recovery, a restore gave a later tenant the deleted one's data](t1435-a-second-recovery-brought-back-a-deleted-tenant.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -292,7 +299,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T651: deleting a metric ends the wait for a site that is cut off, and all its hosts page](t651-a-deletion-ends-the-wait-for-a-site.md)
 - [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
 - [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
-- [T720: a gRPC sender pages if only the load balancer's way to its node goes dark](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
+- [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [T721: a gateway that falls behind pages until three tenants show its queue **(open)**](t721-a-queue-of-few-tenants-pages.md)
 - [T722: hosts under one name that differ only in port and job pass for one host **(open)**](t722-hosts-that-differ-only-in-port-and-job.md)
 - [T860: hosts that share the name in `instance` pass for one, and a cut pages for all](t860-hosts-with-pods-pass-for-one.md)
@@ -310,7 +317,17 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1146: a job that posted the same result again, with one bad series, stopped other hosts' pages](t1146-a-job-with-one-bad-line-holds-its-tenant.md)
 - [T1147: a sender that shared its count with nobody was awaited, because two others shared another](t1147-a-lone-counter-waits-for-others-sums.md)
 - [T1148: a site that had once used its spare uplink was no longer a site](t1148-a-failback-unmakes-a-site.md)
+- [T1321: a cut site's hosts paged, although the site was found and awaited **(open)**](t1321-each-node-must-find-a-site-by-itself.md)
+- [T1322: an SDK's gap paged after one node was paused or dark for under 45 s](t1322-an-sdks-gap-in-a-short-loss-of-a-node-pages.md)
 - [T1380: a retry that passed a long queue again was not awaited](t1380-a-retry-that-passes-a-long-queue-again.md)
+- [T1440: a lone Windows host is taken for several **(open)**](t1440-a-lone-windows-host-is-a-site.md)
+- [T1441: a site's machines pass for its scraper's containers](t1441-a-sites-machines-pass-for-containers.md)
+- [T1442: a source that moves just after stale markers is awaited for a dead host **(open)**](t1442-a-move-after-stale-markers-is-awaited.md)
+- [T1443: a dark way to one node pages though the probes show nothing **(open)**](t1443-a-dark-way-still-pages.md)
+- [T1444: a load balancer's restart without one node holds a true page](t1444-a-balancers-restart-holds-a-true-page.md)
+- [T1445: a renamed host stays a site **(open)**](t1445-a-renamed-host-stays-a-site.md)
+- [T1446: a lone host with two exporters is awaited **(open)**](t1446-a-lone-host-with-two-exporters-is-awaited.md)
+- [T1465: a source that sent only two shared counts was not awaited](t1465-a-source-of-two-shared-counts-is-not-awaited.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -398,12 +415,25 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1106: undoing a recorder's move to a slow group made `absent` page](t1106-an-undone-move-paged-for-absence.md)
 - [T1300: after a recorder's interval was shortened, its reader paged on late data](t1300-a-faster-recorder-paged-on-late-data.md)
 - [T1301: a mute that began while a receiver was down lost the pages from before it](t1301-a-later-mute-lost-a-failed-page.md)
-- [T1302: in good health, silences were off by the lateness](t1302-silences-were-off-by-the-lateness.md)
+- [T1302: in good health, silences were off by the lateness **(open)**](t1302-silences-were-off-by-the-lateness.md)
 - [T1304: an edit of the routes lost the pages that a failing receiver was owed](t1304-a-route-edit-lost-failed-pages.md)
 - [T1320: an alert that fired again after an unconfirmed resolution did not page](t1320-an-alert-fired-again-after-an-unconfirmed-resolution.md)
 - [T1400: a rule that moves twice while it owes its windows ends its series at another time **(open)**](t1400-a-rule-that-moves-twice-in-a-debt.md)
+- [T1410: rules that were moved at different times no longer matched](t1410-a-move-in-two-stages-lost-pages.md)
+- [T1411: a new rule of a moved metric did not match its sibling](t1411-a-new-slo-never-paged.md)
+- [T1412: an edit took the external label off a moved rule](t1412-an-edit-took-the-label-off.md)
+- [T1413: a reader that was posted with its moved recorder never paged](t1413-groups-posted-together-lost-pages.md)
+- [T1414: `ALERTS` kept the label of a moved rule, and no longer matched it](t1414-alerts-kept-a-moved-rules-label.md)
 - [T1415: an alert that was always inhibited paged after its receiver had failed](t1415-an-inhibited-alert-paged-after-a-failure.md)
 - [T1416: a stand-in gave a range more points than its rule could record](t1416-a-stand-in-inflated-a-sum.md)
+- [T1417: a recording rule that was replaced in two steps left a gap, and paged](t1417-a-rename-in-two-steps-paged.md)
+- [T1418: a series that ended while its recorder moved several times was never marked stale](t1418-quick-moves-left-an-ended-series.md)
+- [T1450: a moved rule does not match a metric that first appears after the move **(open)**](t1450-a-moved-rule-misses-a-later-metric.md)
+- [T1490: a silence only put off the page](t1490-a-silence-only-put-off-the-page.md)
+- [T1491: no page came between two mutes](t1491-no-page-between-two-mutes.md)
+- [T1492: a receiver that hangs loses a page **(open)**](t1492-a-hanging-receiver-loses-a-page.md)
+- [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
+- [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -627,7 +657,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1104: before `--from`, a replay recorded from `ALERTS` that were not stored](t1104-a-replay-recorded-unstored-alerts-before-from.md)
 - [T1164: an export could not cut by a label that some series lack](t1164-an-export-could-not-cut-by-a-missing-label.md)
 - [T1240: a damaged replica put off its repair though a good copy was back](t1240-a-repair-sleeps-though-a-good-copy-is-back.md)
+- [T1303: a copy at another address replaces the heads of its stopped original **(open)**](t1303-a-copy-replaces-a-stopped-originals-heads.md)
 - [T1344: one team's dead rule stopped the migration from b60e70b for all](t1344-one-dead-rule-stopped-the-migration.md)
+- [T1345: a restore dropped the warning of a retention rule](t1345-a-restore-dropped-a-retention-rules-warning.md)
+- [T1421: a restore into an existing tenant dates its hosts' tags from now **(open)**](t1421-a-restore-dates-host-tags-from-now.md)
+- [T1422: a restore forgot that points had expired](t1422-a-restore-forgot-that-points-had-expired.md)
+- [T1426: a restore through a node of 1a1dfa2e loaded nothing if a tenant had a warning](t1426-a-restore-stopped-at-an-older-node.md)
+- [T1431: a second restore from the bucket took the first one's deletion for a team's](t1431-a-restore-repeated-its-own-deletion.md)
+- [T1455: a restore waited for a role that its node lacked](t1455-a-restore-waited-for-a-role.md)
+- [T1456: an export misses one of a pair's scrapes where two parts meet **(open)**](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
+- [T1485: a program that redirected to a node got `backup`'s token](t1485-a-redirect-passed-for-a-member.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -692,7 +731,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 - [A41: 30,000 tenants do not recover from a minute without the load balancer **(open)**](a41-30000-tenants-do-not-recover-from-a.md)
 - [A42: with too few cores a cluster stores almost nothing for minutes **(open)**](a42-with-too-few-cores-a-cluster-stores.md)
-- [A43: a query hung once for 60 s **(open)**](a43-a-query-hung-once-for-60-s.md)
+- [A43: a query hung once for 60 s](a43-a-query-hung-once-for-60-s.md)
 - [A44: a panic in applying the log stops every replica's node **(open)**](a44-a-panic-in-applying-the-log.md)
 - [A45: some memory is in no budget **(open)**](a45-some-memory-is-in-no-budget.md)
 - [A48: a node with a doubtful disk waits for an operator **(open)**](a48-a-node-with-a-doubtful-disk-waits.md)
@@ -761,6 +800,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1202: an apostrophe in a comment makes a block depend on spaces](t1202-an-apostrophe-in-a-comment-lifts-a-block.md)
 - [T1204: a repeated `PUT` makes a team's limits the administrator's](t1204-a-repeated-put-gives-the-teams-limits-away.md)
 - [T1390: a second `token import` brought back revoked tokens](t1390-an-import-revived-a-revoked-token.md)
+- [T1420: a drop rule that stood for seconds had old series refused for good **(open)**](t1420-a-lifted-drop-rule-loses-old-series.md)
+- [T1424: a host's renamed series took the room of rules](t1424-renamed-series-took-the-room-of-rules.md)
 - [T1470: a closed connection kept its turn at TLS handshakes](t1470-a-closed-connection-kept-its-turn.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
@@ -886,7 +927,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T832: a burst falls between two anchored windows at a takeover](t832-a-burst-falls-between-anchored-windows.md)
 - [T833: while releases are mixed, a matcher on the replica label selects only some of its series](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
 - [T923: one odd series in Datadog's JSON lost the whole request](t923-one-odd-series-loses-its-request.md)
-- [T924: `changes` counted a native histogram's empty buckets](t924-changes-counted-empty-buckets.md)
+- [T924: `changes` counted a native histogram's empty buckets **(open)**](t924-changes-counted-empty-buckets.md)
 - [T925: a stale marker does not give way to a later value](t925-a-stale-marker-stays.md)
 - [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
 - [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)
@@ -905,8 +946,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1187: a sender without a scope took its neighbour's version](t1187-a-missing-scope-inherited-a-version.md)
 - [T1188: a host's joined tags got all of its points rejected](t1188-joined-host-tags-rejected-points.md)
 - [T1189: another program's announcement wiped a host's tags](t1189-another-announcement-wiped-host-tags.md)
-- [T1323: a Datadog host's tag merges two of its series](t1323-host-tags-merge-two-series.md)
+- [T1323: a Datadog host's tag merges two of its series **(open)**](t1323-host-tags-merge-two-series.md)
 - [T1346: a Datadog Agent's first write overwrote an acknowledged lateness](t1346-an-agents-first-write-overwrote-a-setting.md)
+- [T1423: a change of a host's tags that met a limit doubled part of a sum](t1423-a-second-change-of-tags-doubled-a-sum.md)
+- [T1425: a request of middling oversize still got 503 without end](t1425-an-oversize-request-still-held-alerts.md)
+- [T1427: the batched retry of a process without `host.name` counted twice](t1427-a-pid-with-a-host-id-counted-twice.md)
+- [T1480: the end of an Agent's `expected_tags_duration` doubled a sum](t1480-the-end-of-expected-tags-doubled-a-sum.md)
+- [T1481: a ratio of one Datadog host's series never paged](t1481-a-ratio-of-one-host-never-paged.md)
+- [T1482: a list of a host's keys pushed its tags out](t1482-a-list-of-keys-pushed-tags-out.md)
+- [T1483: `info` over a comparison read the wrong time](t1483-info-over-a-comparison-read-the-wrong-time.md)
+- [T1484: two series of equal histograms differ](t1484-two-equal-histogram-series-differ.md)
 - [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
 - [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
 - [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)

@@ -7,13 +7,14 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
-- [A moved rule of two servers](a-moved-rule-of-two-servers.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [The benchmark's check of a quantile that ties](a-quantile-that-ties.md)
+- [A replay over stale markers](a-replay-over-stale-markers.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
+- [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
 - [A write of unknown outcome beside a repair](a-write-of-unknown-outcome-beside-a-repair.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
@@ -28,6 +29,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of an SDK's gap](held-and-not-excused.md)
 - [The tests of a verdict for each sender](judging-the-date.md)
 - [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
+- [Listed containers, and dark ways to a node](listed-containers-and-dark-ways.md)
 - [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
@@ -45,11 +47,12 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
+- [The test of silences and the lateness](silences-and-the-lateness.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
+- [The tests that went with six undone fixes](tests-that-went-with-undone-fixes.md)
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
 - [When a removed rule's pages end](the-ends-of-removed-rules.md)
 - [The harness of CI](the-harness-of-ci.md)
-- [The labels that a Datadog host gives its series](the-labels-that-a-host-gives.md)
 - [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
