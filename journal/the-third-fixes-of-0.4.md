@@ -45,4 +45,5 @@ CI refused the second fixes for a test that failed in one run of six. So we repe
 | `TestAnUnseenRequestIsNeverEvicted`, `TestANodeThatCannotRenewTheKeysRefusesRetryably` | [Races in the tests](changed-tests/two-tests-that-raced-their-own-ends.md) |
 | `TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt` | A bug, T1470 |
 | `TestARetryThatPassesALongQueueAgainIsAwaited` | Two orders of maps and a missed wakeup, in the product. See T1380 |
+| `TestAWaitForAPausedNodeIsNotBlamedOnTheLoadBalancerOrALimit` | [It counted on a second cause](changed-tests/a-second-cause-by-chance.md) |
 | `TestAPairIsTimedBesideAPeerAndProfiled` | Probably slow syncs. Its periods of 2 s made 2,394 blocks, each with a sync. With 130 ms added to each, it took 126 s in place of 26, but did not fail. With periods of 15 s it makes under a third of the syncs |

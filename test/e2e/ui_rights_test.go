@@ -102,6 +102,14 @@ func TestAWaitForAPausedNodeIsNotBlamedOnTheLoadBalancerOrALimit(t *testing.T) {
 	c.Nodes[2].Pause()
 	b.sees(".held", "A node that")
 	require.NotRegexp(t, `[a-z]_[a-z]`, b.texts(".held a")[1], "a code in place of words")
+	// The pause gives further causes only by chance, so each answer gets one.
+	eval[bool](b, `(usual => !!(window.fetch = async (...request) => {
+		const answer = await usual(...request);
+		if (!answer.ok || !answer.url.includes("/admin/held")) return answer;
+		const held = await answer.json();
+		for (const tenant of held.tenants) tenant.held_by.push(...tenant.held_by.slice(0, 1));
+		return Response.json(held, {headers: {date: answer.headers.get("date")}});
+	}))(window.fetch.bind(window))`)
 	b.click(".held summary")
 	b.sees(".held details[open] p", "")
 	b.open("/alerts")
