@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	common "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -37,9 +38,15 @@ func hasTooManySeries(ctx context.Context, p Part) bool {
 
 // splitBySeries returns two parts that each have some of a selection's series, or none if no label tells those apart.
 func (r Remote) splitBySeries(ctx context.Context, sel Selection) ([]Part, error) {
-	names, err := r.list(ctx, "labels", sel)
+	listed := sel
+	names, err := r.list(ctx, "labels", listed)
+	if err == nil && len(names) == 0 {
+		// A source selects series before it looks at their times, so those of other times can make a part too large.
+		listed.Span = Span{MinT: 0, MaxT: time.Now().UnixMilli()}
+		names, err = r.list(ctx, "labels", listed)
+	}
 	for _, name := range names {
-		values, err := r.list(ctx, "label/"+common.EscapeName(name, common.ValueEncodingEscaping)+"/values", sel)
+		values, err := r.list(ctx, "label/"+common.EscapeName(name, common.ValueEncodingEscaping)+"/values", listed)
 		if err != nil {
 			return nil, err
 		}

@@ -28,3 +28,7 @@ To cut by metric alone fails for one wide metric. To cut only at the last minute
 ## The test
 
 `TestAnExportCopiesMoreSeriesThanOneQueryMayRead` in `test/cluster`. A low `max_query_series` stands in for the limit on memory.
+
+## It came back
+
+The finder's script later failed again, now and then. The node refused a part from 15 days before the first point, and the lists of that time were empty, so nothing cut it. The pattern now comes from the lists of all time in that case. `TestARefusedPartIsCutThoughItsOwnTimeListsNoSeries` fails without that.
