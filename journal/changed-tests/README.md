@@ -14,6 +14,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A replay over stale markers](a-replay-over-stale-markers.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
+- [A second cause that came only by chance](a-second-cause-by-chance.md)
 - [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
 - [A write of unknown outcome beside a repair](a-write-of-unknown-outcome-beside-a-repair.md)
