@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-A sender pages if the answer to its stored request is lost beyond a proxy, and it backs off for longer than the lateness. So does one that resets its connection, or asked for it to be closed after the answer.
+A sender pages if the answer to its stored request is lost beyond a proxy, and it backs off for longer than the lateness. So does one that resets its connection, closes TLS in the instant before the answer, or asked for the connection to be closed after it.
 
 ## How it showed
 
@@ -40,3 +40,7 @@ No such pair covers `Connection: close`. The node closes that socket at once, an
 ## The second reader's verdict
 
 A second reader agrees for an answer that a proxy has acknowledged and lost: the node sees the same packets as after a host's death, and only a longer lateness for all would cover both. The pair is weaker for a reset, since a request that names the node's own address and has no proxy's header is unlikely to be a load balancer's, and the intake already tells those apart. `Connection: close` is a fix not yet tried, as the page says.
+
+## A close just before the answer
+
+With TLS, the fix's own test failed in 2 runs of 11. By our reading, the node can read the client's goodbye between storing the write and answering it. Nothing is unacknowledged then, and TLS never reads again. That case is now `TestAnAnswerIsLostIfItsClientHasClosedTLSJustBefore`, which is marked as failing by chance. A fix would also count the answers that have not been written yet.

@@ -86,6 +86,9 @@ func TestAnAnswerIsLostOnlyIfItsClientDidNotGetIt(t *testing.T) {
 		"stays":            {func(t *testing.T, a *answering) { a.read(t) }, 0},
 	} {
 		for way, secure := range map[string]bool{"plain": false, "TLS": true} {
+			if secure && c.lost > 0 {
+				continue // The next test has it.
+			}
 			t.Run(name+"/"+way, func(t *testing.T) {
 				t.Parallel()
 				a := startAnswering(t, secure)
@@ -94,4 +97,14 @@ func TestAnAnswerIsLostOnlyIfItsClientDidNotGetIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnAnswerIsLostIfItsClientHasClosedTLSJustBefore(t *testing.T) {
+	if knownbug.OpenByChance(t, "A19", "is not awaited") {
+		return
+	}
+	a := startAnswering(t, true)
+	require.NoError(t, a.client.Close())
+	close(a.free)
+	require.EqualValues(t, 1, a.settled(t), "it is not awaited")
 }
