@@ -14,6 +14,7 @@ The bugs that are left are the ones that resist. Outside tests attacked each fix
 | The containers that a host lists are that host | A cut site paged: T1441 | Undone. T1141 is open |
 | A group that came earlier is only a neighbour | A rename in two steps paged: T1417 | Undone. T1021 is open |
 | Comparisons align their histograms | `info` read the wrong time: T1483 | Undone. T924 is open |
+| A node's short loss is an outage for SDKs | A simulation's pages came late | Undone before that was traced. T1322 is open |
 | Deletions and deleted tenants outlast recoveries | T1430 to T1435 | Mended, but for a part of T1433 |
 | Shards forget dropped series | Old series got 400: T1420 | Mended in part |
 
@@ -33,7 +34,7 @@ The 205 false pages of A17 were reproduced in small, on 1a1dfa2e only: in two st
 
 ## What no outside test has tried
 
-T1321, T1322, T1465, T1050, T1380, T1345, T1347 and T1455, the faults that the fixes of A19, A23 and A25 are for, and the mends of T1415 to T1445.
+T1321, T1465, T1050, T1380, T1345, T1347 and T1455, the faults that the fixes of A19, A23 and A25 are for, and the mends of T1415 to T1445.
 
 ## Tests that failed now and then
 

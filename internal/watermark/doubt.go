@@ -357,7 +357,9 @@ func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
 	// A series that others of its source have outlived is awaited only while it is silent, and a horizon more.
 	partial := !d.closed && d.quietTo != never
-	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: d.isOutage(t, clock)}
+	own := d.closed && d.source != nil && d.quietFrom == 0            // Its way in was known to be broken.
+	own = own || (d.closed && d.lost != nil && d.horizon > t.Horizon) // So was that of a channel whose nodes were lost.
+	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: own}
 }
 
 // addDoubts lowers an outlook by the tenant's doubts.

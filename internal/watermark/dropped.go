@@ -18,9 +18,6 @@ const unknownFrom, unknownTo = math.MaxInt64 / 2, 0
 // defaultExportInterval is an SDK's, and that of a series whose points are too few to show another.
 const defaultExportInterval = minute
 
-// exportTimeout is how long an SDK waits for an answer. Its next interval may begin only then.
-const exportTimeout = 10 * second
-
 // Dropped returns a series' gaps that are Tidemark's fault: the missing points were due in one of the outlook's
 // Outages, and the sender may not have kept them. Some may be only edges.
 func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
@@ -35,9 +32,7 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	for i := 1; i < len(e.Times); i++ {
 		last, next := e.Times[i-1], e.Times[i]
 		isGap := next-last > usual*3/2 && e.awaitsPointAfter(i-1)
-		// A connection that an outage has left dead costs the next export, even if that is due after the outage.
-		lacksOne := next-last <= interval+exportTimeout+step
-		explains := func(s Span) bool { return s.From <= last+step && (next-step <= s.To || (lacksOne && last <= s.To)) }
+		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
 		switch {
 		case e.Delta && isGap:
 			gaps = o.appendInOutages(gaps, Span{From: last + 1, To: next - 1}, step)
@@ -125,33 +120,9 @@ func (s *State) isOutage(t *trouble, terms Terms) bool {
 	return t.kind == Refused && t.until-terms.Horizon-t.origin.since >= leastRefused && s.version >= versionSources
 }
 
-// isOutage reports whether the way in of a doubt's senders is known to have been broken.
-func (d *doubt) isOutage(t Terms, clock int64) bool {
-	switch {
-	case d.lost == nil:
-		return d.closed && d.quietFrom == 0
-	case d.closed:
-		return d.horizon > t.Horizon || (d.lost.unsteered && d.quietTo-d.began >= leastRefused)
-	}
-	return d.lost.unsteered && clock-d.began >= leastRefused
-}
-
-// mayCostExports reports whether a request may have hung or failed in a span until an SDK gave up. A node whose process has
-// ended fails its requests at once, and their retries go elsewhere.
-func (s *State) mayCostExports(r *roughSpan) bool {
-	if r.shut || r.cause == probesFailed {
-		return true
-	}
-	i, known := s.find(r.intake)
-	return r.cause == intakeSilent && s.now-r.began >= leastRefused && !(known && s.intakes[i].Ended)
-}
-
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
 func (o *Outlook) OwnFailures() (spans []Span) {
 	for _, t := range o.Troubles {
-		if t.FreshHoles { // Its node is still away, and channels take a while to leave it.
-			t.To += longestRedial
-		}
 		if t.Own {
 			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
 		}

@@ -77,6 +77,9 @@ func newRigWithAChannel(t *testing.T) (*rig, Terms, []*host) {
 }
 
 func TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts(t *testing.T) {
+	if knownbug.Open(t, "T1322", "away for") {
+		return
+	}
 	for away := int64(20 * second); away <= 2*minute; away += 5 * second {
 		r, a, stuck := newRigWithAChannel(t)
 		lostAt := r.now
@@ -93,16 +96,22 @@ func TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts(t *testing.T) {
 }
 
 func TestAChannelThatLeavesADarkNodeHasAGap(t *testing.T) {
+	if knownbug.Open(t, "T1322", "the gap pages") {
+		return
+	}
 	r, a, stuck := newRigWithAChannel(t)
 	lostAt := r.now
 	stop(stuck, true)
 	r.lose(0)
 	outages := r.outagesDuring(a, 10*minute, nil)
-	assert.True(t, excuses(outages, lostAt-5*second, lostAt+70*second))
+	assert.True(t, excuses(outages, lostAt-5*second, lostAt+70*second), "the gap pages")
 	assert.False(t, excuses(outages, lostAt+4*minute, lostAt+5*minute), "a node that stays away excuses no later gap")
 }
 
 func TestAConnectionToADarkNodeCostsOneExport(t *testing.T) {
+	if knownbug.Open(t, "T1322", "keeps nobody waiting") {
+		return
+	}
 	for _, ended := range []bool{false, true} {
 		r, a := newCurrentRig(t)
 		r.add(a, "eu", 10)

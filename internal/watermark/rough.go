@@ -202,9 +202,9 @@ func (s *State) addRough(o Outlook, t Terms) Outlook {
 		}
 		if n := len(rough.Troubles); n > 0 && rough.Troubles[n-1].From <= span.To {
 			rough.Troubles[n-1].From = min(rough.Troubles[n-1].From, span.From)
-			rough.Troubles[n-1].Own = rough.Troubles[n-1].Own || s.mayCostExports(r)
+			rough.Troubles[n-1].Own = rough.Troubles[n-1].Own || r.shut
 		} else {
-			rough.Troubles = append(rough.Troubles, Trouble{Span: span, Own: s.mayCostExports(r)})
+			rough.Troubles = append(rough.Troubles, Trouble{Span: span, Own: r.shut})
 		}
 	}
 	if rough.Troubles == nil {

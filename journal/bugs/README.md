@@ -318,7 +318,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1147: a sender that shared its count with nobody was awaited, because two others shared another](t1147-a-lone-counter-waits-for-others-sums.md)
 - [T1148: a site that had once used its spare uplink was no longer a site](t1148-a-failback-unmakes-a-site.md)
 - [T1321: a cut site's hosts paged, although the site was found and awaited **(open)**](t1321-each-node-must-find-a-site-by-itself.md)
-- [T1322: an SDK's gap paged after one node was paused or dark for under 45 s](t1322-an-sdks-gap-in-a-short-loss-of-a-node-pages.md)
+- [T1322: an SDK's gap paged after one node was paused or dark for under 45 s **(open)**](t1322-an-sdks-gap-in-a-short-loss-of-a-node-pages.md)
 - [T1380: a retry that passed a long queue again was not awaited](t1380-a-retry-that-passes-a-long-queue-again.md)
 - [T1440: a lone Windows host is taken for several **(open)**](t1440-a-lone-windows-host-is-a-site.md)
 - [T1441: a site's machines pass for its scraper's containers](t1441-a-sites-machines-pass-for-containers.md)
