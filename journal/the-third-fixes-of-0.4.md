@@ -27,14 +27,14 @@ The 205 false pages of A17 were reproduced in small, on 1a1dfa2e only: in two st
 | Page | When |
 |---|---|
 | T1323, T1184, T1421 | Datadog's host tags merge two series, need room when they change, or are restored |
-| T1141, T861, T1445, T1442 | A dead host passes for a site, so it sends a notice and pages two hours late |
+| T1141, T861, T1445, T1442, T1500 | A dead host passes for a site, so it sends a notice and pages two hours late |
 | T1420 | A drop rule is lifted after its series' room was asked for |
 | T1433 | A tenant that 1a1dfa2e deleted and restored needs `--tenant` in a later restore |
 | A2, A33, T602, T722, T730, T830 | As [before](the-second-fixes-of-0.4.md#what-is-still-worse-than-in-1a1dfa2e) |
 
 ## What no outside test has tried
 
-T1321, T1465, T1050, T1380, T1345, T1347 and T1455, the faults that the fixes of A19, A23 and A25 are for, and the mends of T1415 to T1445.
+T1050, T1380, T1345 and T1347, the faults that the fixes of A19, A23 and A25 are for, and the mends of T1415 to T1445.
 
 ## Tests that failed now and then
 
@@ -48,3 +48,7 @@ CI refused the second fixes for a test that failed in one run of six. So we repe
 | `TestARetryThatPassesALongQueueAgainIsAwaited` | Two orders of maps and a missed wakeup, in the product. See T1380 |
 | `TestAWaitForAPausedNodeIsNotBlamedOnTheLoadBalancerOrALimit` | [It counted on a second cause](changed-tests/a-second-cause-by-chance.md) |
 | `TestAPairIsTimedBesideAPeerAndProfiled` | Probably slow syncs. Its periods of 2 s made 2,394 blocks, each with a sync. With 130 ms added to each, it took 126 s in place of 26, but did not fail. With periods of 15 s it makes under a third of the syncs |
+
+## The cost with 30,000 tenants
+
+[A41's page](bugs/a41-30000-tenants-do-not-recover-from-a.md) has three runs of each build on four cores. In good health the fixes so far take 12% more processor time and 6% more memory, by the medians. The worst new run was overloaded with no fault.

@@ -21,3 +21,7 @@ They are those of [T1303](t1303-a-copy-replaces-a-stopped-originals-heads.md). A
 ## The marked test
 
 `TestANodeThatHasMovedDeletesFromTheBucketAgain` in `internal/blockstore`.
+
+## The second reader's verdict
+
+The argument holds for blocks that were in the bucket before the move: a stopped original may need them, and no wait tells it from a node that is gone. It does not cover blocks that the node wrote at its new place, which a stopped original has never heard of, yet `CLUSTER/shared` keeps those too. A fix for that part is left to try.

@@ -29,3 +29,7 @@ By reading only. To seal nothing until an operator speaks is safe in both, but b
 ## The marked test
 
 `TestACopyLeavesTheHeadsToAnOriginalThatIsStopped` in `internal/blockstore`.
+
+## The second reader's verdict
+
+The argument holds while the original stays stopped: the folder and the bucket are the same, and no restore can give the right points in both histories. It does not show that no fix is possible, since sealing nothing until an operator speaks, or exiting with 3, avoids the silent wrong answer in both, at a cost. So this is a trade-off, and the bug rightly stays open.

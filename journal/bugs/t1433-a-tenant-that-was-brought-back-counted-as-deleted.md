@@ -25,3 +25,7 @@ A second command. A name that really is a stranger's also makes a restore of so 
 ## The test
 
 `TestATenantThatMayBeAnotherIsNamedAsLeftOut` in `internal/backup`.
+
+## The second reader's verdict
+
+The argument holds, given that version 9 keeps no record of the restore: equal settings or rules prove nothing, since a stranger may be set up from the same files, and a backup has no tokens. Naming the tenant and exiting with 3 is safe in both histories, and one more command mends it.
