@@ -76,10 +76,14 @@ func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.I
 	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
-	several := machine == watermark.SeveralHosts
 	// A source without a name may be a node that its senders have merely left.
+	if f.entrance != "" || f.source == "" || !namesNoTarget(batch) {
+		return source, machine
+	}
+	several := machine == watermark.SeveralHosts || slices.ContainsFunc(batch, isNoDelta) // A gauge may be its own.
 	switch {
-	case f.entrance != "" || f.source == "" || !areShares(batch) || (several && slices.ContainsFunc(batch, namesAMachine)):
+	case !s.lookalikes.stillAdds(seed, batch, s.mono()):
+	case several && slices.ContainsFunc(batch, namesAMachine):
 	case !s.lookalikes.hasShared(f.terms.Tenant, seed, batch):
 	case several:
 		machine = watermark.SeveralShares
@@ -105,6 +109,9 @@ func (s *Sender) reportLeft(f *activeRequest, site string) {
 func (l *lookalikes) hasShared(tenant string, source uint64, batch []model.Series) bool {
 	seed, shares := xxh3.HashString(tenant), xxh3.HashStringSeed("shares", source)
 	for i := range batch {
+		if isNoDelta(batch[i]) {
+			continue
+		}
 		if last := l.replace(xxh3.HashSeed(batch[i].Labels, seed), uint32(source)); last != 0 && last != uint32(source) {
 			l.mark(shares)
 		}
@@ -112,11 +119,21 @@ func (l *lookalikes) hasShared(tenant string, source uint64, batch []model.Serie
 	return l.isMarked(shares)
 }
 
-// areShares reports whether a request has only deltas that name no target.
-func areShares(batch []model.Series) bool {
-	return len(batch) > 0 && !slices.ContainsFunc(batch, func(s model.Series) bool {
-		return len(s.Labels.Get(model.TemporalityLabel)) == 0 || watermark.HasTarget(s.Labels)
-	})
+// stillAdds reports whether a source has a delta in this request, or had one in a recent one.
+func (l *lookalikes) stillAdds(source uint64, batch []model.Series, now int64) bool {
+	key := xxh3.HashStringSeed("adds until", source)
+	if slices.ContainsFunc(batch, func(s model.Series) bool { return !isNoDelta(s) }) {
+		l.replace(key, uint32((now+watermark.Recent)/second))
+		return true
+	}
+	return uint32(now/second) < l.get(key)
+}
+
+func isNoDelta(s model.Series) bool { return len(s.Labels.Get(model.TemporalityLabel)) == 0 }
+
+// namesNoTarget reports whether a request has series, and none with a target.
+func namesNoTarget(batch []model.Series) bool {
+	return len(batch) > 0 && !slices.ContainsFunc(batch, func(s model.Series) bool { return watermark.HasTarget(s.Labels) })
 }
 
 func canonicalHost(host string) string {
