@@ -9,7 +9,8 @@ import "slices"
 // OnlyShares is the Heard.Target of such a source. No machine has so high a number.
 const OnlyShares = 1 << 17
 
-// SeveralShares is that of one with several sums. It also counts as SeveralHosts, since each may be another machine's.
+// SeveralShares is that of one with several sums, or also other series without a target. It also counts as SeveralHosts,
+// since each may be another machine's.
 const SeveralShares = OnlyShares + 2
 
 func areShares(target uint32) bool { return target == OnlyShares || target == SeveralShares }

@@ -48,10 +48,24 @@ func (t Trouble) hasStray(e Evidence) bool {
 	if !model.SameSource(e.Via, s.Common) && !model.SameSource(e.Via, t.Via) {
 		return false
 	}
-	for label := range strings.SplitSeq(s.Labels, ",") {
-		if name, value, _ := strings.Cut(label, "="); string(e.Labels.Get(name)) != value {
-			return false
+	return hasOrigin(e.Labels, s.Labels)
+}
+
+// hasOrigin reports whether a series has the labels in a site's name. A value may have commas, so the series' own says
+// where it ends. A long name has been clipped, and then what is left of it must fit.
+func hasOrigin(labels model.Labels, origin string) bool {
+	rest, clipped := strings.CutSuffix(origin, "…")
+	for rest != "" {
+		name, _, hasValue := strings.Cut(rest, "=")
+		if !hasValue {
+			return clipped
 		}
+		own := name + "=" + string(labels.Get(name))
+		next, hasMore := strings.CutPrefix(rest, own+",")
+		if !hasMore || (next == "" && !clipped) {
+			return rest == own || (clipped && strings.HasPrefix(own, rest))
+		}
+		rest = next
 	}
 	return true
 }

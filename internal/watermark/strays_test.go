@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -70,4 +71,38 @@ func TestAnOutlookHasNoStraysBeforeThereAreSites(t *testing.T) {
 	stop(hosts, true)
 	r.pass(minute)
 	assert.Zero(t, r.outlook(a).Troubles[0].Strays)
+}
+
+func isStrayOf(origin string, e Evidence) bool {
+	e.Via = model.SourceID("lb")
+	return Trouble{Strays: Strays{Common: e.Via, Labels: origin, WrittenBy: never}}.hasStray(e)
+}
+
+func TestASitesLabelsMayHaveAnyValue(t *testing.T) {
+	values := []string{"Paris", "Paris, FR", "Paris, TX", "Paris,", ",", "a=b", "a,b=c", "Par", "a…b"}
+	for _, site := range values {
+		for _, own := range append(values, "") {
+			e := Evidence{Labels: model.FromStrings("env", "prod", "site", own, "zone", "1")}
+			for _, origin := range []string{"site=" + site, "env=prod,site=" + site + ",zone=1"} {
+				assert.Equal(t, own == site, isStrayOf(origin, e), "%q in %q", own, origin)
+			}
+		}
+	}
+}
+
+func TestASiteWhoseNameIsClippedHasStrays(t *testing.T) {
+	const origin = "env=prod,site=Paris, FR"
+	for end := len("env=p"); end < len(origin); end++ {
+		clipped := origin[:end] + "…"
+		assert.True(t, isStrayOf(clipped, Evidence{Labels: model.FromStrings("env", "prod", "site", "Paris, FR")}), clipped)
+		assert.False(t, isStrayOf(clipped, Evidence{Labels: model.FromStrings("env", "test", "site", "Paris, FR")}), clipped)
+	}
+}
+
+func TestALoneHostThatDiesAsASiteOfItsEnvironmentIsCutIsNotAwaited(t *testing.T) {
+	if knownbug.Open(t, "T1500", "waits with the site") {
+		return
+	}
+	lone := Evidence{Sender: 0, Labels: model.FromStrings("env", "prod", "host", "lone")}
+	assert.False(t, isStrayOf("env=prod", lone), "it waits with the site")
 }

@@ -2,16 +2,22 @@
 
 Area: Late data
 
-Harm: False pages
-
-**This bug is open.**
-
-## Known issue
-
-If a site's label has a comma, a cut host that last wrote to a node which had not found the site pages. No test shows it yet.
-
 ## How it showed
 
 An outside test of the fixes found it, in 2 of 2 runs, and its control passed. The label was `site="Paris, FR"`. By reading, `hasStray` splits a site's name at every comma.
 
-No fix has been tried.
+## The cause
+
+A site's name cannot be parsed by itself. Its values may have commas, and a long name is clipped, which lost the strays too.
+
+## The fix
+
+The name is compared with the series' own labels, whose values say where each ends. Of a clipped name, what is left must fit. Names and formats are unchanged.
+
+## The cost
+
+Sites whose names differ only after the clip await each other's strays. They were one source already.
+
+## The tests
+
+`TestASitesLabelsMayHaveAnyValue` and `TestASiteWhoseNameIsClippedHasStrays` failed before. The finder's case passed on three real nodes.
