@@ -185,6 +185,31 @@ func (v *survey) witnesses(isPlace bool) []machineID {
 	return nil
 }
 
+// showsLoneHost reports whether a request is about a machine that has never come with another of its origin, and
+// remembers those that have. If it is a site's after all, its series are awaited as watermark.Strays.
+func (v *survey) showsLoneHost(sample []model.Labels, batch []model.Series) bool {
+	seed := xxh3.HashStringSeed("in company", v.origin)
+	keyOf := func(labels model.Labels) (key uint64, isNamed bool) {
+		names := machineNamesOf(labels)
+		return xxh3.HashSeed(names.surest(), seed), names.surest() != nil
+	}
+	hasNew, inCompany := false, slices.ContainsFunc(v.jobs, func(j surveyedJob) bool { return len(j.ids) > 1 })
+	for _, labels := range sample {
+		if key, isNamed := keyOf(labels); isNamed {
+			known := v.hints.isMarked(key)
+			hasNew, inCompany = hasNew || !known, inCompany || known
+		}
+	}
+	if hasNew && inCompany {
+		for i := range batch {
+			if key, isNamed := keyOf(batch[i].Labels); isNamed {
+				v.hints.mark(key)
+			}
+		}
+	}
+	return hasNew && !inCompany
+}
+
 // withEarlier adds to a job's machines those that the origin has sent in this minute or the last, and remembers the
 // latest. After longer, an address may have been given away.
 func (v *survey) withEarlier(job surveyedJob) []machineID {

@@ -93,6 +93,9 @@ func (s *sites) of(e entrance, address string, batch []model.Series, now int64) 
 	}
 	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
 	v.read(sample, batch)
+	if !isPlace && v.showsLoneHost(sample, batch) {
+		return e.source, nil
+	}
 	left, fromSite := s.takeMachines(e, v.takenFrom)
 	known, ok := s.hear(e, origin, now)
 	stands := ok && !slices.ContainsFunc(known.witnesses, v.isShared)

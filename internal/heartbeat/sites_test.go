@@ -206,3 +206,21 @@ func TestASiteThatNoIntakeSeesThreeHostsOfIsFound(t *testing.T) {
 	}
 	assert.Contains(t, sources, "lb from site=eu", "no intake finds it")
 }
+
+func TestAHostThatSharesOnlyAnEnvironmentIsNotOfItsSite(t *testing.T) {
+	for next, want := range map[string]string{
+		"up instance=lone env=prod": "lb",
+		"up job=a instance=lone:1 env=prod; up job=b instance=lone:2 env=prod":                "lb",
+		"load instance=localhost:9100 host=lone env=prod":                                     "lb",
+		"up instance=lone env=prod | up instance=b env=prod":                                  "lb from env=prod",
+		"pg_up job=pg instance=b:9187 env=prod":                                               "lb from env=prod",
+		"go instance=localhost:9090 env=prod":                                                 "lb from env=prod",
+		"up instance=x env=prod; up instance=y env=prod | up instance=y env=prod":             "lb from env=prod",
+		"up instance=a env=prod; up job=j instance=y env=prod | up job=j instance=y env=prod": "lb from env=prod",
+	} {
+		s := newIntake(false)
+		hearAll(s, each("up instance=% env=prod", "a b c d e f g h i j k l"))
+		assert.Equal(t, want, hearAll(s, next), next)
+		assert.Equal(t, want, hearAll(s, next), "again: %s", next)
+	}
+}
