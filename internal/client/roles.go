@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -34,7 +35,12 @@ func (c Cluster) NodeID(ctx context.Context) (string, error) {
 // WithAllRoles returns c for a caller that both writes and reads, which no one node may be able to serve. What is
 // refused for want of a role goes to a member that has it. If none can be reached, the refusal stands.
 func (c Cluster) WithAllRoles() Cluster {
-	c.Transport = &roleRouter{named: c}
+	named := c
+	// The router compares this with the URLs of requests, so it must be spelled as they are.
+	if parsed, err := url.Parse(c.URL); err == nil {
+		named.URL = parsed.String()
+	}
+	c.Transport = &roleRouter{named: named}
 	return c
 }
 

@@ -2,14 +2,18 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-`restore --url HTTPS://…` at a node without the intake role keeps retrying. Write the scheme in lower case. No test shows it yet.
-
 ## How it showed
 
 An outside test of the fixes found it, in 2 of 2 runs, and its control passed. With `https://`, the requests went on to an intake at once.
 
-No fix has been tried.
+## The cause
+
+The client compared a request's parsed URL with `--url` as it was typed. Parsing lowers the scheme and escapes the path, so the request seemed to be for another server. A path such as `/zürich` did the same.
+
+## The fix
+
+*URLs are compared in one spelling.* The router keeps the parsed one. Its check that a request never leaves TLS reads the same, which a comparison that only ignored case would have defeated. It costs nothing.
+
+## The test
+
+`TestARequestGoesOnToItsRoleAndKeepsTLSHoweverTheURLIsSpelled` in `internal/client`.
