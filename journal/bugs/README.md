@@ -329,8 +329,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1446: a lone host with two exporters is awaited **(open)**](t1446-a-lone-host-with-two-exporters-is-awaited.md)
 - [T1465: a source that sent only two shared counts was not awaited](t1465-a-source-of-two-shared-counts-is-not-awaited.md)
 - [T1500: a lone host that shares a site's label counts as that site **(open)**](t1500-a-lone-host-shares-a-sites-label.md)
-- [T1501: a comma in a site's label **(open)**](t1501-a-comma-in-a-sites-label.md)
-- [T1502: a shared gauge beside shared counts **(open)**](t1502-a-shared-gauge-beside-shared-counts.md)
+- [T1501: a comma in a site's label](t1501-a-comma-in-a-sites-label.md)
+- [T1502: a shared gauge beside shared counts](t1502-a-shared-gauge-beside-shared-counts.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -670,7 +670,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1455: a restore waited for a role that its node lacked](t1455-a-restore-waited-for-a-role.md)
 - [T1456: an export misses one of a pair's scrapes where two parts meet **(open)**](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
 - [T1485: a program that redirected to a node got `backup`'s token](t1485-a-redirect-passed-for-a-member.md)
-- [T1503: a scheme in upper case keeps a restore at the wrong role **(open)**](t1503-an-upper-case-scheme-defeats-roles.md)
+- [T1503: a scheme in upper case keeps a restore at the wrong role](t1503-an-upper-case-scheme-defeats-roles.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
