@@ -167,6 +167,7 @@
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [The coordinator's part of a query](the-coordinator.md)
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
+- [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
 - [Where the last hour lives](the-last-hour.md)
 - [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md)
 - [The third fixes of 0.4, and what they cost](the-third-fixes-of-0.4.md)

@@ -93,3 +93,21 @@ A number says that no page was false or lost and no point missing, and gives the
 | Each sync takes 1.5 s, for 7 min | 91 | 87 | 91 | 79 | 97 |
 
 "Drops" means that the Collector gave points up after its 300 s. None had been acknowledged, but **after the load balancer's outages the holes paged for live hosts.** No overload of the processors was run.
+
+## After the third fixes
+
+An outside check of b21bbbbe ran two recorded loads, on 3 and 5 nodes with 35 faults in all, and 23 stories. 158 promises held, 14 broke and 33 were not checked. *Held* may rest on one case. In the recorded loads no acknowledged point was lost, doubled or missing from a complete answer.
+
+| Bug | Promises broken |
+|---|---|
+| P650 | B1, B13, G10, Q3, R17 |
+| A30 | B1, G10 |
+| A9 | B7 |
+| L60 | B10 |
+| T1021 | R3 |
+| T1302 | P1, P11 |
+| T711 | P8 |
+| T1303 | D12 |
+| Not explained: in one case of 46, a deleted group's page ended 9 s before the deletion | R7, R21 |
+
+The stories with real senders did not start. One check of holds with a kill and an edit timed out after 480 s on four busy cores, and was not traced.

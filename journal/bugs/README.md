@@ -331,6 +331,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1500: a lone host that shares a site's label counts as that site **(open)**](t1500-a-lone-host-shares-a-sites-label.md)
 - [T1501: a comma in a site's label](t1501-a-comma-in-a-sites-label.md)
 - [T1502: a shared gauge beside shared counts](t1502-a-shared-gauge-beside-shared-counts.md)
+- [T1526: the simulation of a short pause misses its limits with most seeds **(open)**](t1526-pages-are-late-after-a-short-pause.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
@@ -671,6 +672,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1456: an export misses one of a pair's scrapes where two parts meet **(open)**](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
 - [T1485: a program that redirected to a node got `backup`'s token](t1485-a-redirect-passed-for-a-member.md)
 - [T1503: a scheme in upper case keeps a restore at the wrong role](t1503-an-upper-case-scheme-defeats-roles.md)
+- [T1520: a replay does not end a series in its first window **(open)**](t1520-a-replay-leaves-a-series-unended.md)
+- [T1521: a restore does not end the backup's last recorded series **(open)**](t1521-a-restore-leaves-records-unended.md)
+- [T1522: a restore from the bucket brings back points that were deleted after a recovery **(open)**](t1522-a-restore-brings-back-deleted-points-after-a-fork.md)
+- [T1523: a restore from the bucket lacks the points of a forgotten resharding **(open)**](t1523-a-restore-skips-a-forgotten-resharding.md)
+- [T1524: a restore from the bucket applies an undone deletion to later points **(open)**](t1524-an-undone-deletion-erases-later-points.md)
+- [T1525: a restore from the bucket records a deleted metric again **(open)**](t1525-a-restore-records-a-deleted-metric-again.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)

@@ -39,3 +39,7 @@ A host that writes by OTLP, really stops in such a time and is back at its end, 
 ## The tests
 
 `TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts`, `TestAChannelThatLeavesADarkNodeHasAGap` and `TestAConnectionToADarkNodeCostsOneExport` are marked as expected to fail. Each also has gaps that must not be excused. The finder's pause of 40 s and dark node with HTTP each passed once with that commit.
+
+## The late pages, in part traced
+
+With c818f67f, two of seed 1's 129 pages are late. Both are for a pod that starts 46 s after the pause, and both come one retry horizon after it. Without the fix, [other seeds miss the same limit](t1526-pages-are-late-after-a-short-pause.md). So the fix probably only moves the seed onto such a history, and can return once that is mended.

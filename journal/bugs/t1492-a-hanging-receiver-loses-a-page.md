@@ -25,3 +25,7 @@ No fix yet. The wait for a retry also counts from `attempted_at`, so storing the
 ## The tests
 
 `TestAnAlertThatArrivesWhileAnAttemptHangsIsOwedAPage` in `internal/pager/plan` is marked. `TestAnAlertThatArrivesAfterAFailedAttemptIsOwedAPage` is its control.
+
+## A design that is not in the product
+
+A failed notification can store when its list of untold alerts was drawn up, so that `missedByFailure` looks back from then. With that the marked test passed once. It needs a new field at cluster version 10, and was not ready in time for the upgrade tests. It may wrongly page an alert that stays inhibited by sources which end and fire again.
