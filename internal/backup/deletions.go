@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 )

@@ -14,7 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

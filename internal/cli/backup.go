@@ -13,8 +13,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/ruler/replay"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/cli/replay"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 const placeHelp = `

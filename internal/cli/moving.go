@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/ruler/moving"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/cli/moving"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // movedRules are the rules of some files, after package moving has compared them.

@@ -16,9 +16,9 @@ import (
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/ruler/link"
-	"github.com/harborlight/tidemark/internal/ruler/replay"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/model/link"
+	"github.com/harborlight/tidemark/internal/cli/replay"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 const pastHelp = "in RFC 3339 or Unix seconds, or an age such as 7d"

@@ -7,7 +7,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // A ruleDocument is one YAML document of a rule file: Prometheus's or mimirtool's, a PrometheusRule of Kubernetes,

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/pagerapi"
-	"github.com/harborlight/tidemark/internal/pager/match"
+	"github.com/harborlight/tidemark/internal/notify/pager/match"
 )
 
 func silenceCommand(c *invocation) *cobra.Command {

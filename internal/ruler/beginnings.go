@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // beginnings returns what finds the rules that precede their input in a lane's next window, or nil if none can. It leaves

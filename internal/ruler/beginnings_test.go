@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // runPastWindowOfNextGroup runs until just after a window of the group that is loaded next, whose first is then nearly an interval away.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // A bug that a group sets off costs as little as it can. In a rule it sets that rule aside, and the others go on. In an early

@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
-	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/notify"
 )
 
 // cutOffLifetime is that of the operator's alert. No other node would resolve it if this one restarted.

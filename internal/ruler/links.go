@@ -5,8 +5,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/ruler/link"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/model/link"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // external returns what the templates of the step's tenant know of their surroundings.

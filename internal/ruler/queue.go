@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/scheduler/indexheap"
 	"github.com/harborlight/tidemark/internal/tenant"

@@ -5,7 +5,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // smallRuleBytes is the state that a rule may have for as long as its tenant has any room: some dozens of alerts.

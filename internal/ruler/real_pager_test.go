@@ -20,9 +20,9 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
-	"github.com/harborlight/tidemark/internal/pager/match"
-	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/match"
+	"github.com/harborlight/tidemark/internal/notify/pager/plan"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

@@ -16,8 +16,8 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
-	"github.com/harborlight/tidemark/internal/ruler/notify"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // A rule that takes all the memory or time that a query may have would take it again in

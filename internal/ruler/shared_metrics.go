@@ -1,6 +1,6 @@
 package ruler
 
-import "github.com/harborlight/tidemark/internal/ruler/rules"
+import "github.com/harborlight/tidemark/internal/rules"
 
 // newGraph parses only the groups that record or read a metric of several groups, since their flows lack the labels.
 func (b *tenantGroups) newGraph(p Processors) *rules.Graph {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // smoothedWait is how far smoothed reads ahead. A group that is known to wait as long need not be parsed.

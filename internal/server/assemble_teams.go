@@ -20,9 +20,9 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
-	"github.com/harborlight/tidemark/internal/ruler/retention"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
-	"github.com/harborlight/tidemark/internal/ruler/usageseries"
+	"github.com/harborlight/tidemark/internal/maintenance/retention"
+	"github.com/harborlight/tidemark/internal/rules"
+	"github.com/harborlight/tidemark/internal/maintenance/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )

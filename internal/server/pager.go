@@ -5,8 +5,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/pagerapi"
 	"github.com/harborlight/tidemark/internal/budget"
-	"github.com/harborlight/tidemark/internal/pager"
-	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/notify/pager"
+	"github.com/harborlight/tidemark/internal/notify/pager/receiver"
 	"github.com/harborlight/tidemark/internal/ruler"
 )
 

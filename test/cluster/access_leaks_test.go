@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 )
 
 func TestATokenEndsWithTheTokenThatMadeIt(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/historyapi"
-	replayed "github.com/harborlight/tidemark/internal/ruler/replay"
+	replayed "github.com/harborlight/tidemark/internal/cli/replay"
 )
 
 // The oracle is the live ruler. The points are written beforehand, for the near future, so that none can be late.

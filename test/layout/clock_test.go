@@ -21,7 +21,7 @@ func TestOnlyKnownPlacesTakeADateFromTheMachine(t *testing.T) {
 		"internal/transfer/":              "runs in a client",
 		"internal/cluster/bootstrap/":     "dates a member before the node has a cluster to ask",
 		"internal/server/displaced.go":    "is compared with those dates",
-		"internal/pager/receiver/ends.go": "is compared with the same clock by the integrations",
+		"internal/notify/pager/receiver/ends.go": "is compared with the same clock by the integrations",
 	}
 	reading := regexp.MustCompile(`time\.Now\(\)(\.Add\(.*\))?\.Unix|env\.clock\.Now\(`)
 	require.NoError(t, filepath.WalkDir(root+"/internal", func(path string, _ fs.DirEntry, err error) error {

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
-	"github.com/harborlight/tidemark/internal/pager/match"
-	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/match"
+	"github.com/harborlight/tidemark/internal/notify/pager/plan"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

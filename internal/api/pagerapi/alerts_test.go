@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
-	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/plan"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/pager"
-	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager"
+	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

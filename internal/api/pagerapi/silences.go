@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/pager"
-	"github.com/harborlight/tidemark/internal/pager/match"
+	"github.com/harborlight/tidemark/internal/notify/pager"
+	"github.com/harborlight/tidemark/internal/notify/pager/match"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 

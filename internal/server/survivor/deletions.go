@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
-	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 )
