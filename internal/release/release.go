@@ -20,7 +20,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.4.0-dev"
+const number = "0.5.0-dev"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
@@ -46,14 +46,18 @@ const V8 Version = 8
 
 // The cluster versions whose formats this build writes.
 const (
-	// V9 is the version of the last release, from which an upgrade rolls.
 	V9 Version = 9
-	// V10 has every format that is new in this release.
+	// V10 is the version of the last release, from which an upgrade rolls.
 	V10 Version = 10
+	// V11 has every format that is new in this release.
+	V11 Version = 11
 )
 
-// WritesV9 reports whether a node must still write the last release's formats, and behave as that release does
-// wherever replicas must agree. It is the one switch in front of the code in the files named v9_*.go.
+// WritesV10 reports whether a node must still write the last release's formats, and behave as that release does
+// wherever replicas must agree. It is the one switch in front of the code in the files named v10_*.go.
+func (v Version) WritesV10() bool { return v < V11 }
+
+// WritesV9 is the switch in front of the code in the files named v9_*.go.
 func (v Version) WritesV9() bool { return v < V10 }
 
 // A Range is the cluster versions at which a build can run, both ends included.
@@ -63,4 +67,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range. It begins at the first version, since all that was ever stored stays readable.
-func Supported() Range { return Range{Oldest: 1, Newest: V10} }
+func Supported() Range { return Range{Oldest: 1, Newest: V11} }
