@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -69,8 +70,7 @@ func (here target) lineageOf(id string, backup Manifest) lineage {
 	switch taken := backup.Catalog.Version; {
 	case l.isSame && taken > here.Version: // The cluster has been started from old disks.
 	case l.isSame && !known:
-		// A recovery by release 0.3.0 has left no baseline.
-		l.follows = !here.Versions.Current.WritesV9() || here.recoveredAt < backup.Began.UnixMilli()
+		l.follows = true
 	case l.isSame && (taken >= base.Since || base.Cluster != source):
 		l.follows = true
 	case known && base.Cluster == source:
@@ -152,7 +152,7 @@ func (r *restore) staysDeleted(t *tenant.Tenant) bool {
 	living, isInUse := r.here.Tenants[t.ID]
 	wasDeleted := r.wasDeleted(t)
 	// Cluster version 9 keeps no record of a restore, and a deletion takes that record away.
-	mayBeBack := wasDeleted && isInUse && r.Catalog.Versions.Current.WritesV9()
+	mayBeBack := wasDeleted && isInUse && r.Catalog.Versions.Current < release.V10
 	mayHaveBeenHere := !wasDeleted && !r.lineages[tenant.Template].isSame && !r.lineages[t.ID].isRelated() &&
 		max(living.Generation, r.here.deletedAt[t.ID]) > 0
 	switch {
@@ -196,7 +196,7 @@ func (r *restore) addToBaseline(id string, sums catalog.Sums) {
 
 // saveBaseline must be the last step for a tenant. From then on, whatever differs from this backup counts as an edit.
 func (r *restore) saveBaseline(ctx context.Context, id string) error {
-	if r.lineages[id].follows || r.here.Versions.Current.WritesV9() {
+	if r.lineages[id].follows {
 		return nil
 	}
 	base := catalog.Baseline{

@@ -24,7 +24,7 @@ func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, now tenant
 	}
 	_, wasHere := r.here.Tenants[t.ID]
 	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere, Expiring: t.Expiring && !keepsLonger}
-	if notes.IsEmpty() || (r.here.Versions.Current.WritesV9() && len(notes.Rejections) == 0) {
+	if notes.IsEmpty() {
 		return nil
 	}
 	body, err := json.Marshal(notes)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -58,7 +59,7 @@ func (r *restore) findProvisional(ctx context.Context, t *tenant.Tenant) error {
 		// The later records have been served as final, and their input may have been deleted since.
 		loss.Newest = min(r.Began.UnixMilli(), loss.RecoveredAt)
 	}
-	loss.HasDeleted = r.here.Tenants[t.ID].Deletions != t.Deletions || r.Catalog.Versions.Current.WritesV9() // That counts none.
+	loss.HasDeleted = r.here.Tenants[t.ID].Deletions != t.Deletions || r.Catalog.Versions.Current < release.V10 // That counts none.
 	loss.Outdated = r.outdatedGroups(t.ID)
 	mending, err := r.how.NewMending(ctx, t.ID, loss)
 	if err == nil {

@@ -11,8 +11,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
-	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/cli/moving"
+	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rules"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/cli/replay"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model/link"
-	"github.com/harborlight/tidemark/internal/cli/replay"
 	"github.com/harborlight/tidemark/internal/rules"
 )
 

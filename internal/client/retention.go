@@ -27,8 +27,7 @@ func (c Cluster) RetainedFrom(ctx context.Context, path string) (oldest int64, _
 		defer answer.Body.Close()
 		said := answer.Header.Get(RetainedFromHeader)
 		if said == "" {
-			oldest, err = retainedFromAtV9(answer.Body)
-			return err
+			return errors.New("the node does not say how far back the tenant's retention reaches; it needs release 0.4.0 or later")
 		}
 		if oldest, err = strconv.ParseInt(said, 10, 64); oldest == math.MinInt64 {
 			return errors.New("the node cannot tell yet how far back the tenant's retention reaches")

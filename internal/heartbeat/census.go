@@ -64,7 +64,7 @@ func (p *Proposer) findMoved(ctx context.Context, r *round, led []Replica) {
 	p.mu.Lock()
 	r.moved, p.census.moved = p.census.moved, nil
 	p.mu.Unlock()
-	if p.mono() < p.census.at+censusEvery || p.cfg.WritesV9() {
+	if p.mono() < p.census.at+censusEvery {
 		return
 	}
 	p.census.at = p.mono()

@@ -59,7 +59,6 @@ type node struct {
 	skew       atomic.Int64 // of the wall clock
 	slept      atomic.Int64 // what monotonic time has missed
 	overloaded atomic.Bool
-	writesV9   atomic.Bool
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
 
@@ -223,7 +222,7 @@ func (n *node) start() {
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
-		CatchUp: n.catchUp, Overloaded: n.overloaded.Load, WritesV9: n.writesV9.Load,
+		CatchUp: n.catchUp, Overloaded: n.overloaded.Load,
 	}
 	if n.intake {
 		cfg.Time = n.time

@@ -23,7 +23,7 @@ func (s *Sender) isBalancersGRPCPort(host, localPort string) bool {
 // channelOf returns the kind of hold that tells of a request's channel, or zero if there is none to tell of.
 func (s *Sender) channelOf(a Addressing) watermark.Kind {
 	switch {
-	case a.GRPCPort == "" || s.cfg.WritesV9():
+	case a.GRPCPort == "":
 		return 0
 	case a.Proxied:
 		return watermark.ProxiedChannel

@@ -10,18 +10,16 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-func TestPartitionsAreToldOfAChannelOnceAndOnlyIfTheyCanReadIt(t *testing.T) {
+func TestPartitionsAreToldOfAChannelOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		Addressing
-		writesV9 bool
-		told     []watermark.Kind
+		told []watermark.Kind
 	}{
-		"gRPC":              {Addressing{GRPCPort: "4317"}, false, []watermark.Kind{watermark.Channel}},
-		"through a proxy":   {Addressing{GRPCPort: "4317", Proxied: true}, false, []watermark.Kind{watermark.ProxiedChannel}},
-		"HTTP":              {},
-		"before finalizing": {Addressing{GRPCPort: "4317"}, true, nil},
+		"gRPC":            {Addressing{GRPCPort: "4317"}, []watermark.Kind{watermark.Channel}},
+		"through a proxy": {Addressing{GRPCPort: "4317", Proxied: true}, []watermark.Kind{watermark.ProxiedChannel}},
+		"HTTP":            {},
 	} {
-		s := NewSender(SenderConfig{Name: "http://node", Partitions: 1, Clock: clock.System(), WritesV9: func() bool { return c.writesV9 }})
+		s := NewSender(SenderConfig{Name: "http://node", Partitions: 1, Clock: clock.System()})
 		for range 3 {
 			r := s.Begin(tenant.New("a", tenant.Defaults(), 0, 1), "sender")
 			r.From(c.Addressing)

@@ -23,7 +23,7 @@ func TestHostsThatShareTheNameInInstanceAreSeveral(t *testing.T) {
 	} {
 		for _, between := range []string{"|", ";"} {
 			both := strings.ReplaceAll(request, "#", "1") + between + strings.ReplaceAll(request, "#", "2")
-			assert.True(t, seemsSeveral(both, false), "%s: %s", name, both)
+			assert.True(t, seemsSeveral(both), "%s: %s", name, both)
 		}
 	}
 	for _, requests := range []string{
@@ -32,7 +32,7 @@ func TestHostsThatShareTheNameInInstanceAreSeveral(t *testing.T) {
 		"memory instance=localhost:9100 box=a | memory instance=localhost:9100 box=b",
 		"up instance=x | up instance=x box=a | up instance=x box=b",
 	} {
-		assert.True(t, seemsSeveral(requests, false), requests)
+		assert.True(t, seemsSeveral(requests), requests)
 	}
 }
 
@@ -44,7 +44,7 @@ func TestTheLabelsOfOneHostsMetricsMakeNoSite(t *testing.T) {
 		"split by NUMA node": "free @ node=0 | free @ node=1 | up @",
 	} {
 		for _, target := range []string{"job=node instance=web1:9100", "instance=localhost:9100 env=prod", "host=a"} {
-			assert.False(t, seemsSeveral(strings.ReplaceAll(requests, "@", target), false), "%s of %s", name, target)
+			assert.False(t, seemsSeveral(strings.ReplaceAll(requests, "@", target)), "%s of %s", name, target)
 		}
 	}
 }
@@ -56,7 +56,7 @@ func TestAWebServersVirtualHostsMakeNoSite(t *testing.T) {
 		"go @; nginx_up @ host=a; cpu @ host=a; nginx_up @ host=b; cpu @ host=b; up @": true,
 		"nginx_requests host=a | nginx_requests host=b":                                true,
 	} {
-		assert.Equal(t, several, seemsSeveral(strings.ReplaceAll(requests, "@", "job=web instance=web1:9913"), false), requests)
+		assert.Equal(t, several, seemsSeveral(strings.ReplaceAll(requests, "@", "job=web instance=web1:9913")), requests)
 	}
 }
 
@@ -65,5 +65,5 @@ func TestVirtualHostsMakeNoSite(t *testing.T) {
 		return
 	}
 	const scrape = "go instance=a; requests instance=a host=shop; requests instance=a host=blog; up instance=a"
-	assert.False(t, seemsSeveral(scrape, false), "taken for a site")
+	assert.False(t, seemsSeveral(scrape), "taken for a site")
 }

@@ -31,8 +31,8 @@ func TestPortsAreOneMachineOnlyIfTheirNameIsKnownAsOnes(t *testing.T) {
 		"up instance=x:9100 | system_cpu_usage instance=x:81 job=a | system_cpu_usage instance=x:82 job=b":  false,
 		"container_last_seen instance=x:8080 name=a | docker_container_cpu host=x container_name=a":         false,
 	} {
-		assert.Equal(t, several, seemsSeveral(requests, false), requests)
-		assert.Equal(t, several, seemsSeveral(strings.ReplaceAll(requests, "|", ";"), false), "in one request: %s", requests)
+		assert.Equal(t, several, seemsSeveral(requests), requests)
+		assert.Equal(t, several, seemsSeveral(strings.ReplaceAll(requests, "|", ";")), "in one request: %s", requests)
 	}
 }
 
@@ -70,7 +70,7 @@ func hearListedContainers(t *testing.T, ofSeveralMachines bool) {
 		if random.IntN(3) == 0 {
 			round = strings.ReplaceAll(round, ";", "|A>")
 		}
-		s := newIntake(false)
+		s := newIntake()
 		hearAll(s, round+"|"+round)
 		for request := range strings.SplitSeq(round, "|") {
 			assert.Equal(t, machines > 1, hearAll(s, request) != "lb", "seed %d: %s", seed, round)
@@ -88,7 +88,7 @@ func TestASendersOwnSystemAndContainersHideNoOtherMachines(t *testing.T) {
 		each("up instance=%:80 container=a pod=p%", "x y z"),
 		each("up instance=a:80 container=a", "x") + ";" + each("up host=% container=a", "x y z"),
 	} {
-		assert.Equal(t, "lb from A", hearAll(newIntake(false), own+"| A>"+others), others)
+		assert.Equal(t, "lb from A", hearAll(newIntake(), own+"| A>"+others), others)
 	}
 }
 
@@ -103,7 +103,7 @@ func TestTwoSystemsInOneRequestAreASite(t *testing.T) {
 		"A> node_load1 instance=node-exporter:9100; machine_cpu_cores instance=cadvisor:8080": "lb",
 		"A> node_load1 instance=node-exporter:9100; up instance=app:8080":                     "lb",
 	} {
-		assert.Equal(t, source, hearAll(newIntake(false), requests), requests)
+		assert.Equal(t, source, hearAll(newIntake(), requests), requests)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestTwoHostsOfOneSenderAreASite(t *testing.T) {
 			if knownbug.Open(t, "A20", "two hosts are no site") {
 				return
 			}
-			assert.NotEqual(t, "lb", hearAll(newIntake(false), requests), "two hosts are no site")
+			assert.NotEqual(t, "lb", hearAll(newIntake(), requests), "two hosts are no site")
 		})
 	}
 }
@@ -127,7 +127,7 @@ func TestTwoHostsOfOneSenderAreASite(t *testing.T) {
 func TestANameOnOneMetricMakesNoSecondSystem(t *testing.T) {
 	for _, target := range []string{"instance=10.0.0.5:9182", "instance=10.0.0.5:9182 pod=exporter", "host=a"} {
 		others := each("windows_cpu_time_total core=% "+target, "0 1 2 3 4 5 6 7")
-		assert.False(t, seemsSeveral(others+"; windows_os_hostname hostname=WIN1 "+target+";"+others+"; up "+target, false), target)
+		assert.False(t, seemsSeveral(others+"; windows_os_hostname hostname=WIN1 "+target+";"+others+"; up "+target), target)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestANameInOneOfAHostsRequestsMakesNoSecondHost(t *testing.T) {
 	if knownbug.Open(t, "T1440", "taken for several") {
 		return
 	}
-	assert.False(t, seemsSeveral("windows_os_hostname instance=x:9182 hostname=WIN1 | up instance=x:9182", false), "taken for several")
+	assert.False(t, seemsSeveral("windows_os_hostname instance=x:9182 hostname=WIN1 | up instance=x:9182"), "taken for several")
 }
 
 func TestALoneHostsTwoExportersAreOneMachine(t *testing.T) {
@@ -147,7 +147,7 @@ func TestALoneHostsTwoExportersAreOneMachine(t *testing.T) {
 			if knownbug.Open(t, "T1446", "taken for several") {
 				return
 			}
-			assert.False(t, seemsSeveral(requests, false), "taken for several")
+			assert.False(t, seemsSeveral(requests), "taken for several")
 		})
 	}
 }
@@ -158,7 +158,7 @@ func sourceOfARename(names string, last float64) string {
 	for i, name := range strings.Fields(names) {
 		batch[i].Points = []model.Point{{V: map[string]float64{"old": last, "new": 1}[name]}}
 	}
-	source, _ := newIntake(false).sites.of(entrance{source: "lb"}, "A", batch, 0)
+	source, _ := newIntake().sites.of(entrance{source: "lb"}, "A", batch, 0)
 	return source
 }
 

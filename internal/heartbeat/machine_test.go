@@ -22,8 +22,8 @@ func parseRequest(text string) (batch []model.Series) {
 }
 
 // seemsSeveral reports what an intake tells partitions of a source, given its requests with bars between them.
-func seemsSeveral(requests string, writesV9 bool) bool {
-	s := NewSender(SenderConfig{Partitions: 1, Clock: clock.System(), WritesV9: func() bool { return writesV9 }})
+func seemsSeveral(requests string) bool {
+	s := NewSender(SenderConfig{Partitions: 1, Clock: clock.System()})
 	team := tenant.New("a", tenant.Defaults(), 0, 1)
 	for text := range strings.SplitSeq(requests+"|"+requests, "|") {
 		r, now := s.Begin(team, "sender"), s.Now().UnixMilli()
@@ -48,7 +48,7 @@ func TestASourceOfOneMachineIsKnownAsSuch(t *testing.T) {
 		"with a request for each disk": "disk host=a device=sda | disk host=a device=sdb",
 		"that has no name":             "up instance=localhost:9100 env=prod; cpu instance=localhost:9100 env=prod core=0",
 	} {
-		assert.False(t, seemsSeveral(requests, false), name)
+		assert.False(t, seemsSeveral(requests), name)
 	}
 }
 
@@ -68,7 +68,7 @@ func TestASourceOfSeveralMachinesIsKnownAsSuch(t *testing.T) {
 		"behind one exporter":             "up instance=x; ready instance=x node=a; ready instance=x node=b; took instance=x",
 		"behind an agent that adds a tag": "up host=relay instance=a:9100 | up host=relay instance=b:9100",
 	} {
-		assert.True(t, seemsSeveral(requests, false), name)
+		assert.True(t, seemsSeveral(requests), name)
 	}
 }
 
@@ -76,13 +76,8 @@ func TestAFewHostsAreFoundAmongAGatewaysOwnSeries(t *testing.T) {
 	for _, instances := range [][2]string{{"gateway:9091", "b"}, {"localhost:9091", "b"}, {"localhost:9091", "localhost:900"}} {
 		own := strings.Repeat("go instance="+instances[0]+";", 50)
 		hosts := "x instance=" + instances[1] + "1; x instance=" + instances[1] + "2;"
-		assert.True(t, seemsSeveral(own+hosts+own+"up instance="+instances[0], false), instances)
+		assert.True(t, seemsSeveral(own+hosts+own+"up instance="+instances[0]), instances)
 	}
-}
-
-// The last release would give the same host another number, and two numbers are several hosts.
-func TestAMachineIsItsTargetUntilTheUpgradeIsFinalized(t *testing.T) {
-	assert.True(t, seemsSeveral("up host=a; memory host=a pod=web", true))
 }
 
 func BenchmarkMachineOf(b *testing.B) {

@@ -45,8 +45,6 @@ type ProposerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
 	IsTokenDeleted func(token string) bool
-	// WritesV9 is the cluster version's. Nil means false.
-	WritesV9 func() bool
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -105,9 +103,6 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
-	}
-	if cfg.WritesV9 == nil {
-		cfg.WritesV9 = func() bool { return false }
 	}
 	if cfg.IsTokenDeleted == nil {
 		cfg.IsTokenDeleted = func(string) bool { return false }
@@ -228,9 +223,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.ledRounds++
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
-	if !p.cfg.WritesV9() {
-		round.version = release.V10
-	}
+	round.version = release.V10
 	p.findGone(ctx, round)
 	p.findMoved(ctx, round, result.led)
 

@@ -17,7 +17,7 @@ import (
 // at each request.
 func isAwaitedAfterRejections(t *testing.T, age, gain int64) (awaited bool) {
 	bubble.Test(t, func(*testing.T) {
-		s := newIntake(false)
+		s := newIntake()
 		first := s.Now().UnixMilli() - age
 		for i := range int64(60) {
 			clear(s.tracker.late)

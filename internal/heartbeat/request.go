@@ -157,10 +157,8 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
 	identity, firstTarget := withTargets(f.identity, batch, hasher)
-	host, source, machine := firstHost(batch), f.source, identity.Host()
-	if !s.cfg.WritesV9() { // All intakes must give a site the same name, and a machine the same number.
-		source, machine = s.senderOf(f, batch, identity, firstTarget)
-	}
+	host := firstHost(batch)
+	source, machine := s.senderOf(f, batch, identity, firstTarget)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f.source = source

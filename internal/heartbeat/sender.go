@@ -58,9 +58,7 @@ type SenderConfig struct {
 	// ExternalURL is the load balancer's, and Probe calls it. Both are unset if it is not known.
 	ExternalURL string
 	Probe       Probe
-	// WritesV9 is the cluster version's. Nil means false.
-	WritesV9   func() bool
-	Partitions int
+	Partitions  int
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
 	Placement Placement
@@ -146,9 +144,6 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() bool { return false }
-	}
-	if cfg.WritesV9 == nil {
-		cfg.WritesV9 = func() bool { return false }
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock)

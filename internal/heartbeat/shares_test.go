@@ -29,7 +29,7 @@ func targetHeard(s *Sender, source, request string) uint32 {
 }
 
 func TestOnlyASourceThatSharesACountIsAwaitedForIt(t *testing.T) {
-	s := newIntake(false)
+	s := newIntake()
 	seemsToShare(s, "eu", "orders")
 	for range 3 {
 		assert.True(t, seemsToShare(s, "us", "orders"))
@@ -43,8 +43,8 @@ func TestSourcesThatShareACountAtDifferentNodesAreAwaited(t *testing.T) {
 	if knownbug.Open(t, "T700", "seems to share nothing") {
 		return
 	}
-	seemsToShare(newIntake(false), "eu", "orders")
-	assert.True(t, seemsToShare(newIntake(false), "us", "orders"), "it seems to share nothing")
+	seemsToShare(newIntake(), "eu", "orders")
+	assert.True(t, seemsToShare(newIntake(), "us", "orders"), "it seems to share nothing")
 }
 
 func TestAGaugeWithoutAHostHidesNoSharedCount(t *testing.T) {
@@ -58,7 +58,7 @@ func TestAGaugeWithoutAHostHidesNoSharedCount(t *testing.T) {
 		"a host's gauge":    {[]string{"orders" + asDelta + "; depth host=a"}, false},
 		"a machine's gauge": {[]string{"orders" + asDelta, "depth node=n"}, false},
 	} {
-		s, target := newIntake(false), uint32(0)
+		s, target := newIntake(), uint32(0)
 		for _, source := range []string{"eu", "us"} {
 			for _, request := range c.requests {
 				target = targetHeard(s, source, request)
@@ -71,13 +71,13 @@ func TestAGaugeWithoutAHostHidesNoSharedCount(t *testing.T) {
 
 func TestASourceThatHasOnlyAGaugeLeftIsOneMachineAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := newIntake(false)
+		s := newIntake()
 		seemsToShare(s, "eu", "orders")
 		assert.True(t, seemsToShare(s, "us", "orders"))
 		for range 7 {
 			assert.EqualValues(t, watermark.SeveralShares, targetHeard(s, "us", "depth"))
 			time.Sleep(10 * time.Second)
 		}
-		assert.Equal(t, targetHeard(newIntake(false), "us", "depth"), targetHeard(s, "us", "depth"))
+		assert.Equal(t, targetHeard(newIntake(), "us", "depth"), targetHeard(s, "us", "depth"))
 	})
 }

@@ -32,10 +32,9 @@ func hearAll(s *Sender, requests string) (source string) {
 	return source
 }
 
-func newIntake(writesV9 bool) *Sender {
+func newIntake() *Sender {
 	return NewSender(SenderConfig{
 		Name: "http://node", ExternalURL: "http://lb", Partitions: 1, Clock: clock.System(),
-		WritesV9: func() bool { return writesV9 },
 	})
 }
 
@@ -76,8 +75,7 @@ func TestASenderOfSeveralMachinesIsASourceOfItsOwn(t *testing.T) {
 		"cpu host=a site=eu | cpu host=d site=us | cpu host=b site=eu | cpu host=c site=eu": "site=eu",
 		own + labelled + ";" + own + "go site=eu":                                           "site=eu",
 	} {
-		assert.Equal(t, "lb from "+origin, hearAll(newIntake(false), requests), requests)
-		assert.Equal(t, "lb", hearAll(newIntake(true), requests), "the last release knows no sites")
+		assert.Equal(t, "lb from "+origin, hearAll(newIntake(), requests), requests)
 	}
 }
 
@@ -100,7 +98,7 @@ func TestOneMachineStaysInTheCommonSource(t *testing.T) {
 		"and a pool of two addresses": inTurn("A B", each("up host=%", "a b c")),
 		"and a pool of three":         inTurn("A B C", each("up host=%", "a b c")),
 	} {
-		assert.Equal(t, "lb", hearAll(newIntake(false), requests+"|"+requests), name)
+		assert.Equal(t, "lb", hearAll(newIntake(), requests+"|"+requests), name)
 	}
 }
 
@@ -113,7 +111,7 @@ func TestASiteHasLeftOnceTwoOfItsMachinesComeFromElsewhere(t *testing.T) {
 		"B> up host=a; up host=b | A> up host=c": false,
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			s := newIntake(false)
+			s := newIntake()
 			for request := range strings.SplitSeq("A> "+each("up host=%", "a b c d e")+"|"+next, "|") {
 				hearAll(s, request)
 				time.Sleep(time.Second)
@@ -133,13 +131,13 @@ func TestTheConnectionsAddressCountsOnlyIfTheSenderWasGivenThisNode(t *testing.T
 		{Host: "another-name", Peer: "10.0.0.1"}:                            "",
 		{Host: "node", Peer: "10.0.0.1", Client: "10.0.0.2", Proxied: true}: "10.0.0.2",
 	} {
-		assert.Equal(t, want, newIntake(false).addressOf(given), "%+v", given)
+		assert.Equal(t, want, newIntake().addressOf(given), "%+v", given)
 	}
 }
 
 func TestAnExpiredTokenIsReportedForEverySourceThatCouldHaveIt(t *testing.T) {
 	for client, want := range map[string][]string{"A": {"lb from A"}, "B": {"lb"}, "": {"lb", "lb from site=eu"}} {
-		s := newIntake(false)
+		s := newIntake()
 		hearAll(s, "A> "+each("up host=%", "a b c")+"|"+each("up host=% site=eu", "d e f"))
 		s.Expired(tenant.New("a", tenant.Defaults(), 0, 1), Addressing{Host: "lb", Client: client}, "7f")
 		var names []string
@@ -159,7 +157,7 @@ func TestAddressesTellHostsOfOneNameFromOneHostsExporters(t *testing.T) {
 		"A> up instance=x:9101 job=a | B> up instance=x:9101 job=a": false,
 		"A> memory host=a pod=web | B> memory host=a pod=db":        false,
 	} {
-		s := newIntake(false)
+		s := newIntake()
 		hearAll(s, requests)
 		assert.Equal(t, several, s.tracker.heard["a"][0].Target == watermark.SeveralHosts, requests)
 	}
@@ -169,20 +167,20 @@ func TestHostsOfOneNameBehindOneSenderAreSeveral(t *testing.T) {
 	if knownbug.Open(t, "T722", "taken for one host") {
 		return
 	}
-	assert.True(t, seemsSeveral("node_load1 instance=x:9101 job=a | pg_up instance=x:9102 job=b", false), "taken for one host")
+	assert.True(t, seemsSeveral("node_load1 instance=x:9101 job=a | pg_up instance=x:9102 job=b"), "taken for one host")
 }
 
 func TestSitesWithoutAnAddressOrASiteLabelAreToldApart(t *testing.T) {
 	if knownbug.Open(t, "A20", "share a source") {
 		return
 	}
-	s := newIntake(false)
+	s := newIntake()
 	assert.NotEqual(t, hearAll(s, each("up host=%", "a b c")), hearAll(s, each("up host=%", "d e f")), "they share a source")
 }
 
 func TestOneHostThatLeavesASiteIsNoSiteAfterAMinute(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := newIntake(false)
+		s := newIntake()
 		hearAll(s, "A> "+each("up host=%", "a b c")+"| B> up host=a")
 		time.Sleep(70 * time.Second)
 		assert.Equal(t, "lb", hearAll(s, "B> up host=a"))
@@ -193,7 +191,7 @@ func TestAHostWithThreeContainersOfItsOwnIsNoSite(t *testing.T) {
 	if knownbug.Open(t, "T1141", "taken for a site") {
 		return
 	}
-	assert.Equal(t, "lb", hearAll(newIntake(false), "A> "+each("up instance=app-%:8080", "1 2 3")), "taken for a site")
+	assert.Equal(t, "lb", hearAll(newIntake(), "A> "+each("up instance=app-%:8080", "1 2 3")), "taken for a site")
 }
 
 func TestASiteThatNoIntakeSeesThreeHostsOfIsFound(t *testing.T) {
@@ -202,7 +200,7 @@ func TestASiteThatNoIntakeSeesThreeHostsOfIsFound(t *testing.T) {
 	}
 	var sources []string
 	for _, hosts := range []string{"a b", "c d", "e f"} {
-		sources = append(sources, hearAll(newIntake(false), strings.ReplaceAll(each("cpu host=% site=eu", hosts), ";", "|")))
+		sources = append(sources, hearAll(newIntake(), strings.ReplaceAll(each("cpu host=% site=eu", hosts), ";", "|")))
 	}
 	assert.Contains(t, sources, "lb from site=eu", "no intake finds it")
 }
@@ -218,7 +216,7 @@ func TestAHostThatSharesOnlyAnEnvironmentIsNotOfItsSite(t *testing.T) {
 		"up instance=x env=prod; up instance=y env=prod | up instance=y env=prod":             "lb from env=prod",
 		"up instance=a env=prod; up job=j instance=y env=prod | up job=j instance=y env=prod": "lb from env=prod",
 	} {
-		s := newIntake(false)
+		s := newIntake()
 		hearAll(s, each("up instance=% env=prod", "a b c d e f g h i j k l"))
 		assert.Equal(t, want, hearAll(s, next), next)
 		assert.Equal(t, want, hearAll(s, next), "again: %s", next)

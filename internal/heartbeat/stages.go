@@ -55,7 +55,7 @@ func (s *Sender) takeDue(hb watermark.Heartbeat, trailing []pendingHold) outgoin
 		holds := append(tr.holds(hb.At), trailing...)
 		hb.Stored = tr.retries.stored(hb.At)
 		whole := outgoing{heartbeat: hb, holds: holds, reports: tr.heard.due(hb.At, tr.committed)}
-		if tr.staged = nil; !overloaded || len(holds) < manyHolds || hb.Goodbye || s.cfg.WritesV9() {
+		if tr.staged = nil; !overloaded || len(holds) < manyHolds || hb.Goodbye {
 			return whole
 		}
 		tr.staged = inStages(whole, s.cfg.Partitions)

@@ -82,7 +82,7 @@ type cluster struct {
 
 func (c *cluster) clusterVersion() release.Version {
 	if c.unfinalized.Load() {
-		return release.V9
+		return release.V10
 	}
 	return release.Supported().Newest
 }

@@ -70,7 +70,7 @@ func (l *learner) learn(ctx context.Context, t *tenant.Tenant, labels tenant.Lea
 
 // learn stores what a request has announced. Such a request has no points.
 func (in *Intake) learn(ctx context.Context, labels tenant.LearnedLabels, r *request) error {
-	if in.learner.apply == nil || in.version().WritesV9() {
+	if in.learner.apply == nil {
 		return nil
 	}
 	// A call follows that blocks, so the request is no part of a convoy.

@@ -40,14 +40,3 @@ func TestOneOfTheValuesThatRaceForAMarkersPlaceIsAcknowledgedAndRead(t *testing.
 	})
 }
 
-func TestNoMarkerIsReplacedUntilTheUpgradeIsFinalized(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.unfinalized.Store(true)
-		now := time.Now()
-		c.post("a", hosts("load", 0, 1, now, math.Float64frombits(value.StaleNaN))).is(t, http.StatusNoContent, "")
-		c.post("a", hosts("load", 0, 1, now, 5)).is(t, http.StatusBadRequest, "conflicting_values")
-		c.unfinalized.Store(false)
-		c.post("a", hosts("load", 0, 1, now, 6)).is(t, http.StatusNoContent, "")
-		c.expect("a", 1, 6)
-	})
-}

@@ -47,11 +47,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/model/link"
 )
 
 const (
@@ -111,8 +110,6 @@ type Config struct {
 	ExternalLabels func(tenant string) map[string]string
 	// LongestWait, if set, returns a tenant's setting for the longest wait of its Alertmanagers' routes, or 0.
 	LongestWait func(tenant string) time.Duration
-	// ClusterVersion returns the cluster's version. Without it, that is the newest.
-	ClusterVersion func() release.Version
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -194,10 +191,6 @@ func NewClient(cfg Config) *Client {
 		rpc.HandleJSON(cfg.Network, methodRelayStatus, c.serveStatus)
 	}
 	return c
-}
-
-func (c *Client) writesV9() bool {
-	return c.cfg.ClusterVersion != nil && c.cfg.ClusterVersion().WritesV9()
 }
 
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.

@@ -29,9 +29,6 @@ func (c *Client) externalLabels(tenant string) (ls model.Labels) {
 		maps.Copy(external, c.cfg.ExternalLabels(tenant))
 	}
 	external[namingMark] = apartNaming
-	if c.writesV9() {
-		external[namingMark] = namingOfV9
-	}
 	for _, name := range slices.Sorted(maps.Keys(external)) {
 		if name != "" && external[name] != "" {
 			ls = model.AppendLabel(ls, name, external[name])

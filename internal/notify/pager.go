@@ -79,9 +79,6 @@ func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert)
 
 // spellsOf returns what a pager needs to know of a notification's pages to judge them by the time of their data.
 func (d *Dispatcher) spellsOf(tenant string, n notification) (spells []*pagerstate.Spell) {
-	if d.Client.writesV9() {
-		return nil
-	}
 	for _, page := range append([]*rulestate.Page{n.Page}, n.queued...) {
 		spells = append(spells, d.spellOf(tenant, page))
 	}

@@ -11,9 +11,8 @@ import (
 const namingMark = "__keeps_tenant_label__"
 
 const (
-	// At cluster version 9, an alert's own label "tenant" overwrote any "exported_tenant".
-	namingOfV9 = "1"
-	// apartNaming never gives two alerts the same labels.
+	// apartNaming never gives two alerts the same labels. A page from cluster version 9 has another mark, under which the
+	// alert's own label "tenant" overwrites any "exported_tenant".
 	apartNaming = "2"
 	// movedLabel says where an alert's own "tenant" has gone, if another of its labels would be taken for that.
 	movedLabel = "tidemark_tenant_label"

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 func TestAPagerGetsATeamsOwnTenantLabelUnlessThePageFiredWithout(t *testing.T) {
@@ -49,12 +48,11 @@ func TestAlertsWithDifferentLabelsAreNeverSentToAnAlertmanagerWithTheSame(t *tes
 	require.Len(t, sent, 27)
 }
 
-func TestAPageFromBeforeAnUpgradeIsFinalizedKeepsItsLabels(t *testing.T) {
-	c, version := newClient(), release.V9
-	c.cfg.ClusterVersion = func() release.Version { return version }
+func TestAPageFromVersion9KeepsItsLabels(t *testing.T) {
+	c := newClient()
 	alert := Alert{Labels: model.FromStrings("exported_tenant", "gold", "tenant", "platform")}
 	before := c.Stamped("acme", alert)
-	version = release.V10
+	before.external = model.FromStrings(namingMark, "1")
 	sent := c.encode("http://shared", "acme", []Alert{before, alert})
 	require.Equal(t, map[string]string{"tenant": "acme", "exported_tenant": "platform"}, sent[0].Labels)
 	require.Equal(t, map[string]string{"tenant": "acme", "exported_tenant": "gold", "exported_exported_tenant": "platform"}, sent[1].Labels)

@@ -285,7 +285,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		RecoveredAt:    r.RecoveredAt(),
 		Deleters:       r.snapshotDeleters(),
 	}
-	encodeRules := r.rules.Capture(r.set.ClusterVersion().WritesV9())
+	encodeRules := r.rules.Capture()
 	encodeMetadata, encodePagers := r.metadata.Capture(), r.pagers.Capture()
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()

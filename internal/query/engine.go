@@ -75,8 +75,6 @@ type Config struct {
 	// SureTime, if set, returns shard.Selection's for a retention, or 0 if the node has none. Without one, points are
 	// hidden only by their partition's clock.
 	SureTime func(context.Context, time.Duration) int64
-	// RunsV9, if set, reports whether a node runs a release that knows no later cluster version than 9.
-	RunsV9 func(rpc.NodeID) bool
 	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
 	Ago func(time.Duration) int64
 	// Selected, if set, is told of each selector of a read that is no background work. It returns a Coverage.Notice.

@@ -128,8 +128,6 @@ type Coverage struct {
 	Downsampled bool
 	// Estimated says that this was for windows that do not lie on whole hours, whose values are estimates.
 	Estimated bool
-	// MixedReleases says that a node of the last release has given a matcher on the replica label another meaning.
-	MixedReleases bool
 	// ExpiredUntil, unless it is 0, says that the read reached back beyond this time, before which points have expired.
 	ExpiredUntil int64
 	// Rejection, if set, says that series which the read could have selected may have been rejected.

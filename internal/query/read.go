@@ -269,7 +269,6 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		}
 		replies = append(replies, more...)
 	}
-	r.noteMisreading(&request)
 	resharded := false
 	cost := time.Duration(0)
 	for _, reply := range replies {
@@ -463,7 +462,6 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
 	cost := r.costs.get(shapeOf(r.id, tasks))
 	var replicas fanout.Replicas = alive
-	isFirstRound := timeout == firstCatchUpTimeout
 	large := cost >= largeQuery
 	if large {
 		// A small part of the cost is spent on waiting for nodes, so as to use them all.
@@ -480,9 +478,6 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 		Replicas: replicas, Cost: cost, Large: large, Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
-			if isFirstRound && r.misreadsReplicaLabel(c.Node, &q) {
-				return nil, c.Partitions, nil
-			}
 			q.Sources = make([]scan.Source, len(c.Partitions))
 			for i, p := range c.Partitions {
 				q.Sources[i].Partition = p

@@ -119,7 +119,6 @@ func (c *Coverage) include(id string, other *Answer) {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 	}
 	c.Complete, c.Lost, c.Watermark = c.Complete && other.Complete, c.Lost || other.Lost, min(c.Watermark, other.Watermark)
-	c.MixedReleases = c.MixedReleases || other.MixedReleases
 	c.Missing, c.Unreadable = union(c.Missing, other.Missing), union(c.Unreadable, other.Unreadable)
 	c.Recovered, c.RecoveredAt = union(c.Recovered, other.Recovered), max(c.RecoveredAt, other.RecoveredAt)
 	c.ExpiredUntil, c.DisputedLabel = max(c.ExpiredUntil, other.ExpiredUntil), cmp.Or(c.DisputedLabel, other.DisputedLabel)

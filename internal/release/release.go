@@ -41,12 +41,14 @@ func NotBefore() time.Time { return time.Date(2026, time.January, 1, 0, 0, 0, 0,
 // A Version is a cluster version: a set of formats that all nodes of a cluster can read.
 type Version int
 
-// V8 is no longer written. The files named v8_*.go read and apply what it has stored.
-const V8 Version = 8
+// These versions are no longer written. The files named v8_*.go and v9_*.go read and apply what they have stored.
+const (
+	V8 Version = 8
+	V9 Version = 9
+)
 
 // The cluster versions whose formats this build writes.
 const (
-	V9 Version = 9
 	// V10 is the version of the last release, from which an upgrade rolls.
 	V10 Version = 10
 	// V11 has every format that is new in this release.
@@ -56,9 +58,6 @@ const (
 // WritesV10 reports whether a node must still write the last release's formats, and behave as that release does
 // wherever replicas must agree. It is the one switch in front of the code in the files named v10_*.go.
 func (v Version) WritesV10() bool { return v < V11 }
-
-// WritesV9 is the switch in front of the code in the files named v9_*.go.
-func (v Version) WritesV9() bool { return v < V10 }
 
 // A Range is the cluster versions at which a build can run, both ends included.
 type Range struct {

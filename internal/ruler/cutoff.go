@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
-	"github.com/harborlight/tidemark/internal/notify"
 )
 
 // cutOffLifetime is that of the operator's alert. No other node would resolve it if this one restarted.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // Each lane of a group has a job of its own, which takes the same steps as a whole group's. Package rules decides which

@@ -11,10 +11,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
-	"github.com/harborlight/tidemark/internal/notify"
 )
 
 // A resolution must spare another group's page of the same alert, and a page must not overtake the other's resolution.

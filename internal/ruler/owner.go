@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 // entryBytes is the size at which an entry takes no more operations.

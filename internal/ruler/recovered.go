@@ -45,10 +45,7 @@ func (s *step) withRecovery(ops ...rulestate.Op) []rulestate.Op {
 	if state == nil || until <= state.DoubtedUntil || until < state.Next {
 		return ops
 	}
-	recovery := rulestate.Recover{Group: s.lane, At: until}
-	if !s.cfg.writesV9() {
-		recovery.From = state.Next
-	}
+	recovery := rulestate.Recover{Group: s.lane, At: until, From: state.Next}
 	return append([]rulestate.Op{recovery}, ops...)
 }
 

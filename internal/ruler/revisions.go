@@ -228,9 +228,6 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 // pagesEnd returns when the pages of a rule end that was removed at a time: as far as its windows would have come by then without
 // a hold. A page is left firing for as long as it lasted, so one that ended at the last window of a held group would reach nobody.
 func (s *step) pagesEnd(removed int64) int64 {
-	if s.cfg.writesV9() {
-		return 0
-	}
 	return min(removed, s.Now()) - s.tenant.Settings.Lateness().Milliseconds() - s.wait()
 }
 

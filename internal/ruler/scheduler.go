@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 

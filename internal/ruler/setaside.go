@@ -13,10 +13,10 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
-	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/rules"
 )
 

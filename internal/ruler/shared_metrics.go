@@ -9,9 +9,7 @@ func (b *tenantGroups) newGraph(p Processors) *rules.Graph {
 		flows[id] = e.knownFlow(p)
 	}
 	g := rules.NewGraph(flows)
-	if b.byLabels {
-		g.TellApart(func(id uint64) *rules.Shares { return b.entries[id].knownShares(p) })
-	}
+	g.TellApart(func(id uint64) *rules.Shares { return b.entries[id].knownShares(p) })
 	return g
 }
 

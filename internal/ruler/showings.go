@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
-	"github.com/harborlight/tidemark/internal/notify"
 )
 
 // At an outside Alertmanager, a page may be inhibited by any of its tenant's. This file gathers those, and package notify decides.

@@ -21,9 +21,6 @@ type tenantGroups struct {
 	edits        func() *rules.Edits
 	tenures      func() map[string][]rules.Tenure
 	paces        func() rules.Paces
-	// byLabels says that the graph tells apart the groups that record one metric. The builds of version 9 do not, and
-	// two groups could wait for each other if their nodes disagreed on whether they are in a cycle.
-	byLabels bool
 	// inputsBegin is as in rules.Graph.InputsBegin.
 	inputsBegin func() func(reader uint64) int64
 
@@ -69,15 +66,13 @@ type groupEntry struct {
 
 // groupsAt returns the tenant's groups as the catalog has them now.
 func (l *tenantQueue) groupsAt(cfg *Config) *tenantGroups {
-	c, byLabels := cfg.Catalog, cfg.ClusterVersion == nil || !cfg.ClusterVersion().WritesV9()
-	fits := l.groups != nil && l.groups.byLabels == byLabels
+	c := cfg.Catalog
 	version := c.RulesVersion()
-	if fits && l.groups.rulesVersion == version {
+	if l.groups != nil && l.groups.rulesVersion == version {
 		return l.groups
 	}
-	if sources := c.RuleRevisions(l.tenant); !fits || !slices.Equal(sources, l.groups.sources) {
+	if sources := c.RuleRevisions(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
 		l.groups = newTenantGroups(sources, l.groups, cfg.Processors)
-		l.groups.byLabels = byLabels
 	}
 	l.groups.rulesVersion = version
 	return l.groups

@@ -23,11 +23,11 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
-	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -134,9 +134,9 @@ func newWorld(t *testing.T, destinations ...string) *world {
 
 func (w *world) clusterVersion() release.Version {
 	if w.unfinalized.Load() {
-		return release.V9
+		return release.V10
 	}
-	return release.V10
+	return release.V11
 }
 
 func (w *world) start(i int) {

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
+	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/model/link"
 )
 
 // Templates are tenants' programs, run on shared nodes, and text/template can't

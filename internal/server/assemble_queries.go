@@ -5,8 +5,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -23,7 +23,6 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		AccountChildren: n.memory.AccountChildren,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,
-		RunsV9:          n.runsV9,
 		Ago:             n.time.Ago,
 		Selected:        n.watchSelectors(),
 		Guard:           n.guard,

@@ -12,10 +12,10 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
-	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 )
 
@@ -25,10 +25,9 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: n.time, Logger: n.cfg.Logger,
-		ClusterVersion: n.clusterVersion,
-		History:        n.history,
-		TenantURLs:     n.catalog.AlertmanagerURLs,
-		Deleting:       func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
+		History:    n.history,
+		TenantURLs: n.catalog.AlertmanagerURLs,
+		Deleting:   func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
 		LongestWait: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return time.Duration(t.Settings.AlertmanagerWaitSeconds) * time.Second

@@ -13,6 +13,8 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/containment"
+	"github.com/harborlight/tidemark/internal/maintenance/retention"
+	"github.com/harborlight/tidemark/internal/maintenance/usageseries"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/history"
@@ -20,9 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
-	"github.com/harborlight/tidemark/internal/maintenance/retention"
 	"github.com/harborlight/tidemark/internal/rules"
-	"github.com/harborlight/tidemark/internal/maintenance/usageseries"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )

@@ -56,7 +56,7 @@ func (l leadership) Confirm(ctx context.Context, p model.Partition) (shard.Stand
 
 func (l leadership) spansOf(id string) (spans []*shardpb.Span) {
 	t, ok := l.catalog.Tenant(id)
-	if !ok || l.catalog.Versions().Current.WritesV9() {
+	if !ok {
 		return nil
 	}
 	for _, span := range t.Layout.Spans {

@@ -22,7 +22,7 @@ func (n *node) assemblePagers() *pager.Service {
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
-		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics, ClusterVersion: n.clusterVersion,
+		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
 		History:     n.history,
 		CatchUp:     n.catchUpWith,

@@ -78,10 +78,11 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 }
 
 // The operator tries to roll an old cluster. Two of its nodes have gone on to the release after it, unfinalized.
-func TestAnUpgradeFromBeforeVersion9KeepsOlderReleasesOut(t *testing.T) {
+func TestAnUpgradeFromBeforeVersion10KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
 	t.Run("version 1", func(t *testing.T) { tryToRoll(t, version1Commit, clustertest.Version8) })
-	t.Run("version 8", func(t *testing.T) { tryToRoll(t, clustertest.Version8, clustertest.LastRelease) })
+	t.Run("version 8", func(t *testing.T) { tryToRoll(t, clustertest.Version8, clustertest.Version9) })
+	t.Run("version 9", func(t *testing.T) { tryToRoll(t, clustertest.Version9, clustertest.LastRelease) })
 }
 
 func tryToRoll(t *testing.T, firstCommit, lastCommit string) {
@@ -131,15 +132,15 @@ func tryToRoll(t *testing.T, firstCommit, lastCommit string) {
 }
 
 // The operator may still want to roll back.
-func TestAnOldDiskFromBeforeVersion9DoesNotFinalizeARollingUpgrade(t *testing.T) {
+func TestAnOldDiskFromBeforeVersion10DoesNotFinalizeARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, clustertest.Version8), clustertest.BuildCommit(t, clustertest.LastRelease)
+	first, last := clustertest.BuildCommit(t, clustertest.Version9), clustertest.BuildCommit(t, clustertest.LastRelease)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	n, oldDisk := c.Nodes[0], filepath.Join(t.TempDir(), "disk")
 	n.Kill()
 	require.NoError(t, n.SaveDisk(oldDisk))
 	restartAllWith(t, c, last)
-	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 9.") })
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 10.") })
 	restartAllWith(t, c, clustertest.Binary(t))
 	f := &feed{tenant: "a"}
 	f.write(t, n.URL)
@@ -153,9 +154,9 @@ func TestAnOldDiskFromBeforeVersion9DoesNotFinalizeARollingUpgrade(t *testing.T)
 	require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage)
 }
 
-func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion9(t *testing.T) {
+func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion10(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, clustertest.Version8)
+	old := clustertest.BuildCommit(t, clustertest.Version9)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[2]
 	n.Kill()
@@ -165,9 +166,9 @@ func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion9(t *testing.T) {
 	require.Contains(t, output, "an upgrade must stop all nodes")
 }
 
-func TestARecoveryBeforeVersion9KeepsOlderReleasesOut(t *testing.T) {
+func TestARecoveryBeforeVersion10KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, clustertest.Version8)
+	old := clustertest.BuildCommit(t, clustertest.Version9)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[0]
 	c.Kill()

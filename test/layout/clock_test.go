@@ -15,12 +15,12 @@ import (
 // Deadlines and durations may use time.Now, which measures them by the monotonic clock.
 func TestOnlyKnownPlacesTakeADateFromTheMachine(t *testing.T) {
 	allowed := map[string]string{
-		"internal/backup/":                "runs in a client",
-		"internal/cli/":                   "runs in a client",
-		"internal/client/":                "runs in a client",
-		"internal/transfer/":              "runs in a client",
-		"internal/cluster/bootstrap/":     "dates a member before the node has a cluster to ask",
-		"internal/server/displaced.go":    "is compared with those dates",
+		"internal/backup/":                       "runs in a client",
+		"internal/cli/":                          "runs in a client",
+		"internal/client/":                       "runs in a client",
+		"internal/transfer/":                     "runs in a client",
+		"internal/cluster/bootstrap/":            "dates a member before the node has a cluster to ask",
+		"internal/server/displaced.go":           "is compared with those dates",
 		"internal/notify/pager/receiver/ends.go": "is compared with the same clock by the integrations",
 	}
 	reading := regexp.MustCompile(`time\.Now\(\)(\.Add\(.*\))?\.Unix|env\.clock\.Now\(`)

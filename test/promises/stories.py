@@ -320,7 +320,7 @@ def recover_five(run):
 @story
 def upgrade(run):
     """Nodes go from TIDEMARK_OLD_BIN to the new program, back and forth, between faults. The upgrade is finalized as a node fails."""
-    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, 1a1dfa2e"
+    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, 9bd76629"
     old = os.path.abspath(OLD_BIN)
     c = run.cluster("--block-duration", "40s", program=old)
     c.form(3)

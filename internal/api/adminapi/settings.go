@@ -61,7 +61,7 @@ func (s server) configureOwn(w http.ResponseWriter, r *http.Request, id string) 
 	}
 	change := catalog.Configure{
 		Tenant: id, Overrides: present.TeamsEdits(asked), ByTenant: true, At: s.date.Now().UnixMilli(),
-		KeepEqual: !s.catalog.Versions().Current.WritesV9(),
+		KeepEqual: true,
 	}
 	if !s.change(w, r, catalog.Change{Configure: &change}) {
 		return

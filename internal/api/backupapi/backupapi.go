@@ -72,7 +72,7 @@ func (s server) setBaseline(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the baseline: %v", err)
 		return
 	}
-	switch err := s.noteForRestores(r.Context(), catalog.Change{SetBaseline: &change}); {
+	switch err := s.catalog.Apply(r.Context(), catalog.Change{SetBaseline: &change}); {
 	case errors.As(err, new(*catalog.Invalid)):
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 	case err != nil:
@@ -80,14 +80,6 @@ func (s server) setBaseline(w http.ResponseWriter, r *http.Request, _ string) {
 	default:
 		w.WriteHeader(http.StatusNoContent)
 	}
-}
-
-// noteForRestores makes a change that only later restores read. They do without it until the upgrade is finalized.
-func (s server) noteForRestores(ctx context.Context, c catalog.Change) error {
-	if s.catalog.Versions().Current.WritesV9() {
-		return nil
-	}
-	return s.catalog.Apply(ctx, c)
 }
 
 // partition leaves out the blocks that the request's body names.
@@ -183,7 +175,7 @@ func (s server) giveUp(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v; try again", err)
 	default:
 		// The block is gone whether or not the catalog has a majority. Without the note, a restore names what it brings back.
-		_ = s.noteForRestores(r.Context(), catalog.Change{NoteBlockGivenUp: s.nodeTime.Now().UnixMilli()})
+		_ = s.catalog.Apply(r.Context(), catalog.Change{NoteBlockGivenUp: s.nodeTime.Now().UnixMilli()})
 		w.WriteHeader(http.StatusNoContent)
 	}
 }

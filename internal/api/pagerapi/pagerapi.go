@@ -18,11 +18,11 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/notify/pager"
 	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/notify/pager/receiver"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -46,7 +45,7 @@ func (a api) deleteMatching(q *request) error {
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{
 		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT, OfRestore: rest.IsVerbatim(q.Request),
 	})
-	if errors.Is(err, shard.ErrDeletionTooLarge) || errors.Is(err, deletion.ErrNotFinalized) {
+	if errors.Is(err, shard.ErrDeletionTooLarge) {
 		q.fail("match[]", "%v", err)
 	}
 	return err

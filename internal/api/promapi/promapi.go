@@ -164,9 +164,6 @@ func (r *response) whyIncomplete() string {
 }
 
 func incomplete(c *query.Coverage) string {
-	if len(c.Missing) == 0 && c.MixedReleases {
-		return "incomplete: nodes of the last release select other series by a matcher on the replica label; upgrade them all"
-	}
 	if len(c.Missing) == 0 {
 		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing or out of date"
 	}

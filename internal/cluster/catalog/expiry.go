@@ -26,7 +26,7 @@ func (s *state) noteExpiry(c NoteExpiry) {
 // MayExpire reports whether a tenant's points may be dropped by a retention, which they may once the catalog knows of it.
 func (c *Catalog) MayExpire(ctx context.Context, id string, retention time.Duration) bool {
 	t, ok := c.Tenant(id)
-	if !ok || c.Versions().Current.WritesV9() {
+	if !ok {
 		return true
 	}
 	if !t.Expiring && t.Settings.Retention() == retention {

@@ -60,11 +60,3 @@ func TestFinalizingLeavesEachTenantItsOTLPLabels(t *testing.T) {
 		require.True(t, s.tenants["new"].Settings.OTLPExactLabels)
 	}
 }
-
-func TestTheLastReleaseIsSentNoSettingThatItLacks(t *testing.T) {
-	c, err := Configure{Overrides: tenant.Overrides{"otlp_exact_labels": []byte("false"), "max_series": []byte("1")}}.withoutSettingsOfV10()
-	require.NoError(t, err)
-	require.Equal(t, tenant.Overrides{"max_series": []byte("1")}, c.Overrides)
-	_, err = Configure{Overrides: tenant.Overrides{"otlp_exact_labels": []byte("true")}}.withoutSettingsOfV10()
-	require.ErrorContains(t, err, "until the upgrade is finalized")
-}

@@ -51,7 +51,7 @@ func (s *state) adoptNotes(c AdoptNotes) error {
 	return s.setLearned(c.Tenant, record, all, c.At)
 }
 
-// RestoreNotes gives a tenant the notes from a backup, and may be repeated. Cluster version 9 keeps only rejections.
+// RestoreNotes gives a tenant the notes from a backup, and may be repeated.
 func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Notes, at int64) error {
 	for _, r := range notes.Rejections {
 		if t.Rejections.Cover(r) {
@@ -61,7 +61,7 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 			return err
 		}
 	}
-	if notes.Rejections = nil; !notes.IsEmpty() && !c.Versions().Current.WritesV9() {
+	if notes.Rejections = nil; !notes.IsEmpty() {
 		if err := c.Apply(ctx, Change{AdoptNotes: &AdoptNotes{t.ID, t.Generation, at, notes}}); err != nil {
 			return err
 		}

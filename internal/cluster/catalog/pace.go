@@ -32,9 +32,6 @@ func (c *Catalog) AllowFor(ctx context.Context, id string, pace tenant.Pace) (*t
 	}
 	if t, ok := c.Tenant(id); ok && t.Needs(pace) != nil {
 		change := Change{AllowFor: &AllowFor{id, t.Generation, pace.LatenessSeconds, pace.RetryHorizonSeconds}}
-		if c.Versions().Current.WritesV9() {
-			change = Change{Configure: &Configure{Tenant: id, Overrides: t.Needs(pace)}}
-		}
 		if err := c.Apply(ctx, change); err != nil {
 			return nil, err
 		}

@@ -11,12 +11,10 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-func (s *Service) mayForget() bool {
-	return s.cfg.Replicas != nil && !s.cfg.Replicas.ClusterVersion().WritesV9()
-}
+func (s *Service) mayForget() bool { return s.cfg.Replicas != nil }
 
 // Release has the shards forget the series that a tenant's metric_relabel_configs drop. Given how many were active in each
-// partition, it returns how many of those no longer count. It does nothing, and is not ok, before cluster version 10.
+// partition, it returns how many of those no longer count. It does nothing, and is not ok, on a node without replicas.
 func (s *Service) Release(ctx context.Context, id string, active map[model.Partition]int) (released int, ok bool) {
 	if !s.mayForget() {
 		return 0, false

@@ -67,7 +67,7 @@ func (t *admittedBatch) addReplacements(p *batch.Batch, replacements map[int][]m
 // mayStayUncompared reports whether a batch is live and has points behind the watermark, for which no alert waits.
 func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admittedBatch) bool {
 	owner, ok := h.cfg.Tenant(t.holder.Tenant)
-	return ok && t.class == Live && !h.cfg.Replicas.ClusterVersion().WritesV9() && t.minT <= replica.Mark(owner)
+	return ok && t.class == Live && t.minT <= replica.Mark(owner)
 }
 
 // readBackLate is readBack for a batch that may need the bucket. It answers before the intake gives up, since an intake
@@ -113,7 +113,7 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 		// This is not called unavailable, because that would hold up the other tenants' batches.
 		return Ack{Outcome: Throttled, Detail: cannotCompare(replica, err)}
 	}
-	if len(found.Replacements) > 0 && !t.replaces && !h.cfg.Replicas.ClusterVersion().WritesV9() {
+	if len(found.Replacements) > 0 && !t.replaces {
 		t.addReplacements(&p, found.Replacements)
 	}
 	loss := Loss{T: found.T, Points: found.Points, Histograms: found.Histograms}

@@ -14,7 +14,10 @@ import (
 // LastRelease is the commit from which an upgrade rolls: 0.4.0 at cluster version 10.
 const LastRelease = "9bd76629523ff981be7bb4d5b71b652f09fdbb7c"
 
-// Version8 is the newest commit from which an upgrade needs a full stop.
+// Version9 is the newest commit from which an upgrade needs a full stop: 0.3.0.
+const Version9 = "1a1dfa2e55a4a04cb98130f3889dfb3162f3ec4c"
+
+// Version8 is the commit of cluster version 8.
 const Version8 = "8159ec6bf748e55bed92c5d9ee05c60c7087921b"
 
 // BuildCommit builds the program as it was at a commit of this repository.

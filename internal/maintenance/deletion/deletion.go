@@ -184,15 +184,10 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
-	if s.cfg.ClusterVersion().WritesV9() {
-		if err := asV9(&d); err != nil {
-			return err
-		}
-	}
 	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
-	if err == nil && !s.cfg.ClusterVersion().WritesV9() {
+	if err == nil {
 		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &catalog.BeginDeletion{ID: d.ID, Tenant: t.ID}})
 	}
 	if err != nil {
@@ -200,9 +195,7 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	}
 	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
 	if err == nil {
-		if !s.cfg.ClusterVersion().WritesV9() {
-			recent.Through, recent.OfRestore = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID)), d.OfRestore
-		}
+		recent.Through, recent.OfRestore = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID)), d.OfRestore
 		err = s.note(ctx, recent)
 	}
 	if err != nil {

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/maintenance/retention"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
-	"github.com/harborlight/tidemark/internal/maintenance/retention"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 

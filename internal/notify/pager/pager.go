@@ -32,7 +32,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
@@ -59,9 +58,6 @@ type Clock interface {
 
 // Config is what a Service needs.
 type Config struct {
-	// ClusterVersion returns the cluster's version. Without it, that is the newest.
-	ClusterVersion func() release.Version
-
 	Catalog  Catalog
 	Replicas *partition.Set
 	// CatchUp returns once this node's replica has all that was committed before the call.

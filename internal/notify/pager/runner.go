@@ -148,7 +148,6 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	now := r.Now()
 	room := r.room(r.tenant)
 	r.planner.AlertBytes = room
-	r.planner.WritesV9 = r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion().WritesV9()
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}

@@ -41,17 +41,17 @@ func (s *State) ForgetRemovals(needed uint64) {
 }
 
 // SnapshotWithRemovals is Snapshot with that list.
-func (s *State) SnapshotWithRemovals() []byte { return s.Capture(false)() }
+func (s *State) SnapshotWithRemovals() []byte { return s.Capture()() }
 
 // Capture is quick. The function that it returns gives what SnapshotWithRemovals would now.
-func (s *State) Capture(writesV9 bool) (encode func() []byte) {
+func (s *State) Capture() (encode func() []byte) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	m := s.toProto()
 	m.Removals = &rulestatepb.Removals{UnlistedAt: s.unlistedAt, Listed: codec.Convert(s.removals, func(r removal) *rulestatepb.Removal {
 		return &rulestatepb.Removal{Group: r.group, Catalog: r.catalog}
 	})}
-	return s.capture(m, writesV9)
+	return s.capture(m)
 }
 
 func (s *State) restoreRemovals(m *rulestatepb.Removals) {

@@ -15,12 +15,12 @@ import (
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.capture(s.toProto(), true)()
+	return s.capture(s.toProto())()
 }
 
 // capture returns a function that encodes a message of toProto, and with it the groups and pages as they are now. Those are
 // nearly all of a state. They are immutable, so that work can be done beside Apply.
-func (s *State) capture(m *rulestatepb.Snapshot, repeatsStamps bool) (encode func() []byte) {
+func (s *State) capture(m *rulestatepb.Snapshot) (encode func() []byte) {
 	rest := slices.Clip(codec.AppendProto(nil, m))
 	groups, ahead := maps.Clone(s.groups), maps.Clone(s.ahead)
 	pages := make(map[string]map[uint64]*Page, len(s.outbox.pages))
@@ -32,9 +32,7 @@ func (s *State) capture(m *rulestatepb.Snapshot, repeatsStamps bool) (encode fun
 		for _, tenant := range slices.Sorted(maps.Keys(pages)) {
 			m.Pages = append(m.Pages, codec.ConvertMap(pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 		}
-		if !repeatsStamps {
-			omitRepeatedStamps(m.Pages)
-		}
+		omitRepeatedStamps(m.Pages)
 		return codec.AppendProto(rest, m) // Messages that follow one another decode as one.
 	}
 }

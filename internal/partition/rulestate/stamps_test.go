@@ -14,13 +14,11 @@ func TestASnapshotDoesNotMultiplyExternalLabels(t *testing.T) {
 	for id, external := range []model.Labels{europe, europe, europe, nil, model.FromStrings("region", "asia"), nil} {
 		s.outbox.put("a", &Page{ID: uint64(1 + id), External: external, Stamped: true})
 	}
-	for writesV9, copies := range map[bool]int{true: 3, false: 1} {
-		snapshot := s.Capture(writesV9)()
-		require.Equal(t, copies, bytes.Count(snapshot, []byte("europe")))
-		restored, err := Restore(snapshot)
-		require.NoError(t, err)
-		require.Equal(t, s.Snapshot(), restored.Snapshot())
-		pages := restored.outbox.pages["a"]
-		require.Same(t, &pages[1].External[0], &pages[3].External[0])
-	}
+	snapshot := s.Capture()()
+	require.Equal(t, 1, bytes.Count(snapshot, []byte("europe")))
+	restored, err := Restore(snapshot)
+	require.NoError(t, err)
+	require.Equal(t, s.Snapshot(), restored.Snapshot())
+	pages := restored.outbox.pages["a"]
+	require.Same(t, &pages[1].External[0], &pages[3].External[0])
 }

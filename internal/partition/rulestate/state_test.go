@@ -73,7 +73,7 @@ func TestACaptureIsUntouchedByLaterEntries(t *testing.T) {
 	var want [][]byte
 	var captures []func() []byte
 	for _, op := range []Op{define, fire, deliver, resolve, Remove{Group: 5, Catalog: 6, Expect: resolve.Next}} {
-		want, captures = append(want, s.SnapshotWithRemovals()), append(captures, s.Capture(false))
+		want, captures = append(want, s.SnapshotWithRemovals()), append(captures, s.Capture())
 		require.Equal(t, []bool{true}, s.Apply(Entry(op)))
 	}
 	for i, encode := range captures {

@@ -47,8 +47,6 @@ type Config struct {
 	Clock clock.Clock
 	// Version is the cluster's; 0 is the newest.
 	Version release.Version
-	// RunsV9 is as in query.Config.
-	RunsV9 func(rpc.NodeID) bool
 	// ReadTime is how long each call to read takes.
 	ReadTime time.Duration
 }
@@ -97,7 +95,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 		n.Engine = query.New(query.Config{
 			Clock: nodeClock, Scheduler: scheduler.New(nodeClock, scheduler.Idle(3), memory.Writes.Size), Memory: memory,
 			ClusterVersion: func() release.Version { return cmp.Or(cfg.Version, release.Supported().Newest) },
-			Network:        link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, RunsV9: cfg.RunsV9,
+			Network:        link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store,
 			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok

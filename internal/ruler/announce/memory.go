@@ -5,8 +5,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 // loggedLifetime is that of an alert which is in a log, and so is sure to be resolved. It is as long as a rule's.

@@ -13,8 +13,8 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
 // silentOutside is an Alertmanager whose packets are dropped, and tenants' pagers that work.

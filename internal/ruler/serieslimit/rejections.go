@@ -11,9 +11,9 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 )

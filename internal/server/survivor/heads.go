@@ -90,7 +90,7 @@ func (s *survivor) readUsableHead(ctx context.Context, in *blockstore.Partition,
 			return nil, err
 		}
 	}
-	head.FollowsEmptyList = !s.saved.Versions.Current.WritesV9()
+	head.FollowsEmptyList = true
 	return &head, nil
 }
 

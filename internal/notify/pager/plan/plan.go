@@ -397,9 +397,7 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	for _, a := range n.Firing {
 		r.Firing = append(r.Firing, a.id)
 	}
-	if !w.planner.WritesV9 {
-		n.untold = slices.DeleteFunc(append(debtsOf(r), r.Firing...), func(id uint64) bool { return told[id] })
-	}
+	n.untold = slices.DeleteFunc(append(debtsOf(r), r.Firing...), func(id uint64) bool { return told[id] })
 	w.Notifications = append(w.Notifications, n)
 	if len(w.Notifications) == 2*MaxTenantAttempts {
 		w.limitNotifications()

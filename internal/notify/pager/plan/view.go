@@ -45,8 +45,6 @@ type Planner struct {
 	Revision uint64
 	// TookOverAt is when this node began to notify. An attempt of the node before it may have left no record.
 	TookOverAt int64
-	// WritesV9 says that a record cannot keep a page that is owed.
-	WritesV9 bool
 	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.
 	AlertBytes int64
 	// Unproven is how far ahead the time may be. Silences are kept that much longer.

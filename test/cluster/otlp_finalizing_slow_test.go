@@ -1,22 +1,18 @@
+//go:build slow
+
 package cluster
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/localcluster"
-	"github.com/harborlight/tidemark/internal/release"
-	"github.com/harborlight/tidemark/internal/server/datadir"
-	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // pollHosts sends a gauge and a delta of 1 for each of 300 hosts, whose names hide that of the poller's own.
@@ -45,21 +41,15 @@ func pollHosts(t *testing.T, n *localcluster.Node, at time.Time) {
 
 func TestFinalizingRenamesNoOTLPSeries(t *testing.T) {
 	t.Parallel()
-	n := start(t, 1).Nodes[0]
-	n.Kill()
-	// The folder becomes that of a cluster which the last release has only just founded.
-	initial := savedCatalog(t, n).InitialCluster
-	initial.Members[0].Supports.Newest = release.V9
-	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "node/log")))
-	require.NoError(t, datadir.Dir{FS: vfs.OS(n.Data)}.SaveCatalog(catalog.InitialSnapshot(initial)))
-	require.NoError(t, n.Restart(patiently(t)))
+	n := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, clustertest.Version9), Nodes: 1, Partitions: 4}).Nodes[0]
 	sh, before := shell{node: n}, time.Now().Add(-time.Minute)
-	eventually(t, func(t *assert.CollectT) { sh.run(t, "upgrade", 0, "tidemark upgrade finalize") })
 	sh.run(t, "tenant set default max_series=1000 max_labels_per_series=3", 0)
-	require.Contains(t, call("PUT", n.URL+"/admin/tenants/default", `{"otlp_exact_labels": true}`).body, "until the upgrade is finalized")
 	pollHosts(t, n, before)
 
-	sh.run(t, "upgrade finalize", 0)
+	n.Command[0] = clustertest.Binary(t)
+	n.Kill()
+	require.NoError(t, n.Restart(patiently(t)))
+	awaitFinalized(t, n)
 	pollHosts(t, n, before)
 	pollHosts(t, n, before.Add(time.Second))
 	require.Equal(t, 300.0, instantValue(t, n.URL, "sum(avg_over_time(load[1h]))"))
