@@ -49,7 +49,7 @@ func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *
 	j.largest = max(j.largest, expected)
 	plain, err := decompressor.Decompress(body, r.Encoding, j.reserve)
 	if err != nil {
-		return err
+		return decode.Invalid(err)
 	}
 	return use(plain)
 }
@@ -92,7 +92,7 @@ func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int)
 	err := j.builder.Decode(r.Decoder, plain, j.kept.rules)
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
-		return err
+		return decode.Invalid(err)
 	}
 	r.warning = j.builder.Warning()
 	r.MayDrop = r.MayDrop || (r.Anonymous && j.builder.NamesSDK)

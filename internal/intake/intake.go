@@ -181,8 +181,8 @@ const leastSocketBytes = 16 << 10
 
 // Accept stores a request's valid points. The error tells the sender what to do:
 //   - nil means that a majority of replicas has every point.
-//   - A *limits.Refusal that is not Final means that the whole request must be sent again.
-//   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
+//   - An error that IsFinal means that the request, or the part of it that Written does not count, will never be accepted.
+//   - Any other error is a *limits.Refusal, and means that the whole request must be sent again.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	began := in.clock.Mono()
 	reached := began
@@ -213,7 +213,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if r.CancelIfGone != nil {
 		r.CancelIfGone(ctx)
 	}
-	err = in.postpone(err)
+	err = in.postpone(classify(err))
 	delay := r.keepBack(ctx, err, in.clock.Mono()-began)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {

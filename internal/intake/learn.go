@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -83,7 +84,7 @@ func (in *Intake) learn(ctx context.Context, labels tenant.LearnedLabels, r *req
 		clock.Sleep(ctx, time.UnixMilli(tenant.TagsApplyFrom(now.UnixMilli())).Sub(now)+learnPause)
 		return nil
 	case errors.Is(err, tenant.ErrLearnedFull):
-		return fmt.Errorf("the host's tags are not stored: %w; have the Agent send them with its series, by expected_tags_duration", err)
+		return decode.Invalid(fmt.Errorf("the host's tags are not stored: %w; have the Agent send them with its series, by expected_tags_duration", err))
 	default:
 		return limits.Refuse(limits.Unavailable, pauseAfterFailure, "the host's tags cannot be stored just now: %v", err)
 	}

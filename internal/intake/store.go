@@ -46,8 +46,10 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		written, err := in.storePart(ctx, j, r)
 		all.add(written)
 		switch refusal, refused := errors.AsType[*limits.Refusal](err); {
-		case !refused || refusal.Final:
+		case err == nil || IsFinal(err):
 			final = cmp.Or(final, err)
+		case !refused:
+			return Written{}, err
 		case limitsSeries(refusal):
 			limited = err
 		case refusal.Reason == limits.Uncompared:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -217,7 +218,7 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			case forward.StaleLayout:
 				failure = errStale
 			case forward.Malformed:
-				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail))
+				failure = cmp.Or(failure, decode.Invalid(fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail)))
 			case forward.Outdated:
 				return limits.Refuse(limits.Unavailable, time.Second, "%s", ack.Detail)
 			case forward.Overtaken:

@@ -58,7 +58,7 @@ func (m *grpcMessage) readPrefix() (length int64, e decode.Encoding, err error) 
 	var prefix [5]byte
 	switch _, err := io.ReadFull(m.ReadCloser, prefix[:]); {
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || prefix[0] > 1:
-		return 0, 0, errors.New("the body is not a gRPC message")
+		return 0, 0, decode.Invalid(errors.New("the body is not a gRPC message"))
 	case err != nil:
 		return 0, 0, fmt.Errorf("%w: %w", decode.ErrInterrupted, err)
 	}

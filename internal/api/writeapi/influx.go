@@ -18,9 +18,10 @@ const influxVersion = "1.8.10"
 func (h handlers) acceptLines(r *http.Request, tenant string) error {
 	query := r.URL.Query()
 	decoder, err := decode.LineProtocol(query.Get("precision"), bucketOf(query))
-	if err == nil {
-		_, err = h.accept(r, tenant, decoder, decode.Identity)
+	if err != nil {
+		return decode.Invalid(err)
 	}
+	_, err = h.accept(r, tenant, decoder, decode.Identity)
 	return err
 }
 

@@ -2,7 +2,7 @@
 //
 // A handler works out the request's format from its headers and leaves the rest
 // to the intake. Whatever the format, the answer is 2xx, 503 for anything that
-// may succeed later, or a 4xx for what never will. It is never 429 or 500,
+// may succeed later, or a 4xx for what is known never to. It is never 429 or 500,
 // on which common senders drop their data.
 package writeapi
 
@@ -39,8 +39,8 @@ const (
 )
 
 // VictoriaMetrics adds such a label to each series. To ignore it would merge the series of different senders.
-var errExtraLabel = errors.New("a write does not take " + rest.ExtraLabel +
-	"; have the sender add the label, as Prometheus does with external_labels")
+var errExtraLabel = decode.Invalid(errors.New("a write does not take " + rest.ExtraLabel +
+	"; have the sender add the label, as Prometheus does with external_labels"))
 
 type object = map[string]any
 
@@ -227,10 +227,12 @@ func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status i
 	if r.ContentLength <= mostDrained {
 		_, _ = io.CopyN(io.Discard, r.Body, mostDrained)
 	}
-	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
-	case refused && !refusal.Final:
-		seconds := min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
+	case !intake.IsFinal(err):
+		seconds := 1.0
+		if refusal, ok := errors.AsType[*limits.Refusal](err); ok {
+			seconds = min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
+		}
 		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
 		return http.StatusServiceUnavailable
 	case errors.Is(err, decode.ErrTooLarge):

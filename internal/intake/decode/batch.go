@@ -330,9 +330,9 @@ func (b *Builder) Invalid() error {
 	case 0:
 		return nil
 	case 1:
-		return errors.New(b.firstBad)
+		return Invalid(errors.New(b.firstBad))
 	}
-	return fmt.Errorf("%s (and %d more bad series)", b.firstBad, b.bad-1)
+	return Invalid(fmt.Errorf("%s (and %d more bad series)", b.firstBad, b.bad-1))
 }
 
 // Label adds a label to the open series. The bytes must stay as they are until End.
