@@ -39,4 +39,3 @@ func TestOneOfTheValuesThatRaceForAMarkersPlaceIsAcknowledgedAndRead(t *testing.
 		c.expect("a", 60, won)
 	})
 }
-

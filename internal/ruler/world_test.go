@@ -78,7 +78,7 @@ type world struct {
 	recovered [partitions]atomic.Int64
 	// leavesGaps has the world store what cluster version 8 did. See v8_world_test.go.
 	leavesGaps atomic.Bool
-	// unfinalized says that the cluster still writes version 9.
+	// unfinalized says that the cluster is at the version of the last release.
 	unfinalized atomic.Bool
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
