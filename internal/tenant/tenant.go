@@ -44,6 +44,10 @@ type Tenant struct {
 	Renamings   []Renaming
 	FormerRules FormerRules
 	Deletions   Deletions
+	// Losses are those that the catalog knows of, accepted or not. Each partition also knows its own latest recovery.
+	Losses []Loss
+	// RestoredThrough is the time of the latest recovery after which the points that were set aside have been restored.
+	RestoredThrough int64
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

@@ -163,6 +163,9 @@ type Change struct {
 	AllowFor   *AllowFor   `json:"allow_for,omitempty"`
 	AdoptNotes *AdoptNotes `json:"adopt_notes,omitempty"`
 	NoteExpiry *NoteExpiry `json:"note_expiry,omitempty"`
+	// OpenRecovery and NoteRestored are made from cluster version 11.
+	OpenRecovery *OpenRecovery `json:"open_recovery,omitempty"`
+	NoteRestored *NoteRestored `json:"note_restored,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -305,6 +308,10 @@ func (s *state) apply(c Change) (err error) {
 		err = s.setBaseline(*c.SetBaseline)
 	case c.NoteBlockGivenUp != 0:
 		s.BlockGivenUpAt = c.NoteBlockGivenUp
+	case c.OpenRecovery != nil:
+		s.openRecovery(*c.OpenRecovery)
+	case c.NoteRestored != nil:
+		s.noteRestored(*c.NoteRestored)
 	case c.Finalize != 0:
 		err = s.finalize(c.Finalize)
 	default:

@@ -16,7 +16,7 @@ import (
 // A query must hide expired points, and none that a longer retention keeps, also while the catalog does not answer. So most
 // voters of a tenant's first partition have a retention before a client can rely on it: before its change is reported as
 // done, and before a point is acknowledged that only it admits. Any majority of them then includes one that knows it.
-// The mark of a restored loss is bound in the same way, since a query that missed it would call a short answer complete.
+// The mark of a loss is bound in the same way, since a query that missed it would call a short answer complete.
 // So are a tenant's Rejections, of which an answer must warn.
 
 const (
@@ -34,7 +34,8 @@ type knownRetention struct {
 	Retention time.Duration `json:"retention"`
 	// RestoredLossAt is the tenant's setting.
 	RestoredLossAt int64 `json:"restored_loss_at,omitempty"`
-	// Rejections are the tenant's.
+	// LatestLoss and Rejections are the tenant's.
+	LatestLoss int64             `json:"latest_loss,omitempty"`
 	Rejections tenant.Rejections `json:"rejections,omitempty"`
 }
 
@@ -48,7 +49,7 @@ func (c *Catalog) retentionOf(id string) knownRetention {
 		known := knownRetention{Version: s.Version}
 		if t := s.tenants[id]; t != nil {
 			known.Retention, known.RestoredLossAt = t.Settings.Retention(), t.Settings.RestoredLossAt
-			known.Rejections = t.Rejections
+			known.LatestLoss, known.Rejections = t.LatestLoss(), t.Rejections
 		}
 		return known
 	})
@@ -107,7 +108,7 @@ func (s *state) retentionKeepers(p model.Partition) Placement {
 }
 
 // BoundRetention asks the voters of a tenant's first partition for its retention, and returns the newest that most of them, or
-// this node, know. That is 0 if the tenant has been deleted. It is false if too few answer, or if they know of a restored
+// this node, know. That is 0 if the tenant has been deleted. It is false if too few answer, or if they know of a
 // loss or a rejection that this copy lacks.
 func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool) {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
@@ -134,7 +135,8 @@ func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.No
 		}
 		if heard++; 2*heard > len(voters) {
 			own := c.retentionOf(id)
-			return newest.Retention, newest.RestoredLossAt <= own.RestoredLossAt && own.Rejections.Cover(newest.Rejections...)
+			knowsLosses := newest.RestoredLossAt <= own.RestoredLossAt && newest.LatestLoss <= own.LatestLoss
+			return newest.Retention, knowsLosses && own.Rejections.Cover(newest.Rejections...)
 		}
 	}
 	return 0, false

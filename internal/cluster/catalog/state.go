@@ -58,6 +58,8 @@ type Snapshot struct {
 	Baselines map[string]Baseline `json:"baselines,omitempty"`
 	// BlockGivenUpAt is when an operator last gave up a lost block.
 	BlockGivenUpAt int64 `json:"block_given_up_at,omitempty"`
+	// RecoveredAt is when the catalog was last found to have gone back. See recovery.go.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }
@@ -85,6 +87,9 @@ type TenantRecord struct {
 	// So is Expiring.
 	Expiring  bool             `json:"expiring,omitempty"`
 	Deletions tenant.Deletions `json:"deletions,omitzero"`
+	// GivenUp covers its blocks that have been given up. It and RestoredThrough are kept from cluster version 11.
+	GivenUp         tenant.Loss `json:"given_up,omitzero"`
+	RestoredThrough int64       `json:"restored_through,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -276,6 +281,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, Deletions: r.Deletions,
+		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough,
 	}
 	return nil
 }
