@@ -81,9 +81,9 @@ func sendVerbatim(ctx context.Context, to client.Cluster, method, path string, b
 	return send(ctx, to, method, path, body, append(headers, client.Verbatim()...)...)
 }
 
-// get is call for a question whose answer is JSON.
+// get is call for a question whose answer is JSON. It is verbatim, so that no tenant is billed for it.
 func get(ctx context.Context, from client.Cluster, path string, answer any) error {
-	data, err := call(ctx, from, http.MethodGet, path, nil)
+	data, err := call(ctx, from, http.MethodGet, path, nil, client.Verbatim()...)
 	if err != nil {
 		return err
 	}

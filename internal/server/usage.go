@@ -32,7 +32,7 @@ func (n *node) assembleUsage() {
 	n.tasks = append(n.tasks, n.meter.Run)
 }
 
-// A meteredIntake counts each write towards its tenant's usage.
+// A meteredIntake counts each write towards its tenant's usage, but for a restore's.
 type meteredIntake struct {
 	writeapi.Intake
 	meter *usage.Meter
@@ -40,6 +40,9 @@ type meteredIntake struct {
 
 func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Written, error) {
 	written, err := in.Intake.Accept(ctx, r)
+	if r.Verbatim {
+		return written, err // The cluster that was backed up has counted these points.
+	}
 	counts := usage.Counts{Writes: 1, Points: uint64(written.Points + written.Histograms)}
 	if err != nil {
 		counts.RefusedWrites = 1
@@ -52,15 +55,17 @@ func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Wr
 	return written, err
 }
 
-// meterQueries counts the calls of those routes that read a tenant's data.
+// meterQueries counts the calls of those routes that read a tenant's data, but for a restore's.
 func (n *node) meterQueries(routes []rest.Route) []rest.Route {
 	for i, route := range routes {
 		if route.Scope != rest.Read || strings.HasSuffix(route.Pattern, "_query") || strings.HasSuffix(route.Pattern, "/buildinfo") {
 			continue
 		}
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, id string) {
-			for _, one := range tenant.Split(id) {
-				n.meter.Add(one, usage.Counts{Queries: 1})
+			if !rest.IsVerbatim(r) {
+				for _, one := range tenant.Split(id) {
+					n.meter.Add(one, usage.Counts{Queries: 1})
+				}
 			}
 			route.Serve(w, r, id)
 		}

@@ -860,7 +860,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
 - [A69: 13 second values in an upgrade were not traced **(open)**](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
-- [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
+- [A74: an expired token or a small node's 413 makes senders drop points](a74-an-expired-token-or-a-small-nodes.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)

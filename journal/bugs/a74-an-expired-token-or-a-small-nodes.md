@@ -2,14 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Lost data
-
-**A part of this bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
-
-## Known issue
-
-A sender whose token has expired gets 401, and a request that a small node cannot take even in parts gets 413, so most senders drop those points. Replace tokens when `TidemarkTokensExpiring` fires, a week ahead. Keep batches well under an eighth of `--memory`.
-
 ## How it showed
 
 A node with 128 MiB answered 413 to a valid remote write of 150,000 points. Prometheus drops such a request, though a larger node would have stored it.
@@ -43,3 +35,10 @@ Commit a1c6ed81 answers a live write with 503 for a tenth of its expired token's
 ## The tests
 
 `TestASmallNodeTakesALargeRequestInParts` and `TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster`. `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` is marked as expected to fail. So is `TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored`, for the 413.
+
+## The grace is back
+
+An expired token's live writes get 503 again, for a tenth of the token's life and a day at most, as in a1c6ed81. Lost points weigh more than a program that renews its token only on 401, and the changelog names that change. Reads and backfill get 401 at once, and so does everything once the token is revoked.
+`TestOnlyTheWritesOfATokenThatHasLatelyExpiredAreToldToTryAgain` has the bounds. The marked test gave its token one second of life, which earns no grace worth the name, so it now has a token of 90 days.
+
+The 413 stays. It is a clear refusal that names `--memory`, nothing is acknowledged, and the 503 in its place was worse (T1183). `TestARequestThatWouldFillASmallNodeIsRefused` asserts it, and the marked test that asked for 204 is gone.

@@ -40,6 +40,9 @@ const (
 	// syncTimeout bounds the wait for the catalog when a token is unknown. This node's heartbeats are delayed while a
 	// write's signed token is looked up, so it is too short for the node to be taken for lost.
 	syncTimeout = time.Second
+	// An expired token's live writes are told to try again for a share of its life, up to longestGrace.
+	gracesPerLife = 10
+	longestGrace  = 24 * time.Hour
 )
 
 // Catalog keeps the tokens.
@@ -187,7 +190,7 @@ func (a *Authorizer) reportRetry(r *http.Request, named string, denial *Denial) 
 	if known := denial.doubted; known != nil {
 		// A token that was imported, or issued under another administrator's token, has no valid signature.
 		owner = known.Tenant
-		genuine = slices.Contains(known.Scopes, string(rest.Write)) || slices.Contains(known.Scopes, string(rest.Admin))
+		genuine = mayWrite(*known)
 	}
 	id := cmp.Or(owner, named, tenant.Default)
 	if genuine && a.OnLookupFailure != nil && tenant.CheckID(id) == nil {
@@ -246,11 +249,23 @@ func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (c
 		if life := time.Duration(token.ExpiresAt-token.CreatedAt) * time.Millisecond; a.Ago(life) < token.CreatedAt {
 			denial = deny(http.StatusServiceUnavailable,
 				"%s, or check the nodes' clocks if that time has yet to come", denial.Reason)
+		} else if need == rest.Write && !rest.IsBackfill(r) && a.isInGrace(token) {
+			denial.Status = http.StatusServiceUnavailable
 		}
 		denial.expired = new(token)
 		return catalog.Token{}, denial
 	}
 	return token, nil
+}
+
+// isInGrace reports whether the senders of an expired token are to keep their points, in case its replacement was only forgotten.
+func (a *Authorizer) isInGrace(token catalog.Token) bool {
+	grace := min(longestGrace.Milliseconds(), (token.ExpiresAt-token.CreatedAt)/gracesPerLife)
+	return mayWrite(token) && token.CreatedAt != 0 && a.Latest().UnixMilli() < token.ExpiresAt+grace
+}
+
+func mayWrite(token catalog.Token) bool {
+	return slices.Contains(token.Scopes, string(rest.Write)) || slices.Contains(token.Scopes, string(rest.Admin))
 }
 
 func (a *Authorizer) sync(ctx context.Context) error {

@@ -171,6 +171,9 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	d, err := dashboard.New(r.PathValue("id"), text, a.Clock.Now())
+	if err == nil && !rest.IsVerbatim(r) && isGrafanas(text) {
+		err = errGrafanas
+	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return

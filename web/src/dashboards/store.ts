@@ -1,5 +1,6 @@
 import { useRef } from "preact/hooks";
 import { Failure, condition, request, unlessMissing } from "../api";
+import { convert } from "./import";
 import type { Dashboard } from "./model";
 
 /** A dashboard, and the version that it was loaded from. That is empty for one that has never been saved. */
@@ -17,7 +18,10 @@ const isStale = (response: Response) => response.headers.has("X-Tidemark-Stale")
 
 export async function load(id: string, signal?: AbortSignal, tenant?: string): Promise<Versioned> {
   const response = await request(path(id), signal && { signal }, tenant);
-  return { id, etag: response.headers.get("ETag") ?? "", dashboard: await response.json(), stale: isStale(response) };
+  const saved = await response.json();
+  // The API takes the common format if it is no export, and earlier releases took exports too.
+  const dashboard = saved.panels || saved.schemaVersion ? convert(saved).dashboard : saved;
+  return { id, etag: response.headers.get("ETag") ?? "", dashboard, stale: isStale(response) };
 }
 
 export async function list(signal: AbortSignal) {
