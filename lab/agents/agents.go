@@ -194,12 +194,8 @@ func (a *Agents) post(ctx context.Context, s *Sender, scrapes []fleet.Scrape, po
 	client := a.cfg.Client
 	req.Tenant, req.Agent, req.Timeout = s.Tenant, s.Name, s.Style.Timeout
 	for try := 1; ; try++ {
-		node := s.Node
-		if node == Balanced {
-			node = client.Pick()
-		}
-		req.open = s.beginAttempt(node, scrapes)
-		reply := client.Post(ctx, node, req)
+		req.open = s.beginAttempt(scrapes)
+		reply := client.Post(ctx, s.Node, req)
 		dropped := reply.Status != 0 && !reply.Acknowledged() && !s.Style.Retries(reply.Status)
 		if a.cfg.Observe != nil {
 			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Points: points, Try: try, Dropped: dropped})

@@ -62,7 +62,7 @@ func backfillBatch(ctx context.Context, c *Client, hosts []*fleet.Host, from, to
 	style := Prometheus()
 	began := time.Now()
 	for try := 1; ; try++ {
-		reply := c.Post(ctx, c.Pick(), req)
+		reply := c.Post(ctx, Balanced, req)
 		if reply.Acknowledged() {
 			progress(len(scrapes) * fleet.SeriesPerHost)
 			return nil

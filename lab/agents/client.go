@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"maps"
@@ -22,15 +23,11 @@ import (
 
 // ClientConfig says where points go.
 type ClientConfig struct {
-	// UnderWay, if set, bounds the requests under way. The wait for a turn counts in a Reply's times, but not against
-	// its timeout. Without it, a backlog of many senders can use up the process's connections, and then most of the
-	// process's time goes to closing and opening them.
-	UnderWay int
-
 	// URLs are the addresses of remote write, one for each node, such as
 	// http://127.0.0.1:9400/api/v1/write. See Expand for what they may contain.
 	URLs []string
-	// Connections bounds those open to all the nodes together. The default is as many as the process can bear.
+	// Connections bounds those open to all the nodes together, and so the requests under way. The default is as many as
+	// the process can bear. The wait for one counts in a Reply's times, but not against its timeout.
 	Connections int
 	// Front, unless it is empty, is the host that the senders write to. Their requests then say so, and each whose it
 	// is, as if a load balancer had passed them on. Without it, a node can tell that it was written to directly.
@@ -44,10 +41,8 @@ type ClientConfig struct {
 // A Client is the network between senders and nodes: a pool of connections, and a load
 // balancer that takes the nodes in turn. It is safe for concurrent use.
 type Client struct {
-	turns    chan struct{} // a token for each request under way, if they are bounded
 	cfg      ClientConfig
-	turn     atomic.Uint64
-	down     []atomic.Bool
+	balancer *balancer
 	outage   atomic.Bool
 	encoders sync.Pool
 	pool     *pool
@@ -55,19 +50,14 @@ type Client struct {
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
-	c := &Client{
-		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: newPool(cfg.Connections),
+	return &Client{
+		cfg: cfg, balancer: newBalancer(len(cfg.URLs), cmp.Or(cfg.Connections, mostConnections())), pool: &pool{idle: map[string][]*conn{}},
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
-	if cfg.UnderWay > 0 {
-		c.turns = make(chan struct{}, cfg.UnderWay)
-	}
-	return c
 }
 
-// Queued counts the requests that found every connection in use. They
-// waited here, where no node could know of them, as real agents would not have.
-func (c *Client) Queued() int64 { return c.pool.queued.Load() }
+// Queued counts the requests that found no connection free. They waited here, as real agents would not have.
+func (c *Client) Queued() int64 { return c.balancer.queued.Load() }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.pool.close() }
@@ -81,40 +71,52 @@ func Expand(url string, t *fleet.Tenant) string {
 }
 
 // Pick returns the next node that is up, or just the next if none is.
-func (c *Client) Pick() (node int) {
-	for range len(c.down) {
-		node = int(c.turn.Add(1) % uint64(len(c.down)))
-		if !c.down[node].Load() {
-			return node
-		}
+func (c *Client) Pick() (node int) { return c.balancer.pick() }
+
+// Wants reports whether a node should be sent a request whose turn has come to it.
+func (c *Client) Wants(node int) bool { return node >= len(c.cfg.URLs) || c.balancer.wants(node) }
+
+// Route returns the node for a request that is no write, once that has waited as long as a write would have. The nodes'
+// probes come this way, so a queue here is no secret to them.
+func (c *Client) Route(ctx context.Context) (node int, up bool) {
+	node, err := c.balancer.acquire(ctx, Balanced, func() {})
+	if err == nil {
+		c.balancer.release(node)
 	}
-	return int(c.turn.Add(1) % uint64(len(c.down)))
+	return node, err == nil && !c.outage.Load()
 }
 
 // SetOutage takes the balancer down, or brings it back. Meanwhile it passes on no request and checks no node.
 func (c *Client) SetOutage(down bool) { c.outage.Store(down) }
 
-// InOutage reports whether the balancer is down.
-func (c *Client) InOutage() bool { return c.outage.Load() }
-
-// Watch is the balancer's health check. It asks each node's URL every second until ctx ends,
-// and Pick avoids the nodes that did not answer 200 within a second.
+// Watch is the balancer's health check. It asks each node's URL every second until ctx ends, and the balancer avoids the
+// nodes that did not answer 200 within a second. It follows the weights of the nodes that give one.
 func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 	probe := &http.Client{Timeout: time.Second, Transport: new(http.Transport)}
 	defer probe.CloseIdleConnections()
+	get := func(url string) (body string, ok bool) {
+		resp, err := probe.Get(url)
+		if err != nil {
+			return "", false
+		}
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(resp.Body) // The status is the answer.
+		return string(text), resp.StatusCode == http.StatusOK
+	}
 	var wg sync.WaitGroup
 	for node, url := range readyURLs {
 		wg.Go(func() {
+			percent := 100
 			for Sleep(ctx, time.Second) {
 				if c.outage.Load() {
 					continue
 				}
-				resp, err := probe.Get(url)
-				c.down[node].Store(err != nil || resp.StatusCode != http.StatusOK)
-				if err == nil {
-					_, _ = io.Copy(io.Discard, resp.Body)
-					resp.Body.Close()
+				_, up := get(url)
+				if base, isTidemarks := strings.CutSuffix(url, "/-/ready"); up && isTidemarks {
+					text, _ := get(base + "/-/weight")
+					_, _ = fmt.Sscanf(text, "%d%%", &percent) // Without an answer, the last one holds.
 				}
+				c.balancer.setHealth(node, up, float64(percent)/100)
 			}
 		})
 	}
@@ -142,7 +144,7 @@ type Reply struct {
 	Status       int       // 0 if no answer came
 	Message      string    // the start of a refusal's body, or why no answer came
 	RetryAfter   time.Duration
-	Queued       time.Duration // how long it waited for a turn or a connection, as a real agent would not have
+	Queued       time.Duration // how long it waited for a connection, as a real agent would not have
 
 	open *openAttempt // the Request's
 }
@@ -150,16 +152,23 @@ type Reply struct {
 // Acknowledged reports whether the node took the points.
 func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 
-// Post makes one attempt at one node.
+// Post makes one attempt at one node, which may be Balanced.
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
-	reply := Reply{Node: node, Began: time.Now(), open: r.open}
-	if c.turns != nil {
-		if err := c.pool.await(ctx, c.turns, &reply); err != nil {
-			reply.Ended, reply.Message = time.Now(), err.Error()
-			return reply
-		}
-		defer func() { <-c.turns }()
+	reply := Reply{Began: time.Now(), open: r.open}
+	queued := false
+	node, err := c.balancer.acquire(ctx, node, func() {
+		queued = true
+		r.open.noteQueued()
+	})
+	if reply.Node = node; queued {
+		reply.Queued = time.Since(reply.Began)
 	}
+	if err != nil {
+		reply.Ended, reply.Message = time.Now(), err.Error()
+		return reply
+	}
+	defer c.balancer.release(node)
+	r.open.noteNode(node)
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	if err := c.post(ctx, r, &reply); err != nil {

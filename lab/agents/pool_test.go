@@ -47,14 +47,13 @@ func newSlowNode(t *testing.T) *slowNode {
 	return n
 }
 
-func TestNoRequestWaitsForAConnectionUntilAllAreBusy(t *testing.T) {
-	const size = 10
-	nodes := []*slowNode{newSlowNode(t), newSlowNode(t)}
-	client := agents.NewClient(agents.ClientConfig{URLs: []string{nodes[0].URL, nodes[1].URL}, Connections: size})
+func TestASlowNodeTakesOnlyItsShareOfTheConnections(t *testing.T) {
+	const share = 5
+	slow, other := newSlowNode(t), newSlowNode(t)
+	client := agents.NewClient(agents.ClientConfig{URLs: []string{slow.URL, other.URL}, Connections: 2 * share})
 	defer client.Close()
-	await := func(condition func() bool) { require.Eventually(t, condition, 20*time.Second, time.Millisecond) }
-	crowd := func(node, requests int) {
-		var posts sync.WaitGroup
+	var posts sync.WaitGroup
+	post := func(node, requests int) {
 		for range requests {
 			posts.Go(func() {
 				reply := client.Post(t.Context(), node, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute})
@@ -62,19 +61,39 @@ func TestNoRequestWaitsForAConnectionUntilAllAreBusy(t *testing.T) {
 				assert.WithinRange(t, reply.Sent, reply.Began, reply.Ended)
 			})
 		}
-		await(func() bool { return nodes[node].waiting.Load() == size && client.Queued() == int64(requests-size) })
+	}
+	await := func(atSlow, atOther, queued int64) {
+		require.Eventually(t, func() bool {
+			return slow.waiting.Load() == atSlow && other.waiting.Load() == atOther && client.Queued() == queued
+		}, 20*time.Second, time.Millisecond)
+	}
+	answer := func(node *slowNode, requests int) {
 		for range requests {
-			nodes[node].answer <- struct{}{}
+			node.answer <- struct{}{}
 		}
-		posts.Wait()
 	}
 
-	crowd(0, size)
-	crowd(0, size)
-	require.EqualValues(t, size, nodes[0].opened.Load(), "idle connections are used again")
-	crowd(1, size+3)
-	require.EqualValues(t, size, nodes[1].opened.Load())
-	await(func() bool { return nodes[0].closed.Load() == size })
+	post(0, share+2)
+	await(share, 0, 2)
+	post(agents.Balanced, share)
+	await(share, share, 2)
+
+	// Now no node has room, and the nodes' probes wait with the writes.
+	post(agents.Balanced, 3)
+	await(share, share, 5)
+	var probed atomic.Bool
+	posts.Go(func() {
+		_, up := client.Route(t.Context())
+		probed.Store(up)
+	})
+	await(share, share, 6)
+	require.False(t, probed.Load())
+
+	answer(other, share+3)
+	require.Eventually(t, probed.Load, 20*time.Second, time.Millisecond)
+	answer(slow, share+2)
+	posts.Wait()
+	require.EqualValues(t, 2*share, slow.opened.Load()+other.opened.Load(), "idle connections are used again")
 }
 
 func TestAConnectionThatTheNodeClosesIsNotUsedAgain(t *testing.T) {
@@ -104,22 +123,4 @@ func TestARequestIsSentOnlyIfItsBytesLeft(t *testing.T) {
 	}
 	require.Zero(t, sent)
 	require.EqualValues(t, rounds, arrived.Load())
-}
-
-func TestARequestWaitsForItsTurnIfThoseUnderWayAreBounded(t *testing.T) {
-	node := newSlowNode(t)
-	client := agents.NewClient(agents.ClientConfig{URLs: []string{node.URL}, UnderWay: 2})
-	defer client.Close()
-	var posts sync.WaitGroup
-	for range 5 {
-		posts.Go(func() {
-			assert.Equal(t, "busy", client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute}).Message)
-		})
-	}
-	require.Eventually(t, func() bool { return node.waiting.Load() == 2 && client.Queued() == 3 }, 20*time.Second, time.Millisecond)
-	for range 5 {
-		node.answer <- struct{}{}
-	}
-	posts.Wait()
-	require.EqualValues(t, 2, node.opened.Load())
 }

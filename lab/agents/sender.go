@@ -50,7 +50,7 @@ func newSender(cfg Config, hosts []*fleet.Host, settled *atomic.Int64, now int64
 	}
 	s.Name = s.Style.Name + "/" + first.Name
 	s.parallel = s.Style.Parallel
-	if node := rng.IntN(len(cfg.Client.down)); rng.Float64() < cfg.Pinned {
+	if node := rng.IntN(len(cfg.Client.cfg.URLs)); rng.Float64() < cfg.Pinned {
 		s.Node = node
 	}
 	if cfg.Skew != nil {

@@ -11,16 +11,22 @@ import (
 
 // An openAttempt is an attempt that Config.Observe has not been told of yet. A request of no Sender has none.
 type openAttempt struct {
-	node    int
+	node    atomic.Int64
 	began   time.Time
 	scrapes []fleet.Scrape
 	sent    atomic.Int64 // Reply.Sent in Unix nanoseconds, or zero
-	queued  atomic.Bool  // it has had to wait for a turn or a connection
+	queued  atomic.Bool  // it has had to wait for a connection
 }
 
 func (a *openAttempt) noteSent(at time.Time) {
 	if a != nil {
 		a.sent.Store(at.UnixNano())
+	}
+}
+
+func (a *openAttempt) noteNode(node int) {
+	if a != nil {
+		a.node.Store(int64(node))
 	}
 }
 
@@ -30,8 +36,9 @@ func (a *openAttempt) noteQueued() {
 	}
 }
 
-func (s *Sender) beginAttempt(node int, scrapes []fleet.Scrape) *openAttempt {
-	a := &openAttempt{node: node, began: time.Now(), scrapes: scrapes}
+func (s *Sender) beginAttempt(scrapes []fleet.Scrape) *openAttempt {
+	a := &openAttempt{began: time.Now(), scrapes: scrapes}
+	a.noteNode(s.Node)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.underWay = append(s.underWay, a)
@@ -49,7 +56,7 @@ func (s *Sender) UnderWay() (attempts []Attempt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, a := range s.underWay {
-		reply := Reply{Node: a.node, Began: a.began}
+		reply := Reply{Node: int(a.node.Load()), Began: a.began}
 		if sent := a.sent.Load(); sent != 0 {
 			reply.Sent = time.Unix(0, sent)
 		}

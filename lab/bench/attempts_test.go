@@ -93,7 +93,7 @@ func TestAWaitInsideTheBenchmarkIsToldApart(t *testing.T) {
 			network := outage{over: began.Add(time.Hour), connects: true}
 			a := agents.New(agents.Config{
 				Fleet: f, Styles: []agents.Style{agents.VMAgent()}, Observe: tr.note,
-				Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: network, UnderWay: underWay}),
+				Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: network, Connections: underWay}),
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 			defer cancel()

@@ -1,15 +1,17 @@
 package bench
 
 import (
+	"context"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
 )
 
-// A frontDoor is the nodes' --external-url. It sends their probes where the agents' balancer would send a write.
+// A frontDoor is the nodes' --external-url. It sends their probes where the agents' balancer would send a write, and
+// through the same queue.
 type frontDoor struct {
-	pick  atomic.Pointer[func() (string, bool)] // nil until the nodes have started
+	pick  atomic.Pointer[func(context.Context) (string, bool)] // nil until the nodes have started
 	proxy httputil.ReverseProxy
 }
 
@@ -22,7 +24,7 @@ func newFrontDoor() *frontDoor {
 
 func (d *frontDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if pick := d.pick.Load(); pick != nil {
-		node, up := (*pick)()
+		node, up := (*pick)(r.Context())
 		if target, err := url.Parse(node); err == nil && up {
 			r.URL = target
 			d.proxy.ServeHTTP(w, r)

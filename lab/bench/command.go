@@ -142,7 +142,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.historySeries, "history-series", 10_000, "counters that are written throughout --history")
 	f.IntVar(&o.deadSeries, "dead-series", 1_000_000, "series that come and go during --history")
 	f.IntVar(&o.fillers, "fill-requests", 64, "requests under way at once while filling")
-	f.IntVar(&o.writers, "write-requests", 0, "the most writes under way at once; a third of the limit on open files keeps connections from being churned (default no bound)")
+	f.IntVar(&o.writers, "write-requests", 0, "the most writes under way at once, in equal shares for the nodes (default three quarters of the limit on open files)")
 	f.DurationVar(&o.warmup, "warmup", 0, "time under load before measuring (default 45s with rules, else 10s)")
 	f.DurationVar(&o.duration, "duration", 2*time.Minute, "length of the steady phase")
 	f.StringSliceVar(&o.scenarios, "scenario", nil, "what happens after the steady phase, one after another")

@@ -79,7 +79,7 @@ func TestARequestThatStillWaitsForAConnectionCountsAsQueued(t *testing.T) {
 		began, f := time.Now(), fleet.New(fleet.Config{Hosts: 30})
 		a := agents.New(agents.Config{
 			Fleet: f, Styles: []agents.Style{agents.VMAgent()}, Observe: tr.note,
-			Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: outage{over: began.Add(time.Hour), connects: true}, UnderWay: 1}),
+			Client: agents.NewClient(agents.ClientConfig{URLs: []string{"http://a"}, Transport: outage{over: began.Add(time.Hour), connects: true}, Connections: 1}),
 		})
 		var running sync.WaitGroup
 		defer running.Wait()

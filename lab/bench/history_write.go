@@ -79,7 +79,7 @@ func (p *past) encodePods(first, end int64) []byte {
 func (p *past) post(ctx context.Context, t *fleet.Tenant, body []byte) error {
 	request := agents.Request{Tenant: t, Body: body, Agent: "history", Backfill: true, Timeout: time.Minute}
 	for began := time.Now(); ; {
-		reply := p.client.Post(ctx, p.client.Pick(), request)
+		reply := p.client.Post(ctx, agents.Balanced, request)
 		if reply.Acknowledged() {
 			return nil
 		}

@@ -109,7 +109,7 @@ func (a *scenarioRun) mint(t *fleet.Tenant, batch string, hosts int) bool {
 	}
 	request := agents.Request{Tenant: t, Body: encoder.Finish(), Agent: "burst", Timeout: 30 * time.Second}
 	for {
-		reply := a.client.Post(a.ctx, a.client.Pick(), request)
+		reply := a.client.Post(a.ctx, agents.Balanced, request)
 		a.noteWrite(&a.noise, t, burstBatch, reply)
 		if reply.Acknowledged() || !agents.Sleep(a.during, max(time.Second, reply.RetryAfter)) {
 			return reply.Acknowledged()

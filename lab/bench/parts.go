@@ -67,7 +67,7 @@ func (r *run) meet(ctx context.Context, stage string) {
 		encoder := agents.NewEncoder()
 		now := time.Now().UnixMilli()
 		encoder.AddPoint(name, now, 1)
-		r.client.Post(ctx, r.client.Pick(), agents.Request{Tenant: t, Body: encoder.Finish(), Agent: "bench", Backfill: true, Timeout: queryTimeout})
+		r.client.Post(ctx, agents.Balanced, agents.Request{Tenant: t, Body: encoder.Finish(), Agent: "bench", Backfill: true, Timeout: queryTimeout})
 		answer, _, _ := r.system.query(ctx, t, "count(bench_"+stage+")", panel.Range{Start: now, End: now, Step: 1000}, queryTimeout)
 		if met, _ := answer.Last(); int(met) >= r.part.of {
 			return

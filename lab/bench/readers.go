@@ -144,7 +144,7 @@ func (r *run) probeOnce(ctx context.Context, t *fleet.Tenant, n int) {
 	encoder := agents.NewEncoder()
 	encoder.AddPoint([]labels.Label{{Name: "__name__", Value: "bench_probe"}, {Name: "n", Value: name}}, at, float64(n))
 	request := agents.Request{Tenant: t, Body: encoder.Finish(), Agent: "probe", Backfill: true, Timeout: queryTimeout}
-	reply := r.client.Post(ctx, r.client.Pick(), request)
+	reply := r.client.Post(ctx, agents.Balanced, request)
 	if !reply.Acknowledged() {
 		return
 	}

@@ -123,7 +123,7 @@ func (r *run) report() *report {
 		rep.Problems = append(rep.Problems, r.writes.problems()...)
 	}
 	if queued := r.client.Queued(); queued > 0 {
-		rep.Problems = append(rep.Problems, fmt.Sprintf("%d writes had to wait for a connection inside the benchmark, where no watermark can cover them", queued))
+		rep.Problems = append(rep.Problems, fmt.Sprintf("%d writes had to wait for a connection inside the benchmark, where the nodes see them only by their --probes", queued))
 	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
 	for _, page := range rep.Pages.FalsePages[:min(rep.Pages.False, maxFindings)] {

@@ -82,10 +82,14 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer func() { r.servers.stop(log, err == nil && rep.failure() == nil) }()
 	r.system = newSystem(o, r.servers.urls())
 	defer r.system.http.CloseIdleConnections()
-	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Front: r.front, Token: o.token, UnderWay: o.writers})
+	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Front: r.front, Token: o.token, Connections: o.writers})
 	defer r.client.Close()
 	ready := r.servers.readyURLs()
-	door.pick.Store(new(func() (string, bool) { return ready[r.client.Pick()], !r.client.InOutage() }))
+	r.system.wants = r.client.Wants
+	door.pick.Store(new(func(ctx context.Context) (string, bool) {
+		node, up := r.client.Route(ctx)
+		return ready[node], up
+	}))
 	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, queued: r.client.Queued, spent: map[int]float64{}}
 
 	stopped := r.execute(ctx, "http://"+listener.Addr().String())

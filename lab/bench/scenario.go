@@ -57,9 +57,10 @@ func scenarios() []scenario {
 		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
 		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
-		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.upset, time.Second) }},
-		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
+		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.victim, a.upset, time.Second) }},
+		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(a.victim, 300*time.Millisecond, 700*time.Millisecond) }},
 		{"slow", "a node runs for only 5 ms of every 50; with slow=0.2, for 10", fault, (*scenarioRun).slow},
+		{"slow-machines", "one node in six runs at half speed, and clients go on using it", restarts, (*scenarioRun).slowMachines},
 		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 50) }},
 		{"burst-one-host", "the same from one host, whose series all go to two partitions", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 1) }},
 		{"burst-unlimited", "a burst with no limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(0), 50) }},
@@ -235,13 +236,13 @@ func (a *scenarioRun) crash(down time.Duration, wipe bool) error {
 	return nil
 }
 
-func (a *scenarioRun) freeze(frozen, running time.Duration) error {
+func (a *scenarioRun) freeze(node int, frozen, running time.Duration) error {
 	for a.during.Err() == nil && len(a.servers.pids()) > 0 {
-		if err := a.servers.signal(a.victim, syscall.SIGSTOP); err != nil {
+		if err := a.servers.signal(node, syscall.SIGSTOP); err != nil {
 			return err
 		}
 		agents.Sleep(a.during, frozen)
-		if err := a.servers.signal(a.victim, syscall.SIGCONT); err != nil {
+		if err := a.servers.signal(node, syscall.SIGCONT); err != nil {
 			return err
 		}
 		agents.Sleep(a.during, running)

@@ -82,7 +82,17 @@ func (a *scenarioRun) slow() error {
 	if a.rate > 0 {
 		running = time.Duration(min(1, a.rate) * float64(period))
 	}
-	return a.freeze(period-running, running)
+	return a.freeze(a.victim, period-running, running)
+}
+
+// slowMachines stands for hosts that withhold half of some machines' time, a few milliseconds at once.
+func (a *scenarioRun) slowMachines() error {
+	const slice = 10 * time.Millisecond
+	var nodes errgroup.Group
+	for node := 0; node < a.nodes; node += 6 {
+		nodes.Go(func() error { return a.freeze(node, slice, slice) })
+	}
+	return nodes.Wait()
 }
 
 // victimsOf returns the nodes that a scenario takes out or slows down for all of its phase.

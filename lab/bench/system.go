@@ -36,6 +36,8 @@ type system struct {
 	// avoided counts, for each of queryURLs, the reasons for readers not to ask it.
 	avoided []atomic.Int32
 	lost    atomic.Bool // a node has been killed for good
+	// wants, unless nil, is the balancer's verdict on a node.
+	wants func(node int) bool
 }
 
 func newSystem(o options, nodeURLs []string) *system {
@@ -56,7 +58,7 @@ func (s *system) nextURL() string {
 	var i uint64
 	for range s.queryURLs {
 		i = s.turn.Add(1) % uint64(len(s.queryURLs))
-		if s.avoided[i].Load() == 0 {
+		if s.avoided[i].Load() == 0 && (s.wants == nil || s.wants(int(i))) {
 			break
 		}
 	}
