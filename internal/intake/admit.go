@@ -96,6 +96,13 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 	if err != nil {
 		return nil, in.overloaded(r)
 	}
+	// Its sender has had time to give up, and will send it again.
+	if permit.WaitedLong() && r.CancelIfGone != nil {
+		if r.CancelIfGone(ctx); ctx.Err() != nil {
+			permit.Release()
+			return nil, in.overloaded(r)
+		}
+	}
 	if permit.Throttled() {
 		r.noteThrottled()
 	}

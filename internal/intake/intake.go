@@ -27,7 +27,8 @@ const (
 	answerWithin = 9 * time.Second
 
 	// A node that must ask a sender to stay away for longer than overbooked is refusing far more than it can afford to.
-	overbooked = 10 * time.Second
+	// It then answers only after keptBackFor.
+	overbooked, keptBackFor = 10 * time.Second, 1500 * time.Millisecond
 
 	// requestOverhead is the memory that a request takes besides its data: a goroutine's stack and the records of its
 	// batches.
@@ -138,6 +139,7 @@ type Intake struct {
 	metrics    *metrics
 	guard      *crashguard.Guard
 	version    func() release.Version
+	ended      context.Context // see endedContext
 
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
@@ -235,6 +237,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
 	}
+	if err := in.awaitUnread(ctx, r); err != nil {
+		return Written{}, err
+	}
 	if err := in.prepare(ctx, r); err != nil {
 		return Written{}, err
 	}
@@ -288,7 +293,7 @@ func (r *request) keepBack(ctx context.Context, err error, waited time.Duration)
 		if r.Age != nil {
 			waited = max(waited, r.Age(ctx))
 		}
-		return scheduler.MaxWriteWait - waited
+		return keptBackFor - waited
 	}
 	return 0
 }

@@ -21,8 +21,10 @@ type metrics struct {
 	seconds        prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, queue *scheduler.Queue) *metrics {
-	auto := promauto.With(registerer)
+func newMetrics(registerer prometheus.Registerer, s *scheduler.Scheduler) *metrics {
+	auto, queue := promauto.With(registerer), s.Writes()
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_stalled_bytes", Help: "Memory held by the write requests that wait for a slow partition."},
+		func() float64 { bytes, _ := s.StalledWrites().Load(); return float64(bytes) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_held_bytes", Help: "Memory held by the write requests under way."},
 		func() float64 { bytes, _ := queue.Load(); return float64(bytes) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_waiting_requests", Help: "Write requests that wait for the scheduler."},

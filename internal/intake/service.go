@@ -120,9 +120,10 @@ func (s *Service) Pace() (wait time.Duration, crowded bool) { return s.writer.fo
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {
 	return &Intake{
 		guard:  s.cfg.Guard,
+		ended:  endedContext(),
 		date:   newDateWitnesses(&s.cfg),
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
-		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler),
 		containment:  s.cfg.Containment,
 		noteRejected: s.cfg.NoteRejected,
 		learner:      learner{apply: s.cfg.Learn},

@@ -169,7 +169,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		j.covered = true
 	}
 	for {
-		if err := r.awaitHeartbeats(ctx); err != nil {
+		if err := in.awaitAside(ctx, j, r); err != nil {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
 		j.write.source = r.source()

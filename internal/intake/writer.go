@@ -161,6 +161,8 @@ type seriesKeeper interface {
 	shed()
 	// restore brings them back as they were, if they are gone.
 	restore(context.Context) error
+	// stall is called before a live write is sent to a partition that lags by so much. It may refuse the write.
+	stall(lag time.Duration) error
 }
 
 // A span is the part of sorted that one batch was made from.
@@ -181,6 +183,11 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 	job.sender = sender.For(job.sorted)
 	if class == forward.Backfill {
 		job.sender = model.BackfillTag
+	}
+	if lag := w.forwarder.Lag(job.partitions); lag > 0 && class == forward.Live && job.keeper != nil {
+		if err := job.keeper.stall(lag); err != nil {
+			return err
+		}
 	}
 	return w.deliver(ctx, job, t, class, limiter)
 }

@@ -135,7 +135,7 @@ func (q *Queue) unblock(most int) {
 // join returns a waiter for a claim. If the Queue is too long, the waiter has its refusal already.
 func (q *Queue) join(f *flow, c Claim) *waiter {
 	q.arrivals++
-	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, position: -1, answer: make(chan error, 1)}
+	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, surging: q.isSurging(f), position: -1, answer: make(chan error, 1)}
 	bounded := c.MaxWait > 0
 	if bounded && q.tooLong(f, c.MaxWaiting) {
 		q.markBackedUp(f)
@@ -146,6 +146,7 @@ func (q *Queue) join(f *flow, c Claim) *waiter {
 	} else {
 		heap.Push(&f.waiters, w)
 		q.waiting++
+		q.standing.count(w, 1)
 	}
 	if f.position < 0 || len(f.waiters) == 0 {
 		q.reconsider(f)
@@ -175,6 +176,7 @@ func (q *Queue) answer(w *waiter, err error) {
 	}
 	heap.Remove(&w.flow.waiters, w.position)
 	q.waiting--
+	q.standing.noteAnswer(w, err == nil, q.now)
 	w.answer <- err
 }
 

@@ -90,7 +90,8 @@ type Queue struct {
 	waiting  int
 	arrivals uint64
 	// idleAt is when the Queue last had had no foreground work for a while.
-	idleAt time.Duration
+	idleAt   time.Duration
+	standing standing
 
 	timer              *time.Timer
 	reviewAt           time.Duration // when the timer fires; 0 if it is not set
@@ -128,7 +129,8 @@ type waiter struct {
 	flow     *flow
 	since    time.Duration
 	arrival  uint64
-	position int // in the flow's waiters; -1 once it has an answer
+	surging  bool // its flow was when it came
+	position int  // in the flow's waiters; -1 once it has an answer
 	answer   chan error
 	permit   Permit // set before a nil answer
 }
@@ -142,6 +144,8 @@ type Permit struct {
 	late context.Context
 	// surging says that its flow was when it was granted.
 	surging bool
+	// stalled is the room that it holds in place of its own. See StallWrite.
+	stalled *Permit
 }
 
 // NewQueue returns a Queue for something other than the processors themselves.
@@ -172,11 +176,14 @@ func (q *Queue) TryAcquire(c Claim) (Permit, bool) {
 }
 
 // Overloaded reports whether a claim of the flow would very likely be refused, so that nothing need be spent on it.
-// That is so if too many wait, or if the first of them has used up nine tenths of its time.
+// That is so if too many wait, or if the first of them has used up nine tenths of its time, or if the queue stands.
 func (q *Queue) Overloaded(key Flow) bool {
 	q.lock()
 	defer q.mu.Unlock()
 	f := q.flows[key]
+	if !key.Background && q.turnsAway(f) {
+		return true
+	}
 	if f == nil || len(f.waiters) == 0 {
 		return false
 	}
@@ -192,7 +199,15 @@ func (q *Queue) Load() (held int64, waiting int) {
 }
 
 // Release gives the permit's room back.
-func (p Permit) Release() { p.settle(0) }
+func (p Permit) Release() {
+	if p.stalled != nil {
+		p = *p.stalled
+	}
+	p.settle(0)
+}
+
+// WaitedLong reports whether the claim had to wait for over a second.
+func (p Permit) WaitedLong() bool { return p.late != nil }
 
 // Charge adds processor time to the tenant's usage.
 func (p Permit) Charge(cost time.Duration) {

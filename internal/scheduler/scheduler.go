@@ -5,7 +5,8 @@
 //   - Order. Dashboards and live writes go before background work, which is rules and backfill. Within each of the
 //     two, the tenant that has lately used least goes first. Writes also count how long they have waited.
 //   - Room. A Queue lets only so much be under way, and a tenant may hold no more of that than it leaves free.
-//   - Refusal. A request that has waited its time is refused. Queries that are backed up go newest first (newest.go).
+//   - Refusal. A request that has waited its time is refused. Queries that are backed up go newest first (newest.go),
+//     and writes that would wait long in a standing queue are refused at once (standing.go).
 //
 // That is not enough by itself, because a queue orders only its own process's work, while most of what a write costs is
 // spent later, by the logs of other nodes, which may even share these processors. So a probe measures how often and how
@@ -42,6 +43,7 @@ type Scheduler struct {
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
 	small, large                    *Queue
 	writes, alerts, decoding, whole *Queue
+	stalled                         *Queue
 	// starts has a queue for each class whose work is counted in places.
 	starts map[Class]*Queue
 
@@ -78,6 +80,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 		places: s.writePlaces, order: writeOrder, backgroundLast: true,
 		pacing: &pacing{applies: hasSettledWriters, share: writeShare, shareOfSeries: func(string) float64 { return 0 }},
 	})
+	s.stalled = s.NewQueue(QueueConfig{Room: func() int64 { return min(memoryForWrites()/2, 4*maxWriteBytes) }})
 	return s
 }
 

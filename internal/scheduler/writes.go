@@ -91,7 +91,8 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 	} else if q.isSurging(f) && q.now-q.idleAt > settleTime {
 		class = SurgingWrite
 	}
-	return int64(s.window(class, 1) * bytesPerCore)
+	// Writes that find no place wait in order. If thousands lacked only room, each would be tried again and again.
+	return min(int64(s.window(class, 1)*bytesPerCore), q.cfg.Room()/16*15)
 }
 
 // writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual

@@ -229,7 +229,8 @@ func (fw *Forwarder) finishCall(ctx context.Context, c *call, response []byte, e
 }
 
 func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
-	fw.lastHeard[c.route] = fw.clock.Mono()
+	now := fw.clock.Mono()
+	fw.lastHeard[c.route] = now
 	var woken convoy.Convoy
 	defer woken.Start()
 	for acks.Len() > 0 {
@@ -249,6 +250,7 @@ func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
 		case unavailable:
 			fw.retry(item, ack.Detail)
 		default:
+			item.queue.noteAck(c.sentAt, now)
 			fw.complete(item, ack, &woken)
 		}
 	}

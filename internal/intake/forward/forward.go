@@ -86,6 +86,7 @@ type Forwarder struct {
 	retries  prometheus.Counter
 	wake     wakeup.Signal
 	pace     atomic.Pointer[pace]
+	survey   atomic.Pointer[survey] // nil while no partition is behind
 
 	mu        sync.Mutex
 	open      int // requests
@@ -103,6 +104,7 @@ type Forwarder struct {
 	unresponsive map[rpc.NodeID]bool
 	// extraTimeout is added to silenceTimeout for nodes that have timed out before.
 	extraTimeout map[rpc.NodeID]time.Duration
+	surveyedAt   time.Duration
 	goroutines   sync.WaitGroup
 }
 
@@ -118,6 +120,7 @@ type queue struct {
 	cause    string
 	retryAt  time.Duration
 	probe    *Item // the one batch that is out while failures > 0
+	progress
 }
 
 // An Item is one batch on its way to a partition. It belongs to the Forwarder from Send until Wait returns it or
@@ -365,6 +368,7 @@ func (fw *Forwarder) Run(ctx context.Context) error {
 		if onTimer {
 			fw.timerSet = false
 			fw.cancelSilentCalls()
+			fw.surveyLags()
 		}
 		fw.dispatch(ctx, onTimer)
 		if !fw.timerSet && len(fw.due)+len(fw.inflight) > 0 {
