@@ -26,6 +26,8 @@ type Backend struct {
 	Ready func() error
 	// Admits, unless nil, reports whether the node would admit a write all the same, as it does while it stops.
 	Admits func() bool
+	// Weight, unless nil, says how much of its usual share of the requests the node should be sent.
+	Weight func() float64
 }
 
 const (
@@ -74,6 +76,8 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
+	case "/-/weight":
+		f.serveWeight(w, r)
 	case "/-/ready", "/prometheus/-/ready":
 		if !f.hasStarted() && r.Header.Get(ProbeHeader) != "" {
 			awaitStart(f.hasStarted)

@@ -113,6 +113,9 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 	if s.Nodes != nil {
 		printNodes(t, s.Nodes)
 		t.row()
+		for _, line := range describeLoad(s.Nodes) {
+			t.row(line)
+		}
 		t.row(describeUpgrade(s.Upgrade))
 		t.printf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions))
 		for _, p := range lagging[:min(len(lagging), shownRows)] {

@@ -91,6 +91,8 @@ type Config struct {
 	Guard *crashguard.Guard
 	// AccountChildren is told of each change in the bytes that the engine's child processes may hold.
 	AccountChildren func(bytes int64)
+	// Weights is as in probe.Config.
+	Weights func() map[rpc.NodeID]float64
 }
 
 // Engine answers queries for any tenant, and serves this node's part in those
@@ -134,7 +136,7 @@ func New(cfg Config) *Engine {
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{
 		Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
-		RetentionsVersion: cfg.Catalog.RetentionsVersion,
+		RetentionsVersion: cfg.Catalog.RetentionsVersion, Weights: cfg.Weights,
 	})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{

@@ -69,6 +69,9 @@ type Process struct {
 	asked atomic.Bool
 	wake  wakeup.Signal
 	inUse atomic.Bool
+	// waited says that a probe has been late since RunSpeed last looked. The histories are RunSpeed's.
+	waited           atomic.Bool
+	withheld, delays history
 }
 
 // NewProcess returns a Process.
@@ -160,6 +163,9 @@ func (p *Process) probe() {
 	runtime.Gosched()
 	yieldThread()
 	p.noteDelay(max(0, woke.Sub(began)-probeEvery-timerSlack)+time.Since(woke), time.Since(began))
+	if time.Since(began) > probeEvery+lateTimer {
+		p.waited.Store(true)
+	}
 	waited := 0.0
 	if woke.Sub(began) > probeEvery+lateTimer || time.Since(woke) > slowYield {
 		waited = 1

@@ -26,6 +26,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Ago:             n.time.Ago,
 		Selected:        n.watchSelectors(),
 		Guard:           n.guard,
+		Weights:         n.host.Weights,
 		ClusterVersion:  n.clusterVersion,
 	})
 	n.tasks = append(n.tasks, engine.Run)

@@ -20,6 +20,9 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.LacksExternalURL = n.lacksExternalURL()
 	report.ShortOfMemory = n.budget.Fullness() >= budget.Tight
+	if report.Overloaded = n.overloaded(); n.weight() < 1 {
+		report.SlowAt = max(0.01, n.machine.Speed())
+	}
 	report.Detours = n.detours()
 	report.Awaits = n.host.DiskCheck().Awaited
 	report.DiskFreeBytes, _ = n.env.disk.Free()
@@ -131,6 +134,15 @@ func (n *node) exportGauges() {
 		}
 		return 0
 	})
+	gauge("tidemark_overloaded", "1 if this node has had more work than it can do for some seconds.", func() int64 {
+		if n.overloaded() {
+			return 1
+		}
+		return 0
+	})
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_weight", Help: "How much of a node's usual work this one asks for. It is under 1 only if the node is slow beside its peers.",
+	}, n.weight)
 	gauge("tidemark_kept_disks", "Old disks in kept/, which only the operator deletes.", func() int64 {
 		return int64(n.dir.Kept())
 	})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -19,6 +20,7 @@ const measureEvery, measureIdleEvery = 100 * time.Millisecond, 500 * time.Millis
 // assembleScheduler creates what shares the node's processors and memory between writes, queries and rules.
 func (n *node) assembleScheduler() {
 	machine := scheduler.NewProcess()
+	n.machine = machine
 	n.budget = budget.New(n.env.clock, n.cfg.MemoryBytes, func() int64 { return n.cfg.MemoryBytes - n.memory.Used() })
 	n.scheduler = scheduler.New(n.env.clock, machine, n.budget.Writes.Size)
 	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -29,7 +31,11 @@ func (n *node) assembleScheduler() {
 		Name: "tidemark_processor_delay_seconds",
 		Help: "How long runnable work has lately had to wait for a processor. As it rises, the less urgent classes of work are held back.",
 	}, func() float64 { return machine.Delay().Seconds() })
-	n.tasks = append(n.tasks, machine.Run, func(ctx context.Context) error {
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_processor_speed",
+		Help: "The fraction of its processors' time that this node has lately been able to get. Its host or other programs took the rest.",
+	}, machine.Speed)
+	n.tasks = append(n.tasks, machine.Run, machine.RunSpeed, func(ctx context.Context) error {
 		for interval := measureEvery; clock.Poll(ctx, interval); {
 			n.memory.Measure()
 			interval = measureIdleEvery
@@ -40,6 +46,12 @@ func (n *node) assembleScheduler() {
 		return nil
 	})
 }
+
+// weight is how much of a node's usual work this one should be given. It is 1 unless the node is slow beside its peers.
+func (n *node) weight() float64 { return cmp.Or(n.host.Weights()[n.self.ID], 1) }
+
+// overloaded reports whether the node has had more work than it can do, for some seconds.
+func (n *node) overloaded() bool { return n.machine.Overloaded() || n.scheduler.Writes().Stands() }
 
 // chargeSeriesEvery is how often the budget learns what the series in memory cost.
 const chargeSeriesEvery = time.Second

@@ -91,6 +91,9 @@ type Node struct {
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 	// LacksExternalURL says that it is open to other machines, and has not been told how senders reach it.
 	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
+	// Overloaded and SlowAt are as in statuspoll.Report.
+	Overloaded bool    `json:"overloaded,omitempty"`
+	SlowAt     float64 `json:"slow_at,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -149,7 +152,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		nodes[i] = Node{
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
 			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours, Awaits: report.Awaits,
-			LacksExternalURL: report.LacksExternalURL,
+			LacksExternalURL: report.LacksExternalURL, Overloaded: report.Overloaded, SlowAt: report.SlowAt,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

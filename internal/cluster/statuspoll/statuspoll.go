@@ -52,6 +52,10 @@ type Report struct {
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 	// ShortOfMemory says that its memory is budget.Tight, or fuller.
 	ShortOfMemory bool `json:"short_of_memory,omitempty"`
+	// Overloaded says that it has had more work than it can do, for some seconds.
+	Overloaded bool `json:"overloaded,omitempty"`
+	// SlowAt is the fraction of its processors' time that it gets, if that makes it slow beside its peers.
+	SlowAt float64 `json:"slow_at,omitempty"`
 	// LacksExternalURL says that the node is open to other machines, and has not been told how senders reach it.
 	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
 }

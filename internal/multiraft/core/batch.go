@@ -70,9 +70,11 @@ const (
 const (
 	syncTimeGroup = reportGroup - 1 // see Node.syncTicks
 	memoryGroup   = reportGroup - 2 // see Config.Fullness
+	// See capacity.
+	roomGroup, withheldGroup, weightGroup = reportGroup - 3, reportGroup - 4, reportGroup - 5
 
 	// gaugeBytes is what the gauges usually take.
-	gaugeBytes = 2 * 9
+	gaugeBytes = 5 * 9
 )
 
 func appendMessageHeader(b []byte, g Group, kind byte, index uint64, flag bool) []byte {

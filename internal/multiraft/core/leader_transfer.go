@@ -66,7 +66,7 @@ func (l *leaderState) tickTransfer() {
 	switch starved := n.health&cpuStarved != 0; {
 	case r.shouldNotLead() || !r.machine.replayed || r.machine.state != machineOpen:
 		l.transferToBest(anyPeer)
-	case starved && l.shed():
+	case (starved || n.excess > 0) && l.shed():
 	// A starved node's round trips are long too, whatever its link.
 	case !starved && r.hasHighLatency() && l.transferIfCheap(n.hasMuchLowerLatency):
 		n.observe(LeaderLatencyHigh)
@@ -157,6 +157,7 @@ func (l *leaderState) transferToBest(suitable func(*peerState) bool) bool {
 func (l *leaderState) beginTransfer(to *follower) {
 	timeout := transferTimeoutTicks + ticksIn(transferRoundTrips*max(to.peer.sample, to.peer.roundTrip))
 	l.transfer = &leaderTransfer{to: to.peer.id, deadline: l.r.n.now + timeout}
+	to.peer.promised++
 	l.r.markDirty()
 }
 

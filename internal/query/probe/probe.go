@@ -14,6 +14,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,8 @@ type Config struct {
 	Positions func(groups []uint32) []quorum.Position
 	// RetentionsVersion is that of this node's catalog. If it is set, other nodes are asked for theirs.
 	RetentionsVersion func() uint64
+	// Weights, if set, says how much of its usual reading each slow node should be given.
+	Weights func() map[rpc.NodeID]float64
 }
 
 // Prober asks other nodes for their positions, and tells them this node's.
@@ -158,6 +161,13 @@ func (p *Prober) currentSuspects() map[rpc.NodeID]bool {
 			nodes[node] = true
 		} else {
 			delete(p.suspects, node)
+		}
+	}
+	if p.cfg.Weights != nil {
+		for node, weight := range p.cfg.Weights() {
+			if rand.Float64() >= weight {
+				nodes[node] = true
+			}
 		}
 	}
 	return nodes

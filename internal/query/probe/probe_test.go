@@ -259,3 +259,22 @@ func TestACutThatGoesOnIsWaitedForOnlyJustAfterAnotherReplicaStops(t *testing.T)
 		}
 	})
 }
+
+func TestASlowNodeIsReadFromByItsWeight(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, _ := start(t, 2, 3, 4)
+		p.cfg.Weights = func() map[rpc.NodeID]float64 { return map[rpc.NodeID]float64{2: 0.25} }
+		offered := map[rpc.NodeID]int{}
+		for range 1000 {
+			s := probe(t, p)
+			synctest.Wait()
+			nodes, preferred := s.Candidates(nil, 0)
+			require.Len(t, nodes, 3, "it still stands in for the others")
+			for _, node := range nodes[:preferred] {
+				offered[node]++
+			}
+		}
+		require.InDelta(t, 250, offered[2], 100)
+		require.Equal(t, 1000, offered[3])
+	})
+}
