@@ -89,6 +89,7 @@
 - [Who is a node, and where replicas go](membership.md)
 - [What undoes a resolution that arrives after its request was given up?](mending-a-late-resolution.md)
 - [Where metric metadata lives](metadata.md)
+- [A moved rule group says so](moved-rule-groups.md)
 - [Muting by the time of the data](muting-by-the-time-of-the-data.md)
 - [Calling things what the field calls them](names.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)

@@ -44,27 +44,31 @@ func parseRange(fromText, toText string) (from, to time.Time, err error) {
 func replayCommand(c *invocation) *cobra.Command {
 	var fromText, toText string
 	var record bool
+	var external externalLabelsFlag
 	cmd := action("replay FILE...", "Show which alerts would have fired in a past range, or fill in recorded series", 1, many,
 		func(paths []string) error {
 			from, to, err := parseRange(fromText, toText)
 			if err != nil {
 				return err
 			}
-			return c.replay(paths, from, to, record)
+			return c.replay(paths, external, from, to, record)
 		})
 	cmd.Example = "  tidemark rules replay alerts.yml --from 7d\n  tidemark rules replay slo.yml --from 30d --record"
 	cmd.Flags().StringVar(&fromText, "from", "", "the start, "+pastHelp)
 	cmd.Flags().StringVar(&toText, "to", "", "the end (default the watermark)")
 	cmd.Flags().BoolVar(&record, "record", false, "write what the recording rules would have recorded, where that is missing")
-	return cmd
+	return external.addTo(cmd)
 }
 
-func (c *invocation) replay(paths []string, from, to time.Time, record bool) error {
-	set, err := readRuleFiles(paths)
+func (c *invocation) replay(paths []string, external externalLabelsFlag, from, to time.Time, record bool) error {
+	files, err := readRuleFiles(paths, external)
+	if err == nil {
+		err = c.checkStatedForReplay(files)
+	}
 	if err != nil {
 		return err
 	}
-	groups, namesakes, err := c.groupsToReplay(set)
+	groups, namesakes, err := c.groupsToReplay(files.ruleSet)
 	if err != nil {
 		return err
 	}

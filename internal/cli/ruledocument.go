@@ -14,7 +14,9 @@ import (
 // or the List of those that kubectl prints.
 type ruleDocument[Group any] struct {
 	Namespace string
-	Groups    []Group
+	// ExternalLabels are for the groups that have none of their own.
+	ExternalLabels map[string]string `yaml:"external_labels"`
+	Groups         []Group
 
 	APIVersion string `yaml:"apiVersion"`
 	Kind       string
@@ -31,7 +33,10 @@ type ruleDocument[Group any] struct {
 type ruleFile ruleDocument[rules.Definition]
 
 // addDocument adds a document's groups. located is the same document, and says where they are in the file's text.
-func (s ruleSet) addDocument(d ruleFile, located ruleDocument[yaml.Node], fileNamespace string, text []byte) error {
+func (s ruleFiles) addDocument(d ruleFile, located ruleDocument[yaml.Node], fileNamespace string, text []byte) error {
+	if d.ExternalLabels != nil {
+		s.external = d.ExternalLabels
+	}
 	switch {
 	case d.Kind == "" && d.Spec.Groups == nil && d.Items == nil:
 		return s.addAll(cmp.Or(d.Namespace, fileNamespace), d.Groups, text, located.Groups)

@@ -53,9 +53,17 @@ func namespaceOf(path string) (string, error) {
 	return filepath.ToSlash(strings.TrimSuffix(path, filepath.Ext(path))), nil
 }
 
+// ruleFiles are the groups of some files.
+type ruleFiles struct {
+	ruleSet
+	external externalLabelsFlag
+	// unstated has, by namespace, the groups for which nothing says whether they have external labels.
+	unstated map[string][]string
+}
+
 // readRuleFiles reads ordinary Prometheus rule files. A file may name its namespace, as mimirtool's do.
-func readRuleFiles(paths []string) (ruleSet, error) {
-	set := ruleSet{}
+func readRuleFiles(paths []string, external externalLabelsFlag) (ruleFiles, error) {
+	set := ruleFiles{ruleSet{}, external, map[string][]string{}}
 	var errs []error
 	for _, path := range paths {
 		if err := set.read(path); err != nil {
@@ -66,7 +74,7 @@ func readRuleFiles(paths []string) (ruleSet, error) {
 }
 
 // read takes each YAML document of a file in turn. mimirtool's files may have one for each of several namespaces.
-func (s ruleSet) read(path string) error {
+func (s ruleFiles) read(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -98,15 +106,21 @@ func (s ruleSet) read(path string) error {
 }
 
 // addAll checks and adds the groups of one document. nodes say where they are in the file's text.
-func (s ruleSet) addAll(namespace string, groups []rules.Definition, text []byte, nodes []yaml.Node) error {
-	if s[namespace] == nil {
-		s[namespace] = map[string]string{}
+func (s ruleFiles) addAll(namespace string, groups []rules.Definition, text []byte, nodes []yaml.Node) error {
+	if s.ruleSet[namespace] == nil {
+		s.ruleSet[namespace] = map[string]string{}
 	}
 	for i, g := range groups {
+		if g.ExternalLabels == nil {
+			g.ExternalLabels = s.external
+		}
+		if g.ExternalLabels == nil {
+			s.unstated[namespace] = append(s.unstated[namespace], g.Name)
+		}
 		if err := s.add(namespace, g); err != nil {
 			return err
 		}
-		if _, err := rules.Parse([]byte(s[namespace][g.Name])); err != nil {
+		if _, err := rules.Parse([]byte(s.ruleSet[namespace][g.Name])); err != nil {
 			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, nodes, i))
 		}
 	}

@@ -38,17 +38,20 @@ Applying a file makes that namespace like it, deleting the groups that it lacks,
 and leaves other namespaces alone.`
 	cmd.Example = "  tidemark rules diff --tenant team-a rules/*.yaml\n  tidemark rules apply --tenant team-a rules/*.yaml"
 	var replace, skipOwed bool
+	var external externalLabelsFlag
 	apply := action("apply FILE...", "Make the running rules like the files", 1, many, func(paths []string) error {
-		return c.applyRules(paths, replace, skipOwed)
+		return c.applyRules(paths, external, replace, skipOwed)
 	})
 	apply.Flags().BoolVar(&replace, "replace", false, "go ahead even if every running group of a namespace is deleted")
 	apply.Flags().BoolVar(&skipOwed, "skip-owed", false,
 		"then give up the windows that the rules of these namespaces owe")
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
-		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
-		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
-		apply,
+		external.addTo(action("check FILE...", "Check rule files, without a cluster", 1, many,
+			func(paths []string) error { return c.checkRules(paths, external) })),
+		external.addTo(action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many,
+			func(paths []string) error { return c.diffRules(paths, external) })),
+		external.addTo(apply),
 		replayCommand(c),
 		historyCommand(c),
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
@@ -58,13 +61,13 @@ and leaves other namespaces alone.`
 	return cmd
 }
 
-func (c *invocation) checkRules(paths []string) error {
-	set, err := readRuleFiles(paths)
+func (c *invocation) checkRules(paths []string, external externalLabelsFlag) error {
+	files, err := readRuleFiles(paths, external)
 	if err != nil {
 		return err
 	}
 	groups := 0
-	for _, namespace := range set {
+	for _, namespace := range files.ruleSet {
 		groups += len(namespace)
 	}
 	return c.show(map[string]int{"groups": groups}, func(t table) { t.row("Valid: " + plural(groups, "group") + ".") })
@@ -91,17 +94,27 @@ func (c *invocation) runningRules() (ruleSet, error) {
 	return running, nil
 }
 
-func (c *invocation) diffRules(paths []string) error {
-	wanted, moved, err := c.readRulesFor(paths)
+// wantedAndRunning reads rule files, and the rules that they are to replace.
+func (c *invocation) wantedAndRunning(paths []string, external externalLabelsFlag) (wanted, running ruleSet, _ error) {
+	files, err := readRuleFiles(paths, external)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	running, err := c.runningRules()
+	if running, err = c.runningRules(); err != nil {
+		return nil, nil, err
+	}
+	return files.ruleSet, running, c.checkStated(files, running)
+}
+
+func (c *invocation) diffRules(paths []string, external externalLabelsFlag) error {
+	wanted, running, err := c.wantedAndRunning(paths, external)
 	if err != nil {
 		return err
 	}
 	changes := wanted.changesFrom(running)
-	c.reportMove(moved, changes)
+	if err := c.reportMove(wanted, changes); err != nil {
+		return err
+	}
 	err = c.show(changes, func(t table) {
 		for _, change := range changes {
 			name := change.Namespace + "/" + change.Group
@@ -116,12 +129,8 @@ func (c *invocation) diffRules(paths []string) error {
 	return err
 }
 
-func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
-	wanted, moved, err := c.readRulesFor(paths)
-	if err != nil {
-		return err
-	}
-	running, err := c.runningRules()
+func (c *invocation) applyRules(paths []string, external externalLabelsFlag, replace, skipOwed bool) error {
+	wanted, running, err := c.wantedAndRunning(paths, external)
 	if err != nil {
 		return err
 	}
@@ -129,7 +138,9 @@ func (c *invocation) applyRules(paths []string, replace, skipOwed bool) error {
 		return err
 	}
 	changes := wanted.changesFrom(running)
-	c.reportMove(moved, changes)
+	if err := c.reportMove(wanted, changes); err != nil {
+		return err
+	}
 	var texts [][]byte
 	for _, change := range changes {
 		texts = append(texts, []byte(change.After))

@@ -97,7 +97,7 @@ func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagg
 	from := 0
 	for _, q := range queries {
 		to := from + q.expr.plan.Leaves()
-		if slices.ContainsFunc(results[to:to+q.searches], isFound) {
+		if slices.ContainsFunc(results[to:to+q.searches], isFound) || len(r.samplingsOf(q.expr.ratedMetrics)) > 0 {
 			from = to + q.searches
 			continue
 		}

@@ -29,7 +29,7 @@ type counterSubquery struct {
 func counterSubqueries(expr parser.Expr) (found []counterSubquery) {
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		call, ok := n.(*parser.Call)
-		if !ok || !slices.Contains([]string{"rate", "increase", "irate"}, call.Func.Name) {
+		if !ok || !takesRate(call) {
 			return nil
 		}
 		if subquery, ok := withoutParens(call.Args[0]).(*parser.SubqueryExpr); ok {
@@ -40,6 +40,10 @@ func counterSubqueries(expr parser.Expr) (found []counterSubquery) {
 		return nil
 	})
 	return found
+}
+
+func takesRate(call *parser.Call) bool {
+	return slices.Contains([]string{"rate", "increase", "irate"}, call.Func.Name)
 }
 
 func withoutParens(expr parser.Expr) parser.Expr {

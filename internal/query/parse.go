@@ -236,6 +236,9 @@ type Prepared struct {
 	// recording is nil unless a rule records samples of some selector, and metDeltas says that it last found deltas there.
 	recording *recording
 	metDeltas atomic.Bool
+	// ratedMetrics are those whose rate it takes, and passesOnPoints says that some stored values reach its result. See samplings.go.
+	ratedMetrics   []string
+	passesOnPoints bool
 	// isAtStartOrEnd says that it can be planned only once the query's times are known.
 	isAtStartOrEnd bool
 	// points is how many it read when it was last evaluated by itself.
@@ -256,6 +259,7 @@ func Prepare(expr string) (*Prepared, error) {
 // PrepareParsed is Prepare for a caller that has what Parse gave for the text. It does not change that.
 func PrepareParsed(text string, parsed parser.Expr) *Prepared {
 	p := &Prepared{text: text, plan: plan.New(parsed), hasCounterSubquery: len(counterSubqueries(parsed)) > 0}
+	p.ratedMetrics, p.passesOnPoints = metricsNamedBy(rated(parsed)), len(appendReaching(nil, parsed, keepsTotals())) > 0
 	p.isAtStartOrEnd = p.plan == nil && len(atStartOrEnd(parsed)) > 0
 	return p
 }

@@ -113,6 +113,9 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 			hold = r.finalHold()
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
+		if err := r.refuseRatesOfSamples(ctx, p, s); err != nil {
+			return err
+		}
 		if p.recording != nil {
 			return r.evaluateRecorded(ctx, p, s, a)
 		}

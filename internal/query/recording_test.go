@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -121,15 +120,6 @@ func TestARuleThatCountsNoDeltasRecordsWhatItsQueryGives(t *testing.T) {
 			require.ElementsMatch(t, want.Value, vector, text)
 		}
 	}
-}
-
-func TestARecordedFilterOfDeltasCountsEachOnce(t *testing.T) {
-	if knownbug.Open(t, "T731", "the recorded deltas are miscounted") {
-		return
-	}
-	p := newShop(t)
-	p.record("filtered", "orders > 0", time.Minute)
-	require.Equal(t, p.only("sum(increase(orders[10m]))", 900), p.only("sum(increase(filtered[10m]))", 900), "the recorded deltas are miscounted")
 }
 
 func TestAGroupThatIsFasterThanItsSenderShowsTheLastChange(t *testing.T) {

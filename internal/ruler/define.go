@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -124,6 +125,7 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 	latest += lateness
 	parsed := map[*catalog.RuleGroup]*rules.Group{}
 	ending := rules.Ending{Evaluated: state.Last, Written: last, At: end, Lateness: lateness, Graph: s.tenantGroups.graph(), Watermark: s.outlook.Tenant}
+	ending.AwaitEarlier = func(metric string) error { return s.awaitEarlierHandovers(ctx, metric, state.Last) }
 	return rules.EndMoved(ctx, s, s.policy(state), gone, ending, func(metric string) (handovers []rules.Handover) {
 		if g != nil && len(g.RecordersOf(metric)) > 0 && s.source.Superseded() && s.source.EndedAt <= end {
 			return nil // This revision has no window in which to take over, so the next decides.
@@ -137,6 +139,32 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 			handovers = append(handovers, rules.Handover{Rules: g.RecordersOf(metric), At: end})
 		}
 		return handovers
+	})
+}
+
+// awaitEarlierHandovers is rules.Ending's AwaitEarlier for a last window. Each revision waits only for those that ended
+// before its own last window, so no two wait for each other.
+func (s *step) awaitEarlierHandovers(ctx context.Context, metric string, last int64) error {
+	for _, t := range s.tenantGroups.tenures()[metric] {
+		if t.Group == s.id || t.Until == 0 || t.Until > last {
+			continue
+		}
+		e := s.tenantGroups.entries[t.Group]
+		if !e.hasRecordedPast(metric, last) {
+			e.noteProgress(s.gather(ctx, []*catalog.RuleGroup{e.source}, false)[t.Group])
+		}
+		if !e.hasRecordedPast(metric, last) {
+			return waitForGroup(e.source)
+		}
+	}
+	return nil
+}
+
+// hasRecordedPast reports whether the group is known to have written all of a metric up to and including a time.
+func (e *groupEntry) hasRecordedPast(metric string, at int64) bool {
+	_, next := e.progress()
+	return next > at && !slices.ContainsFunc(e.knownSideLanes(), func(lane LaneStatus) bool {
+		return len(rules.MetricsIn(lane.Members, []string{metric})) > 0 && e.revisions.reached(lane.Revision, lane.Next) <= at
 	})
 }
 

@@ -159,9 +159,10 @@ func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T
 	renameBusyRecorder(t, `{record: each, expr: "load or 0 * max_over_time(load[5m])"}, {record: busy, expr: each > 5}`)
 }
 
-// deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s.
-func deleteBesideANewSlowRecorder(t *testing.T) *world {
+// deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s unless it is anchored.
+func deleteBesideANewSlowRecorder(t *testing.T, unfinalized bool) *world {
 	w := newWorld(t, "http://a")
+	w.unfinalized.Store(unfinalized)
 	w.send(`load 0-40=0 40-900=1`)
 	w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 	w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 0}, {alert: Gone, expr: absent(slo)}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
@@ -172,17 +173,33 @@ func deleteBesideANewSlowRecorder(t *testing.T) *world {
 	return w
 }
 
+func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := deleteBesideANewSlowRecorder(t, false)
+		require.Equal(t, "a: Busy{} fires from 40s\n", w.runTo(90))
+		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
+		require.NotContains(t, w.status(), "waits")
+		require.Regexp(t, `^a: Burn{slo="b"} fires from 3[1-3]\ds\n$`, w.runTo(400))
+	})
+}
+
 func TestASlowHandoverHoldsOnlyTheReadersOfItsMetric(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t)
+		w := deleteBesideANewSlowRecorder(t, true)
 		require.Equal(t, "a: Busy{} fires from 40s\n", w.runTo(90))
 		require.Regexp(t, `^a: Burn{slo="b"} fires from 16\ds\n$`, w.runTo(400))
 	})
 }
 
 func TestARuleThatIsReplacedInTwoStepsLeavesNoGap(t *testing.T) {
+	replaceInTwoSteps(t, true, ` 16\ds=stale`)
+	replaceInTwoSteps(t, false, ` 3\ds=stale`) // The new group is anchored, and has begun by then.
+}
+
+func replaceInTwoSteps(t *testing.T, unfinalized bool, end string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
+		w.unfinalized.Store(unfinalized)
 		w.send(`load 0-900=1`)
 		w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 		w.load(`{name: other, interval: 2s, rules: [{record: slo, expr: min(load), labels: {slo: other}}]}`, 1)
@@ -192,7 +209,7 @@ func TestARuleThatIsReplacedInTwoStepsLeavesNoGap(t *testing.T) {
 		pages := w.runTo(35)
 		w.delete("a")
 		require.Empty(t, pages+w.runTo(400))
-		require.Regexp(t, ` 16\ds=stale`, w.points(`slo{slo="a"}`))
+		require.Regexp(t, end, w.points(`slo{slo="a"}`))
 	})
 }
 

@@ -2,46 +2,12 @@ package ruler
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
-
-func TestTheSeriesOfADeletedRecorderEndsBesideANewSlowOne(t *testing.T) {
-	if knownbug.Open(t, "T1021", "the series lingers") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := deleteBesideANewSlowRecorder(t)
-		w.runTo(400)
-		require.Regexp(t, ` 3\ds=stale`, w.points(`slo{slo="a"}`), "the series lingers")
-	})
-}
-
-func TestARecorderThatCatchesUpSeesWhatItWouldHaveOnTime(t *testing.T) {
-	if knownbug.Open(t, "A13", "it has seen newer values") {
-		return
-	}
-	recorded := func(fails bool) (points string) {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`costly 0-200=1`)
-			w.load(`{name: g, interval: 10s, rules: [{record: clock, expr: time() % 1000}, {record: ahead, expr: costly * clock offset -20s}]}`, 0)
-			w.runTo(80)
-			w.fail("bug-in-engine", fails)
-			w.runTo(200)
-			w.fail("bug-in-engine", false)
-			w.runTo(400)
-			points = w.points("ahead")
-		})
-		return points
-	}
-	require.Equal(t, recorded(false), recorded(true), "it has seen newer values")
-}
 
 func TestAnEarlierBreachReachesTheRouteOfItsAlert(t *testing.T) {
 	if knownbug.Open(t, "A31", "nothing has the alert's name") {
@@ -69,14 +35,4 @@ func TestTenantsThatCameFirstLeaveAnotherAnEqualShareOfAlertState(t *testing.T) 
 		}
 	}
 	require.GreaterOrEqual(t, q.held[fmt.Sprint(tenants-1)], limit/(tenants+1), "its neighbours have taken its share")
-}
-
-// The recorder of each moves three times while it owes its windows, and changes its labels with the last two moves.
-func TestASeriesEndsAtTheSameTimeIfItsRuleMovesTwiceInADebt(t *testing.T) {
-	if knownbug.OpenByChance(t, "T1400", "the points differ") {
-		return
-	}
-	checkFaultsOnlyDelay(t, func(p *play) {
-		(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(4, 1)), faults: recorderFaults}).run()
-	})
 }

@@ -250,3 +250,10 @@ func TestFaultsOfRecordersBesideAHeldSenderOnlyDelayPages(t *testing.T) {
 		})
 	}
 }
+
+// The recorder of each moves three times while it owes its windows, and changes its labels with the last two moves.
+func TestASeriesEndsAtTheSameTimeIfItsRuleMovesTwiceInADebt(t *testing.T) {
+	checkFaultsOnlyDelay(t, func(p *play) {
+		(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(4, 1)), faults: recorderFaults}).run()
+	})
+}

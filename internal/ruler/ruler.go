@@ -58,6 +58,8 @@ type Config struct {
 	Writer     Writer
 	Network    rpc.Caller
 	Notifier   *notify.Client
+	// Samplings, if set, is asked about the recording rules that may sample deltas.
+	Samplings SamplingNotary
 	// History, if set, is told of windows that leave out series of ALERTS.
 	History *history.Recorder
 	// SilentFor, if set, is rpc.Network.SilentFor. Only the lists of rules and alerts go by it.

@@ -58,6 +58,8 @@ type work struct {
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
 	dependences *rules.Dependences
+	// samplingsDue is the window in which to call noteSamplings for all rules.
+	samplingsDue int64
 
 	took time.Duration
 }
@@ -313,6 +315,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		return s.stallOn(ctx, state, outcome)
 	}
 	took := s.cfg.Clock.Mono() - began
+	s.noteSamplings(ctx, state, outcome)
 	if s.onTime {
 		time.Sleep(untilBatch(s.cfg.Clock.Now(), 0))
 	}

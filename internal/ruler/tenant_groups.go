@@ -149,12 +149,16 @@ func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
 // leave no processor for its logs and dashboards. Nothing cancels the wait, since other groups may need the result.
 func parse(p Processors, source *catalog.RuleGroup) (g *rules.Group, err error) {
 	failure := p.RunWhole(context.Background(), source.Tenant, func() { g, err = rules.Parse(source.YAML) })
+	if g != nil {
+		g.Anchor = source.Anchor
+	}
 	return g, cmp.Or(failure, err)
 }
 
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
 func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
 	if flow, ok := rules.StoredFlow(source.Flow, source.YAML); ok {
+		flow.Anchor = source.Anchor
 		return flow
 	}
 	g, err := parse(p, source)

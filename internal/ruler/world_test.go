@@ -298,7 +298,9 @@ func (w *world) put(name, text string, owner model.Partition) {
 	if parsed, err := rules.Parse(g.YAML); err == nil && w.version%3 != 0 {
 		g.Flow = parsed.Flow().Encode()
 	}
+	g.Anchor = w.anchorOf(g)
 	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
+		g.Anchor = cmp.Or(g.Anchor, w.groups[i].Anchor)
 		g.Owner = w.groups[i].Owner
 		g.Created = w.groups[i].Created
 		g.CreatedAt = w.groups[i].CreatedAt
@@ -307,6 +309,21 @@ func (w *world) put(name, text string, owner model.Partition) {
 	} else {
 		w.groups = append(w.groups, g)
 	}
+}
+
+// anchorOf does what the API does.
+func (w *world) anchorOf(g *catalog.RuleGroup) int64 {
+	parsed, err := rules.Parse(g.YAML)
+	if err != nil || w.clusterVersion().WritesV10() {
+		return 0
+	}
+	var neighbours []rules.Neighbour
+	for _, other := range w.groups {
+		if flow, err := rules.FlowOf(other.Flow, other.YAML); err == nil && other.Name != g.Name {
+			neighbours = append(neighbours, rules.Neighbour{Flow: flow})
+		}
+	}
+	return parsed.AnchorBeside(neighbours, g.UpdatedAt)
 }
 
 func (w *world) delete(name string) {

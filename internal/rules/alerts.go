@@ -84,9 +84,9 @@ func (r *Rule) label(
 	for i, s := range vector {
 		builder.Reset(s.Metric)
 		builder.Del(prommodel.MetricNameLabel)
-		own := 0
+		own, shown := 0, e.within(r, s)
 		for _, f := range r.labels {
-			text := e.expandLabel(ctx, f, s)
+			text := cmp.Or(e.expandLabel(ctx, f, shown), r.external.Get(f.name))
 			if own += len(text); own > maxResultBytes || work+own > maxLabelWork {
 				return nil, over, tooLarge()
 			}
@@ -116,6 +116,7 @@ func (r *Rule) label(
 }
 
 func (r *Rule) annotate(ctx context.Context, s promql.Sample, e *expander) (annotations model.Labels) {
+	s = e.within(r, s)
 	for _, f := range r.annotations {
 		if text := e.expandAnnotation(ctx, f, s); text != "" && len(annotations) <= maxResultBytes {
 			annotations = model.AppendLabel(annotations, f.name, text)

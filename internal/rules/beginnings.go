@@ -190,7 +190,7 @@ func (b *Beginnings) inputsAmong(ctx context.Context, store Querier, r reader, s
 			}
 			pending := id != r.group && !in.hasRun
 			if !pending {
-				last := (&Group{Interval: f.Interval}).WindowFrom(id, r.window+1) - f.Interval.Milliseconds()
+				last := f.windowFrom(id, r.window+1) - f.Interval.Milliseconds()
 				itself := reader{ruleWindow: ruleWindow{group: id, key: key, window: last}, reads: in.reads, addedAt: past.addedAt(key), changedAt: past.ChangedAt}
 				if pending, err = b.passesOver(ctx, store, itself); err != nil {
 					return inputs{}, err

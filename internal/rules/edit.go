@@ -92,7 +92,7 @@ func Feeds(recorders []Flow) func(Flow) bool {
 func (f Flow) AddedTo(before Flow, group uint64, at int64) map[rulestate.RuleKey]int64 {
 	added := map[rulestate.RuleKey]int64{}
 	for _, key := range f.keys[:len(f.records)] {
-		added[key] = (&Group{Interval: f.Interval}).WindowFrom(group, at)
+		added[key] = f.windowFrom(group, at)
 	}
 	for _, key := range before.keys {
 		delete(added, key)

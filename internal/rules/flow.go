@@ -21,7 +21,9 @@ const (
 
 // A Flow is what a group reads and writes: all that other groups need to know of it.
 type Flow struct {
-	Interval        time.Duration
+	Interval time.Duration
+	// Anchor is the group's. It is not encoded.
+	Anchor          int64
 	records, alerts []string
 	// labels has, for each rule in records, the names of the labels that its series may have.
 	labels [][]string
@@ -35,7 +37,7 @@ type Flow struct {
 
 // Flow sums up the group.
 func (g *Group) Flow() Flow {
-	f := Flow{Interval: g.Interval}
+	f := Flow{Interval: g.Interval, Anchor: g.Anchor}
 	named := map[string]bool{}
 	var alertKeys []rulestate.RuleKey
 	for _, r := range g.Rules {
@@ -59,6 +61,11 @@ func (g *Group) Flow() Flow {
 	}
 	f.keys = append(f.keys, alertKeys...)
 	return f
+}
+
+// windowFrom is Group.WindowFrom.
+func (f Flow) windowFrom(id uint64, t int64) int64 {
+	return (&Group{Interval: f.Interval, Anchor: f.Anchor}).WindowFrom(id, t)
 }
 
 // ReadsSeries reports whether the group has any selector.

@@ -48,10 +48,16 @@ type Group struct {
 	Interval, QueryOffset time.Duration
 	Limit                 int
 	Rules                 []*Rule
+	// ExternalLabels are those of the Prometheus server that the group comes from.
+	ExternalLabels labels.Labels
+	// StatesExternalLabels says that the text has that field, even an empty one. Cluster version 10 cannot parse it.
+	StatesExternalLabels bool
 	// Ahead is how far past a window the rules read, by negative offsets and smoothed.
 	Ahead time.Duration
 	// Pinned is the latest fixed time that they read, by @, or 0.
 	Pinned int64
+	// Anchor is the time of one of its windows, or 0 if its ID sets them. It comes from the catalog: see AnchorBeside.
+	Anchor int64
 	// Bytes is an estimate, on the high side, of the memory that the group takes on the node that evaluates it.
 	Bytes int
 }
@@ -64,9 +70,12 @@ type Rule struct {
 	Recording          bool
 	Expr               *query.Prepared
 	For, KeepFiringFor time.Duration
-	// Labels include the group's. They and Annotations are as written.
+	// Labels include the group's, and its external labels. They and Annotations are as written.
 	Labels, Annotations labels.Labels
+	// Written is the expression as its author wrote it. Expr is another if the group has external labels.
+	Written string
 
+	external            labels.Labels
 	labels, annotations []field
 	reads               []selector
 	recordedLabels      []string
@@ -116,6 +125,13 @@ func parseGroup(text []byte) (*Group, error) {
 	if err := checkLabels(head.Labels); err != nil {
 		return nil, fmt.Errorf("line %d: %w", nodes.Labels.Line, err)
 	}
+	if g.ExternalLabels, err = parseExternalLabels(head.ExternalLabels); err != nil {
+		return nil, fmt.Errorf("line %d: external_labels: %w", nodes.ExternalLabels.Line, err)
+	}
+	g.StatesExternalLabels = !nodes.ExternalLabels.IsZero()
+	groupLabels := g.ExternalLabels.Map()
+	maps.Copy(groupLabels, head.Labels)
+	head.Labels = groupLabels
 	if err := weighTogether(head.RuleGroup); err != nil {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
 	}
@@ -195,7 +211,7 @@ func (g *Group) add(
 	r := &Rule{
 		Name: cmp.Or(written.Record, written.Alert), Recording: written.Record != "",
 		For: time.Duration(written.For), KeepFiringFor: time.Duration(written.KeepFiringFor),
-		Annotations: labels.FromMap(written.Annotations),
+		Annotations: labels.FromMap(written.Annotations), Written: written.Expr, external: g.ExternalLabels,
 	}
 	fail := func(line int, err error) error {
 		return fmt.Errorf("line %d: rule %d (%s): %w", cmp.Or(line, node.Line), len(g.Rules)+1, r.Name, err)
@@ -210,8 +226,13 @@ func (g *Group) add(
 	if err := r.setLabels(written, groupLabels, compiled); err != nil {
 		return fail(0, err)
 	}
-	if err := r.validate(written, places, compiled); err != nil {
+	if err := cmp.Or(r.validate(written, places, compiled), r.checkRecordedLabels()); err != nil {
 		return fail(0, err)
+	}
+	if !r.external.IsEmpty() {
+		if written.Expr, expr, err = withExternalLabels(expr, r.external); err != nil {
+			return fail(places.Expr.Line, err)
+		}
 	}
 	if shared.shareMatchers(expr); !r.Recording {
 		r.Labels, r.labels = shared.shareFields(r.Labels, r.labels)
@@ -295,10 +316,10 @@ func (g *Group) CheckPinned(now int64) error {
 }
 
 // WindowFrom returns the first window at or after t of the group with the given
-// ID. The ID sets the group's phase, which spreads groups over their interval.
+// ID. Unless the group has an Anchor, the ID sets its phase, which spreads groups over their interval.
 func (g *Group) WindowFrom(id uint64, t int64) int64 {
 	interval := g.Interval.Milliseconds()
-	phase := int64(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, id)) % uint64(interval))
+	phase := cmp.Or(g.Anchor, int64(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, id))%uint64(interval)))
 	return t + ((phase-t)%interval+interval)%interval
 }
 

@@ -45,6 +45,8 @@ type Ending struct {
 	// Graph and Watermark are the tenant's.
 	Graph     *Graph
 	Watermark int64
+	// AwaitEarlier fails while a group that changed its rules of a metric by the last window has yet to end their series.
+	AwaitEarlier func(metric string) error
 }
 
 // EndMoved ends the series of the rules that a group no longer has, for the metrics that have handovers. The group ends
@@ -196,6 +198,10 @@ func (e *estate) try(ctx context.Context, r *Rule, first int64) (*heir, error) {
 	}
 	vector, err := instant(ctx, e.store, r.Expr, e.Evaluated)
 	if err == nil && len(vector) > 0 && first > e.Written {
+		// A series that an earlier handover has yet to end would pass for a neighbour's.
+		if cause := e.AwaitEarlier(e.metric); cause != nil {
+			return nil, &OwedHandover{metric: e.metric, cause: cause}
+		}
 		err = e.findStored(ctx)
 	}
 	if e.policy.owes(err, true) {

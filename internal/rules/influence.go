@@ -159,7 +159,11 @@ func (a *analysis) keepsSeriesApart() bool {
 // expression. The rule sets its own labels and name, and most of PromQL drops a metric's type and unit along with its name.
 func (r *Rule) replacedLabels() []string {
 	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel}
-	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
+	r.Labels.Range(func(l labels.Label) {
+		if !r.external.Has(l.Name) || r.external.Get(l.Name) != l.Value { // The series have an external label already.
+			replaced = append(replaced, l.Name)
+		}
+	})
 	return replaced
 }
 

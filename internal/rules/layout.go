@@ -28,6 +28,7 @@ const shield = "x"
 func (d Definition) MarshalYAML() (any, error) {
 	type plain Definition
 	d.Name, d.Labels = shielded(d.Name), shieldedPairs(d.Labels)
+	d.ExternalLabels = shieldedPairs(d.ExternalLabels)
 	d.Rules = slices.Clone(d.Rules)
 	for i := range d.Rules {
 		r := &d.Rules[i]

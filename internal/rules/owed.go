@@ -142,6 +142,8 @@ type Outcome struct {
 	Ops []rulestate.Op
 	// Stalled is why no rule could finish the window, if that is so. The lane then stays where it is.
 	Stalled error
+	// WithNewSeries are the recording rules that have a series which they lacked in the window before.
+	WithNewSeries []*Rule
 }
 
 // outcome commits the window for the rules that have finished it. A main lane goes on even if that is none of them,

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -92,7 +93,7 @@ func (g *Group) replacedIn(newest *Group) map[rulestate.RuleKey]*query.Prepared 
 // them are the same, because the windows that one writes ahead are finished by the old definition of all.
 func (g *Group) sameIn(other *Group) map[rulestate.RuleKey]bool {
 	same := map[rulestate.RuleKey]bool{}
-	if g.Interval != other.Interval || g.QueryOffset != other.QueryOffset || g.Limit != other.Limit {
+	if g.Interval != other.Interval || g.Anchor != other.Anchor || g.QueryOffset != other.QueryOffset || g.Limit != other.Limit {
 		return same
 	}
 	theirs := make(map[rulestate.RuleKey]*Rule, len(other.Rules))
@@ -119,9 +120,15 @@ func (g *Graph) HandedOverBy(from uint64, metrics []string, end int64, changedAt
 	latest := end
 	for _, metric := range metrics {
 		for _, id := range g.records[metric] {
-			if interval := g.flows[id].Interval; id != from && interval <= lookback {
-				latest = max(latest, min(changedAt(id), end)+interval.Milliseconds())
+			f := g.flows[id]
+			if id == from || f.Interval > lookback {
+				continue
 			}
+			first := min(changedAt(id), end) + f.Interval.Milliseconds()
+			if f.Anchor >= changedAt(id) { // Its latest change has set that as its first window.
+				first = min(first, f.Anchor+1)
+			}
+			latest = max(latest, first)
 		}
 	}
 	return latest
@@ -140,6 +147,7 @@ func (g *Graph) changesHands(s selector, window int64) bool {
 func (f Flow) With(old Flow, endedAt int64) Flow {
 	merged := Flow{
 		Interval: max(f.Interval, old.Interval), reads: slices.Concat(f.reads, old.reads), until: map[rulestate.RuleKey]int64{},
+		Anchor:  cmp.Or(f.Anchor, old.Anchor),
 		records: slices.Clone(f.records), labels: slices.Clone(f.labels), keys: slices.Clone(f.keys[:len(f.records)]), alerts: slices.Clone(f.alerts),
 	}
 	maps.Copy(merged.until, f.until)

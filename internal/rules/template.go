@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/url"
 	"reflect"
 	"regexp"
@@ -22,7 +23,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model/link"
 	"github.com/harborlight/tidemark/internal/model/regex"
-	"github.com/harborlight/tidemark/internal/query"
 )
 
 // Templates are tenants' programs, run on shared nodes, and text/template can't
@@ -243,8 +243,24 @@ type expander struct {
 	external External
 	at       int64
 	queries  int
+	// ofGroup are the external labels of the rule's group.
+	ofGroup labels.Labels
 	// wait is why a template's query could not be answered yet.
 	wait error
+}
+
+// within sets the rule whose fields are expanded, and returns a sample as that rule's templates see it.
+func (e *expander) within(r *Rule, s promql.Sample) promql.Sample {
+	e.ofGroup = r.external
+	return withoutExternalLabels(s, r.external)
+}
+
+// externalLabels returns $externalLabels: the tenant's, and over them the group's.
+func (e *expander) externalLabels() map[string]string {
+	all := map[string]string{}
+	maps.Copy(all, e.external.Labels)
+	maps.Copy(all, e.ofGroup.Map())
+	return all
 }
 
 // expandLabel leaves the time out of links, because a label that changed with each window would make a new alert each time.
@@ -275,7 +291,7 @@ func (e *expander) run(ctx context.Context, f field, s promql.Sample, linkTime i
 	if err != nil {
 		return "", err
 	}
-	data := template.AlertTemplateData(s.Metric.Map(), e.external.Labels, site.Base(), s)
+	data := template.AlertTemplateData(s.Metric.Map(), e.externalLabels(), site.Base(), s)
 	t := template.NewTemplateExpander(ctx, f.program, f.name, data, model.Time(e.at), e.query, base, nil)
 	m := &meter{steps: maxTemplateSteps, bytes: maxTemplateText}
 	t.Funcs(map[string]any{
@@ -443,13 +459,16 @@ func (e *expander) query(ctx context.Context, expr string, _ time.Time) (promql.
 	if e.queries > maxWindowQueries {
 		return nil, errTemplateLimit
 	}
-	prepared, err := query.Prepare(expr)
+	prepared, err := prepareWithin(expr, e.ofGroup)
 	if err != nil || e.wait != nil {
 		return nil, cmp.Or(err, e.wait)
 	}
 	vector, err := instant(ctx, e.store, prepared, e.at)
 	if err != nil && !isFault(err) {
 		e.wait = err
+	}
+	for i, s := range vector {
+		vector[i] = withoutExternalLabels(s, e.ofGroup)
 	}
 	return vector, err
 }

@@ -54,7 +54,7 @@ func (r *Rule) plainExpr() string {
 
 // lastBefore returns the tenure's last window before a time, or 0.
 func (t Tenure) lastBefore(at int64) int64 {
-	last := (&Group{Interval: t.Flow.Interval}).WindowFrom(t.Group, min(at, cmp.Or(t.Until, at))) - t.Flow.Interval.Milliseconds()
+	last := t.Flow.windowFrom(t.Group, min(at, cmp.Or(t.Until, at))) - t.Flow.Interval.Milliseconds()
 	if last < t.From {
 		return 0
 	}

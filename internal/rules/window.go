@@ -88,18 +88,20 @@ type Window struct {
 	batch  *Batch
 	filled bool
 
-	done       int
-	strikes    int
-	out        output
-	changes    []rulestate.Change
-	logged     int
-	beginnings *Beginnings
-	succession Succession
-	seams      Seams
-	policy     Policy
-	lags       []Lag
-	arrears    arrears
-	corrector  Corrector
+	done          int
+	strikes       int
+	out           output
+	changes       []rulestate.Change
+	logged        int
+	beginnings    *Beginnings
+	succession    Succession
+	seams         Seams
+	policy        Policy
+	lags          []Lag
+	arrears       arrears
+	corrector     Corrector
+	duplicates    duplicates
+	withNewSeries []*Rule
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -111,7 +113,7 @@ type Window struct {
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External, policy Policy) *Window {
 	w := &Window{
 		group: g, state: state, external: external, policy: policy, out: output{at: state.Next, graph: graph},
-		gapState: newGapState(g, state),
+		gapState: newGapState(g, state), duplicates: newDuplicates(g),
 	}
 	var retired output
 	for _, r := range g.Lacking(state) {
@@ -186,7 +188,9 @@ func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (Outcome, e
 	}
 	w.reportLeftOut()
 	w.keepGaps()
-	return w.outcome(), nil
+	outcome := w.outcome()
+	outcome.WithNewSeries = w.withNewSeries
+	return outcome, nil
 }
 
 // runRule evaluates a rule, unless it is another lane's or has to stay behind.
@@ -255,6 +259,10 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	if err != nil {
 		out = output{at: out.at}
 		change = r.fail(before, err, skipped, &out)
+	}
+	change.Error = cmp.Or(change.Error, w.duplicates.drop(r, &out))
+	if len(change.Appeared) > 0 {
+		w.withNewSeries = append(w.withNewSeries, r)
 	}
 	w.out.merge(r, out)
 	w.noteResult(r, err != nil)

@@ -29,6 +29,8 @@ var errTooManyNodes = fmt.Errorf("the group's YAML has over %d keys and values: 
 // A Definition is a rule group as it is written: Prometheus's fields, and those that other rulers add.
 type Definition struct {
 	rulefmt.RuleGroup `yaml:",inline"`
+	// ExternalLabels are those of the Prometheus server that the group comes from. See external_labels.go.
+	ExternalLabels map[string]string `yaml:"external_labels,omitempty"`
 	// EvaluationDelay is Mimir's older name for QueryOffset.
 	EvaluationDelay *model.Duration `yaml:"evaluation_delay,omitempty"`
 	// Aligned changes nothing, since a group's windows are evenly spaced in any case.
@@ -68,6 +70,7 @@ func WithoutIdleFields(err error) error {
 // groupNodes are the parts of a group, with their line numbers.
 type groupNodes struct {
 	Name, Interval, Limit, Labels yaml.Node
+	ExternalLabels                yaml.Node `yaml:"external_labels"`
 	Rules                         []yaml.Node
 }
 
@@ -197,7 +200,7 @@ func badDuration(n *yaml.Node) *yaml.Node {
 	for i, child := range n.Content {
 		if n.Kind == yaml.MappingNode && i%2 == 1 {
 			switch n.Content[i-1].Value {
-			case "labels", "annotations":
+			case "labels", "annotations", "external_labels":
 				continue
 			case "interval", "query_offset", "evaluation_delay", "eval_delay", "for", "keep_firing_for":
 				if child.Decode(new(model.Duration)) != nil {

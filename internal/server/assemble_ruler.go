@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/sampling"
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 )
 
@@ -42,7 +43,9 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		},
 	})
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
+	samplings := sampling.Notary{Engine: engine, Catalog: n.catalog}
 	scheduler := ruler.NewScheduler(ruler.Config{
+		Samplings: samplings,
 		Inherited: n.catalog.Inherited, Guard: n.guard, Members: n.memberIDs, SilentFor: n.network.SilentFor, History: n.history,
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks.ByTerms(), Engine: engine, Processors: n.scheduler, Writer: writer,
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, Partitions: n.catalog.Cluster().Partitions,
@@ -58,4 +61,5 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	n.assembleRetentionRules(engine, scheduler)
 	routes := rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)
 	n.routes = append(n.routes, n.dated(routes, http.MethodPost, http.MethodDelete)...)
+	n.routes = append(n.routes, rulesapi.ReplayRoute(samplings))
 }

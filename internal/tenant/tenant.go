@@ -39,6 +39,7 @@ type Tenant struct {
 	// Expiring says that shards may have dropped expired points since its retention was last raised.
 	Expiring   bool
 	Rejections Rejections
+	Samplings  Samplings
 	Learned    LearnedLabels
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming

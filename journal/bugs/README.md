@@ -340,7 +340,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Rules and the pager
 
-- [A13: a recording rule that catches up sees newer values than it would have on time **(open)**](a13-a-recording-rule-that-catches-up-sees.md)
+- [A13: a recording rule that catches up sees newer values than it would have on time](a13-a-recording-rule-that-catches-up-sees.md)
 - [A14: what rules recorded under a wrong future date stays **(open)**](a14-what-rules-recorded-under-a-wrong-future.md)
 - [A31: a true alert near a gap comes only as a report, which routes can miss **(open)**](a31-a-true-alert-near-a-gap-comes.md)
 - [A33: a cluster that starts with its clocks ahead finds no data, and pages **(open)**](a33-a-cluster-that-starts-with-its-clocks.md)
@@ -370,7 +370,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [N22: a clean stop repeated a slow notification](n22-a-clean-stop-repeats-a-notification.md)
 - [T101: a recording rule sampled deltas, and kept them marked as deltas](t101-recorded-deltas-were-sampled.md)
 - [T143: the history says that it is complete, and lacks alerts that fired](t143-history-misses-pages.md)
-- [T144: moving from a Prometheus with `external_labels` splits recorded series in two, so sums double and page falsely **(open)**](t144-recorded-series-doubled-by-the-move.md)
+- [T144: moving from a Prometheus with `external_labels` splits recorded series in two, so sums double and page falsely](t144-recorded-series-doubled-by-the-move.md)
 - [T145: rules that are moved unchanged from Prometheus stop firing, or fire falsely, with no warning](t145-moved-rules-mean-something-else.md)
 - [T146: after resharding, a tenant's usage nearly doubles, and the documented alert on it pages falsely](t146-resharding-doubles-usage.md)
 - [T261: removing a rule just after an outage loses the page for a breach in it](t261-a-removed-rule-loses-a-late-page.md)
@@ -394,7 +394,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T710: an outside Alertmanager pages for a late alert that was muted in its own time **(open)**](t710-an-outside-alertmanager-mutes-by-the-present.md)
 - [T711: an alert pages while the one that would inhibit it is withheld **(open)**](t711-a-withheld-alert-inhibits-nothing.md)
 - [T712: an outside Alertmanager swallows a late page that cannot be left firing **(open)**](t712-a-late-page-that-cannot-be-left-firing.md)
-- [T731: a recorded filter of deltas is miscounted **(open)**](t731-a-recorded-filter-of-deltas-is-miscounted.md)
+- [T731: a recorded filter of deltas is miscounted](t731-a-recorded-filter-of-deltas-is-miscounted.md)
 - [T800: a late page that one route mutes blocks the alert's next page on every route](t800-a-muted-route-blocks-the-next-page.md)
 - [T801: an ended page that is left firing through a silence inhibits live alerts](t801-a-page-left-firing-inhibits-live-alerts.md)
 - [T802: after a silence, an alert that no late point can undo waits for an unrelated site](t802-a-certain-alert-waits-after-its-silence.md)
@@ -412,7 +412,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T921: a late page that on-call silences at once pages again when the silence ends](t921-a-page-silenced-at-once-comes-again.md)
 - [T922: a rule whose result had an empty label name stopped its whole group](t922-an-empty-label-name-stopped-its-group.md)
 - [T1020: renaming a slow recorder that had yet to begin stalled its readers' groups](t1020-a-renamed-recorder-stalled-its-readers.md)
-- [T1021: a deleted recorder's series lingers, and its readers stall, until a new and slow neighbour begins **(open)**](t1021-a-new-slow-recorder-holds-a-deleted-ones-readers.md)
+- [T1021: a deleted recorder's series lingers, and its readers stall, until a new and slow neighbour begins](t1021-a-new-slow-recorder-holds-a-deleted-ones-readers.md)
 - [T1100: a running recorder with a default stopped when it was given a new input](t1100-a-recorder-with-a-default-stopped.md)
 - [T1102: `rules apply` gave a new recorder an external label that its input never had](t1102-apply-labelled-a-rule-of-another-sender.md)
 - [T1103: `rules apply` copied a hand-written label to another rule of the metric](t1103-apply-copied-a-namesakes-label.md)
@@ -422,7 +422,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1302: in good health, silences were off by the lateness **(open)**](t1302-silences-were-off-by-the-lateness.md)
 - [T1304: an edit of the routes lost the pages that a failing receiver was owed](t1304-a-route-edit-lost-failed-pages.md)
 - [T1320: an alert that fired again after an unconfirmed resolution did not page](t1320-an-alert-fired-again-after-an-unconfirmed-resolution.md)
-- [T1400: a rule that moves twice while it owes its windows ends its series at another time **(open)**](t1400-a-rule-that-moves-twice-in-a-debt.md)
+- [T1400: a rule that moves twice while it owes its windows ends its series at another time](t1400-a-rule-that-moves-twice-in-a-debt.md)
 - [T1410: rules that were moved at different times no longer matched](t1410-a-move-in-two-stages-lost-pages.md)
 - [T1411: a new rule of a moved metric did not match its sibling](t1411-a-new-slo-never-paged.md)
 - [T1412: an edit took the external label off a moved rule](t1412-an-edit-took-the-label-off.md)
@@ -432,12 +432,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1416: a stand-in gave a range more points than its rule could record](t1416-a-stand-in-inflated-a-sum.md)
 - [T1417: a recording rule that was replaced in two steps left a gap, and paged](t1417-a-rename-in-two-steps-paged.md)
 - [T1418: a series that ended while its recorder moved several times was never marked stale](t1418-quick-moves-left-an-ended-series.md)
-- [T1450: a moved rule does not match a metric that first appears after the move **(open)**](t1450-a-moved-rule-misses-a-later-metric.md)
+- [T1450: a moved rule does not match a metric that first appears after the move](t1450-a-moved-rule-misses-a-later-metric.md)
 - [T1490: a silence only put off the page](t1490-a-silence-only-put-off-the-page.md)
 - [T1491: no page came between two mutes](t1491-no-page-between-two-mutes.md)
 - [T1492: a receiver that hangs loses a page **(open)**](t1492-a-hanging-receiver-loses-a-page.md)
 - [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
 - [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
+- [U700: a second rule's points were dropped, and it was shown as healthy](u700-a-second-rules-points-were-dropped.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)

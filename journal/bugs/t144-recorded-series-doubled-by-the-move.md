@@ -2,11 +2,7 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-**This bug is open** in part.
-
-## Known issue
+## What happened
 
 A recording rule that is moved unchanged from a Prometheus with `external_labels` goes on without those labels, so sums over the move double and can page falsely. `rules diff` and `rules apply` name each such rule and its readers. Add the labels that they give before you apply.
 
@@ -30,7 +26,7 @@ Prometheus adds its external labels to recorded series as it sends them. Tidemar
 
 The rule that was broken: a rule file that is moved as the manual says gives the same series and pages, or the move names each rule that will differ.
 
-## What is fixed
+## What 0.4.0 did
 
 `rules diff` and `apply` name each new recording rule that drops an external label with which its metric is stored, and say what to add. They name its readers too. Package `ruler/moving` finds them. The file is loaded as it is.
 
@@ -59,6 +55,10 @@ None was built. In the rule's own text the label is visible, is backed up, and c
 
 One more request for each of these commands, and for a tenant with external labels a list of rules and one query for each label. With a token that may not read, the command warns that it has not compared the rules. mimirtool and the API name nothing. No format changes.
 
+## The fix
+
+A group now [says which Prometheus it comes from](../moved-rule-groups.md), and `rules apply` refuses to guess. The checks that named such rules are deleted.
+
 ## The tests
 
-`TestAMoveNamesEachRuleThatWillDiffer` and `TestAMendedRuleGoesOnWithItsSeriesAndNoOtherGetsItsLabel` in `test/cluster`, and `TestWhichRulesAreNamed` in `ruler/moving`. `TestMovedRulesGoOnWithTheSeriesOfPrometheus` shows what is left.
+`TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster`, and the two oracles of that page.

@@ -2,11 +2,7 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-**This bug is open.**
-
-## Known issue
+## What happened
 
 A rule such as `a / sum by (job) (b)` that is moved from a Prometheus with `external_labels` never matches, and `rules apply` does not name it if `a` has no series yet. Add the external labels to each `by`.
 
@@ -18,10 +14,14 @@ An outside test of moved rules found it, along with [T1414](t1414-alerts-kept-a-
 
 Only one side has the external label. The fix of T145 names such a rule only if that side's metric is stored with the label.
 
-## What has been tried
+## What was tried first
 
 Nothing was built. A metric that is not stored may come from another sender, and the rule is then right. Rewriting moved rules [was undone](t144-recorded-series-doubled-by-the-move.md#what-was-tried-and-undone), and did not cover this either.
 
-## The test
+## The fix
 
-`TestAMoveNamesARuleThatWillNotMatchAMetricWhichIsNotStoredYet` in `test/cluster` is marked.
+A group now [says which Prometheus it comes from](../moved-rule-groups.md). Its rules then match as they did there, whatever is stored when they are loaded.
+
+## The tests
+
+`TestMovedRulesGoOnWithTheSeriesOfPrometheus` in `test/cluster`, and the two oracles of that page.

@@ -2,11 +2,9 @@
 
 Area: Rules and the pager
 
-Harm: Wrong answers
+## What happened
 
-## Known issue
-
-A recording rule that is not linear in its deltas, such as `orders > 0`, records samples that are still marked as deltas, so their `increase` is off by the ratio of the group's interval to the sender's. Record a `rate`, or `sum without (host) (orders)`. `TestARecordedFilterOfDeltasCountsEachOnce` shows it.
+A recording rule that is not linear in its deltas, such as `orders > 0`, records samples that are still marked as deltas, so their `increase` is off by the ratio of the group's interval to the sender's. Record a `rate`, or `sum without (host) (orders)`.
 
 ## How it showed
 
@@ -32,3 +30,21 @@ A linear rule has this choice too, and takes the count. A filter, a `max` or a r
 ## The second reader's verdict
 
 An outside test of the fixes to pairs and SDK gaps read the histories. These are two readers of one history, told apart by their expressions. So they show only that one stored value cannot serve both, and not that no fix is possible.
+
+## The fix
+
+No stored value serves both readers, so the second is refused. The ruler asks the index whether a recording rule samples deltas: when it has new series, and every five minutes. If so, it notes the metric and the time in the tenant's `samplings`. `rate`, `irate` and `increase` of such points then fail with 422 and say what to record instead. The bare name works as before.
+
+That also covers a rule that loses the mark, such as `sum by (host) (orders)`, whose `increase` was 0 for 150, a rule that passes such points on, and `rules replay --record`. An edit of the group ends the note, so a corrected rule has a rate from then on. Backups keep the notes.
+
+| Option | Why not |
+|---|---|
+| Search for deltas in every window's batch | It costs each rule of gauges about a sixth more, as [T101](t101-recorded-deltas-were-sampled.md#what-it-costs) measured |
+| A note that is renewed, like a rejection | A short lease writes to the catalog all the time, and a long one refuses a corrected rule for as long |
+| Look at the running rules when a query comes | It knows nothing of deleted rules or replays |
+
+If a sender changes to deltas and the rule's series stay the same, the note comes up to five minutes later. None is kept until an upgrade is finalized.
+
+## The tests
+
+`TestTheIncreaseOfRecordedDeltasIsRightOrRefused` in `internal/query`, and `TestARateOfDeltasThatARuleSamplesIsRefused` in `test/cluster`.

@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestMovedRulesMatchEachOtherWheneverTheyWereLoaded(t *testing.T) {
@@ -24,13 +22,4 @@ func TestMovedRulesMatchEachOtherWheneverTheyWereLoaded(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, r.instant(`count(ALERTS{alertname=~"Both|WithAlert"}) == 2`), `"value"`)
 	})
-}
-
-func TestAMoveNamesARuleThatWillNotMatchAMetricWhichIsNotStoredYet(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "T1450", "it will never match, and is not named") {
-		return
-	}
-	applied := startMoved(t).runOnRules("apply", `{alert: Later, expr: "node_panics / sum by (job) (node_up) > 0.1"}`)
-	require.Contains(t, applied, `warning: "Later"`, "it will never match, and is not named")
 }

@@ -57,11 +57,11 @@ func TestAReplayTakesWhatPrometheusRecordedForItsOwn(t *testing.T) {
 	}
 	r.importLines(lines.String())
 	const group = `{name: g, interval: 1m, rules: [{record: job_clock, expr: "http_total * time() %s"}, {alert: A, expr: job_clock}]}`
-	r.mustReplay(fmt.Sprintf(group, ""), "--record")
+	r.mustReplay(fmt.Sprintf(group, ""), "--record --external-labels none")
 	require.Equal(t, 1.0, instantValue(t, r.url, "count(count_over_time(job_clock[2h]))"))
-	r.mustReplay(fmt.Sprintf(group, ""), "")
-	r.mustFailToReplay(fmt.Sprintf(group, "* 2"), "", "not what its rule gives")
-	r.mustFailToReplay(fmt.Sprintf(group, "< 0"), "", "not what its rule gives")
+	r.mustReplay(fmt.Sprintf(group, ""), "--external-labels none")
+	r.mustFailToReplay(fmt.Sprintf(group, "* 2"), "--external-labels none", "not what its rule gives")
+	r.mustFailToReplay(fmt.Sprintf(group, "< 0"), "--external-labels none", "not what its rule gives")
 }
 
 func TestAReplayKeepsToTheWindowsOfItsGroupInAnotherNamespace(t *testing.T) {

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -38,6 +39,15 @@ type fake struct {
 	err     error
 	omitted int
 	skips   []catalog.SkipWindows
+	// unfinalized says that the cluster still writes the last release's formats.
+	unfinalized bool
+}
+
+func (f *fake) Versions() catalog.Versions {
+	if f.unfinalized {
+		return catalog.Versions{Current: release.V10}
+	}
+	return catalog.Versions{Current: release.V11}
 }
 
 func (f *fake) Sync(context.Context) error                       { return f.err }

@@ -37,6 +37,7 @@ type Catalog interface {
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
 	Tenant(id string) (*tenant.Tenant, bool)
+	Versions() catalog.Versions
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error
@@ -75,6 +76,7 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 		{Pattern: "DELETE " + root + "/{namespace}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "POST /api/v1/rules/skip", Scope: rest.Rules, Serve: a.skip},
+		{Pattern: "GET /api/v1/rules/external_labels", Scope: rest.Rules, Serve: a.externalLabels},
 		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules), TakesMatch: true},
 		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
@@ -252,7 +254,10 @@ func (a api) check(group *catalog.RuleGroup, wasStored bool) error {
 		group.Flow = flow
 	}
 	group.UpdatedAt = a.reporter.Now()
-	return g.CheckPinned(group.UpdatedAt)
+	if err := g.CheckPinned(group.UpdatedAt); err != nil {
+		return err
+	}
+	return a.checkBesideOthers(group, g, wasStored)
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {

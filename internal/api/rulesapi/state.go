@@ -336,7 +336,7 @@ func (a api) describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bo
 	for i, r := range g.Rules {
 		state := status.Rules[r.Key]
 		j := ruleJSON{
-			Type: "recording", Name: r.Name, Query: r.Expr.String(), Labels: r.Labels, Health: "ok", LastError: state.Error,
+			Type: "recording", Name: r.Name, Query: r.Written, Labels: r.Labels, Health: "ok", LastError: state.Error,
 			EvaluationTime: out.EvaluationTime / float64(len(g.Rules)),
 		}
 		lane := laneOf(r, status)

@@ -1,33 +1,30 @@
-// Package moving compares what rules mean in the Prometheus that they come from with what they mean in Tidemark.
+// Package moving names the rules that may not do in Tidemark what they did in the Prometheus that they come from.
 //
-// Inside Prometheus no series has the server's external labels. It adds them to all that it sends, recorded series too.
-// In Tidemark a rule reads series that have them, and an aggregation takes them off. And Prometheus has an
-// evaluation_interval, which no rule file shows.
-//
-// It only names the rules that will differ, and changes none: nothing stored says which rules come from a Prometheus.
+// Prometheus has an evaluation_interval, which no rule file shows. And a group with external labels sees only the series
+// that have them, which a series with its own label of such a name does not. The package changes no rule.
 package moving
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/rules"
 )
 
-// A Rule is one of a file's, or a running one.
+// A Rule is one of a file's.
 type Rule struct {
 	Name      string
 	Recording bool
 	Expr      parser.Expr
-	// Labels include its group's.
-	Labels map[string]string
 	// LacksInterval says that its group gives none.
 	LacksInterval bool
+	// Hidden are the stored metrics of which no series has its group's external labels.
+	Hidden map[string]bool
 
 	// Differences say how it will differ, and what to do about that.
 	Differences []string
@@ -39,63 +36,32 @@ func (r *Rule) differs(format string, args ...any) {
 	}
 }
 
-// A Move is the loading of some rule files into a tenant.
-type Move struct {
-	// Replaced are the running rules of the files' namespaces, and Others those of the rest.
-	Files, Replaced, Others []*Rule
-	// ExternalLabels are the tenant's.
-	ExternalLabels map[string]string
-	// MetricsWith has, for each of those, the metrics that are stored with it.
-	MetricsWith map[string][]string
-}
-
-// Compare sets the Differences of the files' rules.
-func (m Move) Compare() {
-	for _, name := range slices.Sorted(maps.Keys(m.ExternalLabels)) {
-		m.compareLabel(name, m.ExternalLabels[name])
-	}
-	unpaced := map[string]bool{}
-	for _, r := range m.Files {
-		unpaced[r.Name] = unpaced[r.Name] || (r.Recording && r.LacksInterval)
-	}
-	for _, r := range m.Files {
-		r.compareIntervals(unpaced)
-	}
-}
-
-func (m Move) compareLabel(name, value string) {
-	if len(m.MetricsWith[name]) == 0 {
-		return // The label is only for alerts.
-	}
-	traced := newTracer(name, slices.Concat(m.Files, m.Others), m.MetricsWith[name])
-	split := m.splitBy(traced)
-	for _, r := range split {
-		r.differs("its series are stored with %s=%q, and will go on without; add %[1]s: %[2]q to its labels", name, value)
-	}
-	for _, r := range m.Files {
-		if op := traced.mismatch(r); op != nil {
-			r.differs("only some series around its %q have the external label %s, so they will not match; add %[2]s to each by (...), or use ignoring (%[2]s)", op.Op.String(), name)
+// Compare sets the Differences of some files' rules.
+func Compare(all []*Rule) {
+	recorded, unpaced := map[string]bool{}, map[string]bool{}
+	for _, r := range all {
+		if r.Recording {
+			recorded[r.Name], unpaced[r.Name] = true, unpaced[r.Name] || r.LacksInterval
 		}
+	}
+	for _, r := range all {
+		r.compareIntervals(unpaced)
 		for _, metric := range metricsIn(r.Expr) {
-			if slices.ContainsFunc(split, func(writer *Rule) bool { return writer.Name == metric }) {
-				r.differs("it reads %s, and will see each series twice, with and without %s, while its ranges reach back to the move", metric, name)
+			if r.Hidden[metric] && !recorded[metric] {
+				r.differs("no series of %s has its group's external_labels, so it sees none; put it in a group without them", metric)
 			}
 		}
 	}
 }
 
-// splitBy returns the files' new recording rules that take off an external label with which their metric is stored.
-func (m Move) splitBy(t *tracer) (split []*Rule) {
-	running := map[string]bool{}
-	for _, r := range slices.Concat(m.Replaced, m.Others) {
-		running[r.Name] = running[r.Name] || (r.Recording && t.ofRule(r) == lacking)
-	}
-	for _, r := range m.Files {
-		if r.Recording && !running[r.Name] && t.stored[r.Name] && t.ofRule(r) == lacking {
-			split = append(split, r)
+// metricsIn returns the metrics that an expression names.
+func metricsIn(expr parser.Expr) (metrics []string) {
+	for _, m := range slices.Concat(parser.ExtractSelectors(expr)...) {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+			metrics = append(metrics, m.Value)
 		}
 	}
-	return split
+	return metrics
 }
 
 // compareIntervals takes the metrics that are recorded by a group without an interval.

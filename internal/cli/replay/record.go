@@ -62,6 +62,9 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		}
 		total := receipts[rec.Rule.Name]
 		whole := r.recordedGrid(rec.Group)
+		if err := r.announce(ctx, rec, whole); err != nil {
+			return nil, err
+		}
 		sound, cause := holes.after(rec, whole)
 		first, err := r.findMissing(ctx, rec, sound, func(values, ends []model.Series) error {
 			if err := checkOrder(ordered[:i+1], values); err != nil {

@@ -138,6 +138,8 @@ type RuleGroup struct {
 	EndedAt int64  `json:"ended_at,omitempty"`
 	// SkippedUntil is the time up to which someone has given up the windows that the group's rules owe, or 0.
 	SkippedUntil int64 `json:"skipped_until,omitempty"`
+	// Anchor, from cluster version 11, is rules.Group's. A change without one keeps the group's.
+	Anchor int64 `json:"anchor,omitempty"`
 }
 
 // Token is what the cluster keeps of a credential.

@@ -166,6 +166,8 @@ type Change struct {
 	// OpenRecovery and NoteRestored are made from cluster version 11.
 	OpenRecovery *OpenRecovery `json:"open_recovery,omitempty"`
 	NoteRestored *NoteRestored `json:"note_restored,omitempty"`
+	// So is NoteSamplings.
+	NoteSamplings *NoteSamplings `json:"note_samplings,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -270,6 +272,8 @@ func (s *state) apply(c Change) (err error) {
 		s.deleteGroups(*c.DeleteGroups)
 	case c.FinishRevisions != nil:
 		s.finishRevisions(*c.FinishRevisions)
+	case c.NoteSamplings != nil:
+		err = s.noteSamplings(*c.NoteSamplings)
 	case c.SkipWindows != nil:
 		s.skipWindows(*c.SkipWindows)
 	case c.PutPager != nil:
@@ -442,6 +446,7 @@ func (s *state) putGroup(g RuleGroup) error {
 		g.Created = old.Created
 		g.CreatedAt = old.CreatedAt
 		g.SkippedUntil = old.SkippedUntil
+		g.Anchor = cmp.Or(g.Anchor, old.Anchor)
 	} else {
 		partitions := t.Layout.Partitions()
 		g.Owner = partitions[xxh3.HashString(g.Namespace+"/"+g.Name)%uint64(len(partitions))]

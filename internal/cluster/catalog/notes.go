@@ -12,6 +12,8 @@ type Notes struct {
 	Rejections  tenant.Rejections    `json:"rejections,omitempty"`
 	FormerRules tenant.FormerRules   `json:"former_rules,omitempty"`
 	Learned     tenant.LearnedLabels `json:"learned,omitempty"`
+	// Samplings have all ended, since a restored group gets a new ID.
+	Samplings tenant.Samplings `json:"samplings,omitempty"`
 	// Expiring says that points have been dropped for their age.
 	Expiring bool `json:"expiring,omitempty"`
 	// Running says that the hosts may have been writing here without their tags, so that those are a change.
@@ -20,7 +22,7 @@ type Notes struct {
 
 // IsEmpty reports whether there is nothing to adopt.
 func (n Notes) IsEmpty() bool {
-	return len(n.Rejections)+len(n.FormerRules)+len(n.Learned) == 0 && !n.Expiring
+	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned) == 0 && !n.Expiring
 }
 
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
@@ -38,6 +40,9 @@ func (s *state) adoptNotes(c AdoptNotes) error {
 	}
 	for _, former := range c.FormerRules {
 		record.FormerRules = record.FormerRules.With(former)
+	}
+	for _, sampling := range c.Samplings {
+		record.Samplings = record.Samplings.With(sampling)
 	}
 	record.Expiring = record.Expiring || c.Expiring
 	all := tenant.LearnedLabels{}
@@ -60,6 +65,9 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 		if err := c.Apply(ctx, Change{NoteRejection: &NoteRejection{t.ID, t.Generation, r}}); err != nil {
 			return err
 		}
+	}
+	if c.Versions().Current.WritesV10() {
+		notes.Samplings = nil
 	}
 	if notes.Rejections = nil; !notes.IsEmpty() {
 		if err := c.Apply(ctx, Change{AdoptNotes: &AdoptNotes{t.ID, t.Generation, at, notes}}); err != nil {

@@ -90,6 +90,7 @@ func (s *state) supersede(c Change, tenant string, before []*RuleGroup) {
 			ended := *g
 			ended.EndedBy, ended.EndedAt = s.Version, at
 			kept = append(kept, &ended)
+			s.endSamplings(&ended)
 		}
 	}
 	s.setSuperseded(tenant, kept)

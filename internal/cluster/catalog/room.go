@@ -50,6 +50,7 @@ func (p *Pager) jsonBytes() int {
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
+	bytes += s.Tenants[id].Samplings.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
 	}
@@ -96,6 +97,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.AllowFor.Tenant, 0
 	case c.AdoptNotes != nil:
 		return c.AdoptNotes.Tenant, 0
+	case c.NoteSamplings != nil:
+		return c.NoteSamplings.Tenant, 0
 	case c.LearnLabels != nil:
 		return c.LearnLabels.Tenant, 0
 	case c.NoteRejection != nil:

@@ -90,6 +90,8 @@ type TenantRecord struct {
 	// GivenUp covers its blocks that have been given up. It and RestoredThrough are kept from cluster version 11.
 	GivenUp         tenant.Loss `json:"given_up,omitzero"`
 	RestoredThrough int64       `json:"restored_through,omitempty"`
+	// Samplings are kept from cluster version 11.
+	Samplings tenant.Samplings `json:"samplings,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -279,6 +281,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
+		Samplings:   r.Samplings,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, Deletions: r.Deletions,
 		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough,
