@@ -2,6 +2,8 @@
 
 Area: Tenants, strangers and overload
 
+[Bounded heartbeats](bounded-heartbeats.md) have replaced the stages, which 9bd76629 has.
+
 **Problem.** After a minute's outage, a nearly full cluster never caught up: [T295](bugs/t295-no-recovery-after-a-minutes-outage.md). With 11,000 tenants, one intake sent 108 MB of heartbeats in 77 s.
 Making, sending and applying them took about half of each node, and taking writes 3 to 8%. What is not yet committed is sent again each second, so the intakes were soon taken for lost. They then refused every write, which made more holds.
 

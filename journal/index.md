@@ -17,6 +17,7 @@
 - [The baseline](baseline.md)
 - [From a request to a log entry](batching.md)
 - [A benchmark that checks every answer](benchmarking.md)
+- [How does a heartbeat stay small when every tenant is in trouble?](bounded-heartbeats.md)
 - [Templates that can't take a node down](bounded-templates.md)
 - [Trouble makes less work](calm-in-trouble.md)
 - [A catalog that nothing waits for](catalog.md)

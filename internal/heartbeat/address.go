@@ -11,8 +11,10 @@ import (
 
 // splitByNode splits a heartbeat among the nodes. All replicas get it, so that a new
 // leader has it already. But holds go only to a node known to lead, and to the
-// others the heartbeat is not complete for a partition that has any.
-func splitByNode(hb watermark.Heartbeat, holds []pendingHold, leads map[rpc.NodeID]partitionSet, partitions int, placement Placement) map[rpc.NodeID]*message {
+// others the heartbeat is not complete for a partition that has any. through is as outbox.due returns it.
+func splitByNode(hb watermark.Heartbeat, holds []pendingHold, through map[model.Partition]int64,
+	leads map[rpc.NodeID]partitionSet, partitions int, placement Placement,
+) map[rpc.NodeID]*message {
 	var held partitionSet
 	var everywhere []watermark.Hold
 	for _, h := range holds {
@@ -40,7 +42,9 @@ func splitByNode(hb watermark.Heartbeat, holds []pendingHold, leads map[rpc.Node
 				leaders[p] = append(leaders[p], m)
 			}
 			if leads[id].has(p) || (!held.has(p) && everywhere == nil) {
-				m.complete.add(p)
+				if m.complete.add(p); through[p] != 0 {
+					m.partial = append(m.partial, partial{p, through[p]})
+				}
 			}
 		}
 	}

@@ -44,6 +44,9 @@ type cluster struct {
 	lose                func() bool // a call
 	calls               int
 	sent, logged, ticks int // bytes, bytes, entries
+	// onCall and onEntry, unless they are nil, see each message and each committed entry.
+	onCall  func(to *node, body []byte)
+	onEntry func(entry []byte)
 }
 
 type node struct {
@@ -59,6 +62,9 @@ type node struct {
 	skew       atomic.Int64 // of the wall clock
 	slept      atomic.Int64 // what monotonic time has missed
 	overloaded atomic.Bool
+	writesV10  atomic.Bool
+	// slowRounds is how long its Proposer takes to begin a round, and slowAnswers how long its answers are on their way.
+	slowRounds, slowAnswers atomic.Int64
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
 
@@ -217,18 +223,25 @@ func (n *node) start() {
 	n.draining = false
 	n.time = heartbeat.NewNodeTime(n)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: n, Intakes: n.intakes, Members: n.members, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
+		Replicas: n, Intakes: n.intakesForARound, Members: n.members, Placement: n.cluster, Network: n, Clock: n, Time: n.time,
 	})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
-		CatchUp: n.catchUp, Overloaded: n.overloaded.Load,
+		CatchUp: n.catchUp, Overloaded: n.overloaded.Load, WritesV10: n.writesV10.Load,
 	}
 	if n.intake {
 		cfg.Time = n.time
 	}
 	n.sender = heartbeat.NewSender(cfg)
 	n.resume()
+}
+
+func (n *node) intakesForARound() []rpc.NodeID {
+	if slow := n.slowRounds.Load(); slow > 0 {
+		time.Sleep(time.Duration(slow))
+	}
+	return n.intakes()
 }
 
 func (n *node) catchUp(ctx context.Context) bool {
@@ -283,6 +296,9 @@ func (n *node) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 	n.mu.Lock()
 	n.calls, n.sent = n.calls+1, n.sent+len(body)
 	to := n.nodes[slices.IndexFunc(n.nodes, func(n *node) bool { return n.id == id })]
+	if n.onCall != nil {
+		n.onCall(to, body)
+	}
 	handler := to.handlers[m]
 	dead := to.down
 	reached := n.reaches(to)
@@ -303,6 +319,9 @@ func (n *node) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 	answer, err := handler(ctx, n.id, body)
 	if answerLost {
 		return nil, rpc.ErrUnreachable
+	}
+	if slow := time.Duration(to.slowAnswers.Load()); slow > 0 && !clock.Sleep(ctx, slow) {
+		return nil, ctx.Err()
 	}
 	return answer, err
 }
@@ -348,9 +367,12 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 			return
 		}
 		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
+		if r.on.onEntry != nil {
+			r.on.onEntry(entry)
+		}
 		r.unaware.Apply(entry, shard(nil))
 		result := r.state.Apply(entry, shard(r.series))
-		r.line.Store(new(r.Timeline().Then(r.state.Clock())))
+		r.line.Store(new(r.Timeline().Then(r.state.Heard())))
 		done(result, nil)
 	}
 	if r.available() {

@@ -48,6 +48,6 @@ func (tr *tracker) noteChannel(f *activeRequest, now int64) {
 	if key := (blanket{f.terms.Tenant, f.channel}); !tr.channels.told[key] {
 		tr.channels.told[key] = true
 		h := watermark.Hold{Terms: f.terms, Kind: f.channel, From: now, To: now, Seen: now, Until: now + watermark.ChannelNews}
-		tr.backlog = append(tr.backlog, &pendingHold{Hold: h, partitions: f.partitions})
+		tr.channelHolds = append(tr.channelHolds, &pendingHold{Hold: h, partitions: f.partitions})
 	}
 }

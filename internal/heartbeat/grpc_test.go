@@ -26,7 +26,7 @@ func TestPartitionsAreToldOfAChannelOnce(t *testing.T) {
 			r.Accepted()
 		}
 		var told []watermark.Kind
-		for _, h := range s.tracker.holds(s.now()) {
+		for _, h := range s.tracker.holds(s.now(), false) {
 			told = append(told, h.Kind)
 		}
 		assert.Equal(t, c.told, told, name)

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -27,6 +28,7 @@ type arrival struct {
 	heartbeat  watermark.Heartbeat // without its holds
 	complete   partitionSet
 	deferred   partitionSet
+	through    map[model.Partition]int64
 	holds      map[model.Partition][]*watermark.Hold
 	everywhere []*watermark.Hold
 	received   int64 // monotonic
@@ -38,7 +40,10 @@ type arrival struct {
 
 func newArrival(m *message, mono int64) *arrival {
 	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]*watermark.Hold{}, received: mono, age: m.age, senders: m.senders}
-	a.deferred = m.deferred
+	a.deferred, a.through = m.deferred, make(map[model.Partition]int64, len(m.partial))
+	for _, p := range m.partial {
+		a.through[p.partition] = p.through
+	}
 	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
 	for i := range m.Holds {
 		h := &m.Holds[i]
@@ -146,19 +151,31 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		if !a.complete.has(l.partition) || slices.Contains(tick.Lost, id) {
 			continue
 		}
-		hb := a.heartbeat
-		hb.Holds = needed(state, blankets, shifted(a.holds[l.partition], a.sentAt()-r.now), shifted(a.everywhere, a.sentAt()-r.now))
-		hb.Stored = awaited(state, hb.Stored)
+		if in.Epoch == a.heartbeat.Epoch && a.heartbeat.At <= in.At {
+			continue // The partition has it already.
+		}
+		hb := a.heartbeatFor(l.partition, state, blankets, a.sentAt()-r.now)
 		if in.Name == hb.Name {
 			hb.Name = ""
 		}
-		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone
+		changed := in.Through != 0 || in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready || in.Zone != hb.Zone
 		if tick.All == 0 || changed || hb.HasNews() {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}
 	l.complete(r, state, tick)
 	return tick, live
+}
+
+// heartbeatFor returns what a partition needs of the heartbeat. ahead is how far the intake's clock is ahead of the cluster's.
+func (a *arrival) heartbeatFor(p model.Partition, state *watermark.State, blankets map[blanket]*watermark.Hold, ahead int64) watermark.Heartbeat {
+	hb := a.heartbeat
+	hb.Holds = needed(state, blankets, shifted(a.holds[p], ahead), shifted(a.everywhere, ahead))
+	hb.Stored = awaited(state, hb.Stored)
+	if hb.Through = cmp.Or(a.through[p], hb.Through); hb.Through != 0 && ahead > tolerance {
+		hb.Through = max(hb.Through-ahead, standStill)
+	}
+	return hb
 }
 
 // complete adds what is known of the sources and their way.
@@ -202,7 +219,7 @@ func haveMostStopped(replicas []Replica) bool {
 // dateFor returns the time of a partition's tick. It is before the partition's clock only if that is to be set back.
 // Otherwise a loss would be dated in the past, and hold nothing.
 func (r *round) dateFor(state *watermark.State) int64 {
-	if clock := state.Clock(); r.setBack || r.now >= clock-watermark.MaxClockLead {
+	if clock := state.Heard(); r.setBack || r.now >= clock-watermark.MaxClockLead {
 		return max(r.now, clock)
 	}
 	return r.now
@@ -297,7 +314,7 @@ func needed(state *watermark.State, blankets map[blanket]*watermark.Hold, lists 
 	for _, list := range lists {
 		holds = slices.Grow(holds, len(list))
 		for _, h := range list {
-			key, isBlanket := blanket{h.Tenant, h.Kind}, h.Kind == watermark.Refused || h.Reason == watermark.HoldQueue
+			key, isBlanket := blanket{h.Tenant, h.Kind}, h.Kind == watermark.Refused || h.Kind.IsForAll() || h.Reason == watermark.HoldQueue
 			h = unlessRetried(state, h)
 			if (isBlanket && covers(blankets[key], h)) || !state.Needs(*h) {
 				continue
@@ -313,5 +330,13 @@ func needed(state *watermark.State, blankets map[blanket]*watermark.Hold, lists 
 
 // covers reports whether a known hold, which may be nil, holds all that another of the same blanket does.
 func covers(known, h *watermark.Hold) bool {
-	return known != nil && known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
+	switch {
+	case known == nil:
+		return false
+	case h.Kind == watermark.AllRefused:
+		return true
+	case h.Kind == watermark.AllBehind:
+		return known.Until >= h.Until && known.From <= h.From
+	}
+	return known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
 }

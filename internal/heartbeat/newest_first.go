@@ -43,7 +43,7 @@ const (
 func (tr *tracker) awaitNextFlush(f *activeRequest, now int64) {
 	age, lateness := f.began-f.oldest, f.terms.Lateness
 	if f.newestFirst && lateness < agentBucket+agentFlush && age >= max(agentBucket, lateness-agentBucket) {
-		tr.late.add(f, watermark.Hold{
+		tr.add(f, watermark.Hold{
 			Kind: watermark.Backlog, From: f.began - agentBucket - second, To: now, Seen: now, Until: f.began + agentFlush,
 		}, now)
 	}

@@ -28,6 +28,8 @@ const (
 	fresh = 2500
 	// commitWait is how long acks wait for a round's ticks to be committed.
 	commitWait = 600 * time.Millisecond
+	// roundWait is how long an ack waits for the next round. A round that is on time ends sooner.
+	roundWait = 1800 * time.Millisecond
 )
 
 // ProposerConfig is what a Proposer needs.
@@ -137,7 +139,9 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	a := newArrival(m, p.mono())
 	p.mu.Lock()
 	if last := p.arrivals[from]; last == nil || a.follows(last) {
-		p.arrivals[from] = a
+		if p.arrivals[from] = a; last != nil {
+			p.arrivals[from] = last.remindedBy(a)
+		}
 		offset := a.sentAt() - a.received
 		if last := p.offsets[from]; last.epoch != m.Epoch || offset > last.offset-tolerance {
 			p.offsets[from] = clockOffset{m.Epoch, offset}
@@ -146,8 +150,12 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	next := p.next
 	p.mu.Unlock()
 
+	late := time.NewTimer(roundWait)
+	defer late.Stop()
 	select {
 	case <-next.done:
+	case <-late.C:
+		next = p.resultSoFar()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -156,7 +164,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	if m.senders != noTestimony {
 		answer.disputedSkew = p.disputes[from]
 	}
-	if m.senders == sendersSilent {
+	if m.senders == sendersSilent && next.done != nil { // The voices are those of a round's beginning.
 		answer.confirmedAhead = confirmedOther(p.voices, a.sentAt()+next.began-a.received)
 	}
 	p.mu.Unlock()
@@ -169,6 +177,17 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 		answer.led = append(answer.led, s)
 	}
 	return answer.encode(m.At), nil
+}
+
+// resultSoFar stands in for a round that is late. An intake that got no answer would take this node for cut off.
+func (p *Proposer) resultSoFar() *roundResult {
+	result := &roundResult{}
+	for _, replica := range p.cfg.Replicas.All() {
+		if replica.Status().Leading {
+			result.led = append(result.led, replica)
+		}
+	}
+	return result
 }
 
 // Run writes one tick a second to every partition that this node leads, until

@@ -36,6 +36,8 @@ type writer struct {
 	// heldUntil is the end of its last hold for a queue.
 	heldUntil int64
 	failure   queuedFailure
+	// isAnyone says that it stands for all tenants.
+	isAnyone bool
 }
 
 type followedTarget struct {
@@ -105,6 +107,7 @@ type punctuality struct {
 	storedAt, resumedAt int64
 	// slowClocks counts the presumed laggards that have proved to have one, since the last that gained.
 	slowClocks int
+	common     commonQueue
 }
 
 // note takes a request that has been stored. slow says that the intake is.
@@ -117,6 +120,9 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	if w == nil {
 		w = &writer{}
 		p.writers[f.terms.Tenant] = w
+	}
+	if w.terms != f.terms && !p.common.isUsual(f.terms) {
+		p.common.unusual[w] = struct{}{}
 	}
 	w.terms, w.partitions, w.heardAt = f.terms, f.partitions, f.began
 	if f.began-f.newest > f.terms.Lateness {
@@ -222,6 +228,7 @@ func (p *punctuality) forget(now int64) {
 		w.targets = slices.DeleteFunc(w.targets, func(t followedTarget) bool { return t.heardAt < now-writerMemory })
 		if w.heardAt < now-writerMemory {
 			delete(p.writers, id)
+			delete(p.common.unusual, w)
 		}
 	}
 }

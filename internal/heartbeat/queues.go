@@ -53,6 +53,8 @@ type queue struct {
 	caused int64
 	// retriedBy is when the requests that failed with a node can have passed it again. It is no habit before.
 	retriedBy int64
+	// hasMost says that most of the tenants that write are behind.
+	hasMost bool
 }
 
 // A laggard is a tenant's target that has fallen behind.
@@ -73,12 +75,14 @@ type queues struct {
 	lagging map[uint32][]laggard
 	// Requests may have timed out in a queue, which began at overflowSince, until overflowAt.
 	overflowSince, overflowAt int64
-	forgotAt                  int64
+	judgedAt, forgotAt        int64
+	// coarse says that the cluster version allows holds for all tenants, and allRefused that an AllRefused stands.
+	coarse, allRefused bool
 }
 
 func newQueues() queues {
 	return queues{
-		punctuality: punctuality{writers: map[string]*writer{}, behind: map[*writer]struct{}{}},
+		punctuality: punctuality{writers: map[string]*writer{}, behind: map[*writer]struct{}{}, common: newCommonQueue()},
 		byAddress:   map[uint32]*queue{},
 	}
 }
@@ -122,6 +126,10 @@ func (qs *queues) accept(f *activeRequest, now int64) straggle {
 // no longer do.
 func (qs *queues) update(now int64, probesLost bool) {
 	qs.answers.update(now)
+	if isCovered := qs.common.stands(now) || qs.allRefused; isCovered && !probesLost && now < qs.judgedAt+queueStep {
+		return // Judging reads every tenant that is behind.
+	}
+	qs.judgedAt = now
 	qs.lagging = qs.laggards(now)
 	hasCause := probesLost || qs.answers.areSlow()
 	maps.DeleteFunc(qs.byAddress, func(address uint32, _ *queue) bool { return qs.lagging[address] == nil })
@@ -181,7 +189,11 @@ func (qs *queues) laggards(now int64) map[uint32][]laggard {
 // the intake is slow. Without either it lasts for as long as it shrinks.
 func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) (exists, isHabit bool) {
 	tenants, length := measure(behind, 0)
-	crowded := tenants >= leastCrowd && crowdShare*tenants > qs.countWriters(address, now)
+	crowded := false
+	if q.hasMost = false; tenants >= leastCrowd {
+		writers := qs.countWriters(address, now)
+		crowded, q.hasMost = crowdShare*tenants > writers, 2*tenants > writers
+	}
 	slow := address == anyAddress && qs.answers.areSlow()
 	if crowded {
 		q.since = min(q.since, now-length-sightingMemory)
@@ -225,6 +237,9 @@ func (qs *queues) countWriters(address uint32, now int64) (count int) {
 }
 
 func (w *writer) usedSince(address uint32, since int64) bool {
+	if w.isAnyone {
+		return true
+	}
 	if address == anyAddress {
 		return w.heardAt > since
 	}
@@ -269,24 +284,38 @@ func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 
 // holds returns one for each tenant whose watermark would pass a queue, unless its last still stands.
 func (qs *queues) holds(now int64) (due []*pendingHold) {
-	if len(qs.byAddress) == 0 && !qs.answers.areSlow() && now > qs.overflowAt+writerMemory {
-		return nil
-	}
-	for _, w := range qs.writers {
-		if now < w.heldUntil || w.terms.Horizon == 0 {
-			continue
+	switch {
+	case len(qs.byAddress) == 0 && !qs.answers.areSlow() && now > qs.overflowAt+writerMemory:
+	case qs.coarse && (qs.common.stands(now) || qs.isCommon()):
+		due = qs.commonHolds(now)
+	default:
+		for _, w := range qs.writers {
+			if h := qs.holdOf(w, now); h != nil {
+				due = append(due, h)
+			}
 		}
-		from, why := qs.reach(w, now)
-		if from > now-w.terms.Lateness {
-			continue
-		}
-		phase := int64(xxh3.HashString(w.terms.Tenant) % queueStep)
-		w.heldUntil = now + queueStep - (now+phase)%queueStep
-		due = append(due, &pendingHold{partitions: w.partitions, Hold: watermark.Hold{
-			Terms: w.terms, Kind: watermark.Backlog, From: from, To: w.heldUntil, Seen: now, Until: w.heldUntil,
-			Reason: watermark.HoldQueue, Detail: why,
-		}})
 	}
 	slices.SortFunc(due, func(a, b *pendingHold) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return due
+}
+
+// holdOf returns a tenant's next hold, or nil.
+func (qs *queues) holdOf(w *writer, now int64) *pendingHold {
+	if now < w.heldUntil || w.terms.Horizon == 0 {
+		return nil
+	}
+	from, why := qs.reach(w, now)
+	if from > now-w.terms.Lateness {
+		return nil
+	}
+	phase := int64(xxh3.HashString(w.terms.Tenant) % queueStep)
+	return w.hold(from, now+queueStep-(now+phase)%queueStep, now, why)
+}
+
+func (w *writer) hold(from, until, now int64, why string) *pendingHold {
+	w.heldUntil = until
+	return &pendingHold{partitions: w.partitions, Hold: watermark.Hold{
+		Terms: w.terms, Kind: watermark.Backlog, From: from, To: until, Seen: now, Until: until,
+		Reason: watermark.HoldQueue, Detail: why,
+	}}
 }

@@ -330,6 +330,7 @@ func (r Request) end(outcome func(t *tracker, now int64)) {
 	if _, ok := s.tracker.active[r.active]; ok {
 		delete(s.tracker.active, r.active)
 		outcome(s.tracker, s.now())
+		s.tracker.most.noteEnd(r.active.terms.Tenant)
 		s.hear(r.active, s.now())
 	}
 }

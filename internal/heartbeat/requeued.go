@@ -12,10 +12,15 @@ type queuedFailure struct {
 
 // noteFailure is for a failure of one tenant's request.
 func (qs *queues) noteFailure(tenant string, now int64) {
-	w := qs.writers[tenant]
-	if w == nil {
-		return
+	if qs.allRefused && qs.isCommon() {
+		qs.noteFailureOf(&qs.common.anyone, now)
+	} else if w := qs.writers[tenant]; w != nil && len(qs.byAddress) > 0 {
+		qs.noteFailureOf(w, now)
+		qs.common.unusual[w] = struct{}{}
 	}
+}
+
+func (qs *queues) noteFailureOf(w *writer, now int64) {
 	last, next := w.failure, queuedFailure{at: now, from: now}
 	for address, q := range qs.byAddress {
 		if !w.usedSince(address, 0) {
@@ -37,9 +42,20 @@ func (qs *queues) noteLoss(now int64) {
 	for _, q := range qs.byAddress {
 		q.retriedBy = now + q.length
 	}
-	for tenant := range qs.writers {
-		qs.noteFailure(tenant, now)
+	qs.noteFailureOf(&qs.common.anyone, now)
+	for _, w := range qs.writers {
+		qs.noteFailureOf(w, now)
 	}
+}
+
+// mayBeRequeued reports whether a writer's failed requests may still be in any queue.
+func (qs *queues) mayBeRequeued(w *writer, now int64) bool {
+	for _, q := range qs.byAddress {
+		if w.failure.oldest(q, w.terms.Horizon, now) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // oldest returns the age of the oldest point that may be in the queue for a second time, or zero.

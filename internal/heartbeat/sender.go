@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -59,6 +58,8 @@ type SenderConfig struct {
 	ExternalURL string
 	Probe       Probe
 	Partitions  int
+	// WritesV10 is the cluster version's. Nil means false.
+	WritesV10 func() bool
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
 	Placement Placement
@@ -114,8 +115,11 @@ type Sender struct {
 	refusing           map[rpc.NodeID]refuser
 	waitedFor          []bool // by partition
 	skew               int64  // how far most nodes say this clock is ahead, or zero
-	// These are monotonic times, for a heartbeat that is sent in stages.
-	overloadedUntil, splitUntil int64
+	// heavy has the large message that each node has yet to answer.
+	heavy map[rpc.NodeID]*message
+	// These are monotonic times. heldAllAt is by cause.
+	overloadedUntil int64
+	heldAllAt       map[string]int64
 	// kept is a time to take up with the next heartbeat. believesStep says that the last step has passed its trial here.
 	kept         *keptTime
 	believesStep bool
@@ -145,6 +149,9 @@ func NewSender(cfg SenderConfig) *Sender {
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() bool { return false }
 	}
+	if cfg.WritesV10 == nil {
+		cfg.WritesV10 = func() bool { return false }
+	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock)
 		cfg.Time.doubt.Store(new(error))
@@ -153,6 +160,7 @@ func NewSender(cfg SenderConfig) *Sender {
 		cfg: cfg, wake: wakeup.New(), changed: make(chan struct{}),
 		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
 		refusing: map[rpc.NodeID]refuser{}, waitedFor: make([]bool, cfg.Partitions),
+		heavy: map[rpc.NodeID]*message{}, heldAllAt: map[string]int64{},
 	}
 	s.address, s.ownHost, s.externalHost = watermark.AddressOf(cfg.Name), hostOf(cfg.Name), hostOf(cfg.ExternalURL)
 	s.startedAt = s.mono()
@@ -215,8 +223,11 @@ func (s *Sender) Run(ctx context.Context) error {
 	send := func(messages map[rpc.NodeID]*message) {
 		for to, m := range messages {
 			calls.Go(func() {
-				if m := s.withAge(m); m != nil {
+				m, answered := s.takeTurn(to, m)
+				if m = s.withAge(m); m != nil {
 					s.send(ctx, to, m)
+				}
+				if answered(); m != nil {
 					s.askWhyOutvoted(ctx, to)
 				}
 			})
@@ -343,56 +354,6 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	}
 	hb.Zone, hb.Resumes = s.cfg.Zone, s.resumes
 	return hb, true
-}
-
-// complete returns a heartbeat's message for every node that holds a replica.
-func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
-	s.mu.Lock()
-	if s.wasPaused(hb.At) {
-		s.woke = hb.At
-	}
-	if s.missed != "" && hb.At-s.epoch >= missedEvery {
-		s.startEpoch(s.missed) // Not before now, as it may have been a request for which this heartbeat has waited.
-		s.missed, hb.Epoch, hb.Resumes = "", s.epoch, 0
-	}
-	if s.pausedSince != 0 && s.hungUpAt.Load() > s.pausedSince {
-		s.startEpoch("a client hung up while it was paused")
-		hb.Epoch, hb.Resumes = s.epoch, 0
-	}
-	s.lastSent, s.pausedSince = hb.At, 0
-	probes := s.countProbes()
-	s.tracker.queues.update(hb.At, probes.bypassed && s.probes.answeredAt != 0)
-	for f := range s.tracker.active {
-		s.hear(f, hb.At)
-	}
-	s.leap.review(s.cfg.Time.timeline(), s.cfg.Time.startedAt, hb.At)
-	senders, trailing := s.time.testimony(), s.leap.holds(hb.At)
-	due := s.takeDue(hb, trailing)
-	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
-	for id, node := range s.peers {
-		leads[id] = node.leads
-	}
-	var upToDate partitionSet
-	for p, at := range s.tracker.committed {
-		if hb.At-at < 3*second/2 {
-			upToDate.add(model.Partition(p))
-		}
-	}
-	beyondReach := s.beyondReach()
-	s.mu.Unlock()
-	hb = due.heartbeat
-	hb.Split = s.saysSplit(mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement))
-	messages := splitByNode(hb, due.holds, leads, s.cfg.Partitions, s.cfg.Placement)
-	if len(messages) > manyPeers && !hb.Goodbye {
-		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
-	}
-	s.testify(messages, senders)
-	addReports(messages, due.reports, s.cfg.Placement)
-	for _, m := range messages {
-		m.probes = &probes
-		m.setDeferred(due.deferred)
-	}
-	return messages
 }
 
 func (s *Sender) wasPaused(now int64) bool {

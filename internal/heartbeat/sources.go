@@ -251,6 +251,14 @@ func (p pendingReports) add(source watermark.Source, partitions []model.Partitio
 	}
 }
 
+func (p pendingReports) addAll(later pendingReports) {
+	for _, reports := range later {
+		for _, r := range reports {
+			p.add(r.Source, r.partitions, r.Heard)
+		}
+	}
+}
+
 // due returns what a heartbeat at this time must carry, each report with the partitions that still lack it.
 func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) {
 	due = slices.Grow(due, len(p)/2) // The others have been delivered.

@@ -86,23 +86,19 @@ type activeRequest struct {
 type pendingHold struct {
 	watermark.Hold
 	partitions []model.Partition // none means all
-	// first is the time of the first heartbeat to carry it, or zero. A partition has it
-	// once it has committed a heartbeat at least as late.
-	first int64
+	// fleeting says that the next batch takes its place, and lasting that it must be delivered however late.
+	fleeting, lasting bool
+	// afterRelease says that a release has voided the tenant's earlier refusals.
+	afterRelease bool
 	// place is how many were in its spans before it.
 	place int
-}
-
-// isSpent reports whether no partition can need the hold any more. One that has expired during the stages of a heartbeat
-// is still sent, since another intake's stages may keep a partition's clock before its end.
-func (p *pendingHold) isSpent(now int64) bool {
-	return p.first != 0 && max(p.Until, p.first) < now-keepExpired
 }
 
 type refusal struct {
 	pendingHold
 	last, described int64
-	delivered       bool
+	// unsent says that it has changed since the last batch.
+	unsent bool
 }
 
 // Holds on points of like age are merged. Those of unlike age stay apart, or
@@ -168,28 +164,46 @@ func (s spans) inOrder() []*pendingHold {
 	return all
 }
 
-// A tracker turns what happens to an intake's requests into holds, and keeps each
-// until its partitions have committed it. It is pure, and not safe for concurrent use.
+// A tracker turns what happens to an intake's requests into holds, and hands those to its outbox in batches. It is pure,
+// and not safe for concurrent use.
 type tracker struct {
-	active       map[*activeRequest]struct{}
-	refusals     map[string]*refusal
+	active   map[*activeRequest]struct{}
+	refusals map[string]*refusal
+	// unidentified counts the refusals whose partitions are unknown.
 	unidentified int
-	late         spans          // since the last heartbeat
-	backlog      []*pendingHold // from earlier heartbeats
-	committed    []int64        // by partition, the time of the last heartbeat
-	released     int64
-	heard        pendingReports
-	retries      retries
-	repeats      repeats
-	queues       queues
-	channels     channelNews
-	staged       *staged // nil unless a heartbeat is being sent in stages
+	// These have come since the last batch.
+	unsent       []*refusal
+	late         spans
+	channelHolds []*pendingHold
+	// heard is since the last heartbeat.
+	heard pendingReports
+
+	committed []int64 // by partition, the time of the last heartbeat
+	released  int64
+	all       []model.Partition
+	retries   retries
+	repeats   repeats
+	queues    queues
+	channels  channelNews
+	most      mostRefused
+	outbox    *outbox
 }
 
 func newTracker(partitions int) *tracker {
-	return &tracker{
+	tr := &tracker{
 		active: map[*activeRequest]struct{}{}, refusals: map[string]*refusal{}, late: spans{},
-		committed: make([]int64, partitions), heard: pendingReports{}, queues: newQueues(),
+		committed: make([]int64, partitions), heard: pendingReports{}, queues: newQueues(), outbox: newOutbox(partitions),
+	}
+	for p := range model.Partition(partitions) {
+		tr.all = append(tr.all, p)
+	}
+	return tr
+}
+
+// add keeps a hold for the next batch, unless that will hold all tenants.
+func (tr *tracker) add(f *activeRequest, h watermark.Hold, now int64) {
+	if h.Terms = f.terms; !tr.most.holds || !refusingAllCovers(&h, now) {
+		tr.late.add(f, h, now)
 	}
 }
 
@@ -240,7 +254,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 		case f.throttled:
 			tr.holdTenant(f, "overload", throttledDetail, false, now, max(h.Until, h.Longest))
 		default:
-			tr.late.add(f, h, now)
+			tr.add(f, h, now)
 		}
 	}
 	hold(f.newest, f.last)
@@ -263,18 +277,18 @@ func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
 		h.From = f.arrived - f.terms.Lateness
 		h.To = now
 		h.Unread = true
-		tr.late.add(f, h, now)
+		tr.add(f, h, now)
 		return
 	}
 	h.From = f.newest
 	h.To = f.newest + f.terms.Lateness
 	if f.oldest < f.newest-f.terms.Lateness {
-		tr.late.add(f, h, now)
+		tr.add(f, h, now)
 		h.To = f.oldest + f.terms.Lateness
 	}
 	// A point from the future must not keep the hold away from the present, where the sender's other series stop.
 	h.From = min(f.oldest, now)
-	tr.late.add(f, h, now)
+	tr.add(f, h, now)
 }
 
 // roundUp rounds the end of a refusal's hold up to a step, on a phase of the tenant's own.
@@ -296,16 +310,17 @@ func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
 // holdTenant makes the tenant's one hold for refusals last until at least the given time. It begins at the request's
 // oldest point if fromOldest is set, and otherwise wherever the watermark stands.
 func (tr *tracker) holdTenant(f *activeRequest, reason, detail string, fromOldest bool, now, until int64) {
+	tr.most.noteRefusal(f.terms.Tenant, reason)
+	if tr.most.holds && f.terms.Horizon > 0 && until <= now+f.terms.Horizon {
+		return
+	}
 	r := tr.refusals[f.terms.Tenant]
 	if r == nil {
 		if f.partitions == nil && tr.unidentified >= maxUnidentified {
 			return
 		}
-		r = &refusal{}
+		r = &refusal{pendingHold: pendingHold{partitions: tr.all}}
 		tr.refusals[f.terms.Tenant] = r
-	}
-	if f.partitions == nil && r.last == 0 {
-		tr.unidentified++
 	}
 	r.last = now
 	until = tr.roundUp(until, f.terms)
@@ -313,7 +328,7 @@ func (tr *tracker) holdTenant(f *activeRequest, reason, detail string, fromOldes
 	if fromOldest {
 		from = min(f.oldest, now)
 	}
-	pending := r.Seen > tr.released && (until <= r.Until || !r.delivered)
+	pending := r.Seen > tr.released && (until <= r.Until || r.unsent)
 	if pending && until <= r.Until && (r.Unread || (fromOldest && from >= r.From)) {
 		return
 	}
@@ -326,14 +341,30 @@ func (tr *tracker) holdTenant(f *activeRequest, reason, detail string, fromOldes
 		r.Detail = clip(detail)
 		r.described = now
 	}
+	r.afterRelease = r.afterRelease || r.Seen <= tr.released
 	r.Terms = f.terms
 	r.Sender = clip(f.sender)
 	r.Reason = reason
-	r.partitions = f.partitions
+	tr.address(r, f.partitions)
 	r.Seen = now
 	r.Until = max(until, r.Until)
-	r.first = 0
-	r.delivered = false
+	tr.send(r)
+}
+
+// address gives a refusal its partitions, or nil if they are unknown.
+func (tr *tracker) address(r *refusal, partitions []model.Partition) {
+	if r.partitions == nil {
+		tr.unidentified--
+	}
+	if r.partitions = partitions; partitions == nil {
+		tr.unidentified++
+	}
+}
+
+func (tr *tracker) send(r *refusal) {
+	if !r.unsent {
+		r.unsent, tr.unsent = true, append(tr.unsent, r)
+	}
 }
 
 // release sends again the refusals that came after a release, but were taken
@@ -347,61 +378,70 @@ func (tr *tracker) release(at int64) {
 		if r.Seen <= at && r.last > at {
 			r.Seen = r.last
 			r.described = 0
-			r.first = 0
-			r.delivered = false
+			tr.send(r)
 		}
 	}
 }
 
-// holds returns what a heartbeat at this time must carry, each hold with the partitions that still lack it.
-func (tr *tracker) holds(now int64) []pendingHold {
-	var due []pendingHold
-	post := func(p *pendingHold) (delivered bool) {
-		if p.first == 0 {
-			p.first = now
+// holds returns the next batch: the holds that have come since the last, and those that last until the next. allRefused
+// says that one hold stands for most of them.
+func (tr *tracker) holds(now int64, allRefused bool) (batch []*pendingHold) {
+	for _, r := range tr.unsent {
+		if !allRefused || !refusingAllCovers(&r.Hold, now) {
+			batch = append(batch, new(r.pendingHold))
 		}
-		lacking, delivered := tr.lacking(p)
-		if !delivered {
-			due = append(due, pendingHold{Hold: p.Hold, partitions: lacking})
-		}
-		return delivered
+		r.unsent, r.afterRelease, r.Detail = false, false, ""
 	}
-	tr.unidentified = 0
-	for id, r := range tr.refusals {
-		if r.isSpent(now) {
-			delete(tr.refusals, id)
-			continue
-		}
-		if r.partitions == nil {
-			tr.unidentified++
-		}
-		if !r.delivered && post(&r.pendingHold) {
-			r.delivered, r.Detail = true, ""
-		}
+	tr.forgetSpentRefusals(now, allRefused)
+	var others []*pendingHold
+	if !allRefused {
+		others = tr.queues.holds(now)
 	}
-	for _, p := range tr.late.inOrder() {
-		if !tr.coveredByRefusal(p) {
-			tr.backlog = append(tr.backlog, p)
-		}
+	others = slices.Concat(tr.queues.common.fold(tr.late.inOrder(), now), others)
+	for _, h := range slices.Concat(tr.inFlight(now, allRefused).inOrder(), tr.lookUps(now)) {
+		h.fleeting, others = true, append(others, h)
 	}
-	clear(tr.late)
-	tr.backlog = append(tr.backlog, slices.DeleteFunc(tr.queues.holds(now), tr.coveredByRefusal)...)
-	tr.backlog = slices.DeleteFunc(tr.backlog, func(p *pendingHold) bool { return p.isSpent(now) || post(p) })
-	for _, p := range tr.inFlight(now) {
-		if !tr.coveredByRefusal(p) {
-			due = append(due, *p)
+	others = slices.DeleteFunc(others, func(h *pendingHold) bool {
+		return (h.Kind != watermark.Refused && tr.coveredByRefusal(h)) || (allRefused && refusingAllCovers(&h.Hold, now))
+	})
+	batch = slices.Concat(batch, tr.channelHolds, others)
+	if allRefused {
+		batch = append(batch, &pendingHold{lasting: true, Hold: watermark.Hold{Kind: watermark.AllRefused, From: now, To: now, Seen: now, Until: now + 1}})
+	}
+	for _, h := range batch {
+		if h.Kind.IsForAll() {
+			h.partitions = tr.all
 		}
 	}
-	return append(due, tr.lookUps(now)...)
+	tr.unsent, tr.late, tr.channelHolds = nil, spans{}, nil
+	return batch
+}
+
+// forgetSpentRefusals looks at a bounded number, which the map picks at random. While one hold stands for all, it forgets
+// them all: the outbox may have dropped them, so they must not pass for sent afterwards.
+func (tr *tracker) forgetSpentRefusals(now int64, allRefused bool) {
+	if allRefused && len(tr.refusals) > 0 {
+		tr.refusals, tr.unidentified = map[string]*refusal{}, 0
+	}
+	left := manyTenants
+	for _, r := range tr.refusals {
+		if r.Until < now-keepExpired {
+			tr.address(r, tr.all)
+			delete(tr.refusals, r.Tenant)
+		}
+		if left--; left == 0 {
+			return
+		}
+	}
 }
 
 // lookUps returns holds, until this intake's next heartbeat, for the tenants that it has yet to find.
 // One may have rules and any lateness, and only a refusal's hold does without knowing that.
-func (tr *tracker) lookUps(now int64) (due []pendingHold) {
+func (tr *tracker) lookUps(now int64) (due []*pendingHold) {
 	for f := range tr.active {
-		same := func(p pendingHold) bool { return p.Tenant == f.terms.Tenant }
+		same := func(p *pendingHold) bool { return p.Tenant == f.terms.Tenant }
 		if f.partitions == nil && now-f.began >= quickLookUp && len(due) < maxUnidentified && !slices.ContainsFunc(due, same) {
-			due = append(due, pendingHold{Hold: watermark.Hold{
+			due = append(due, &pendingHold{Hold: watermark.Hold{
 				Terms: f.terms, Kind: watermark.Refused, From: f.began, Unread: true, Seen: f.began, Until: now + 1,
 				Sender: clip(f.sender), Reason: "unavailable", Detail: "the catalog is slow to find its tenant",
 			}})
@@ -422,26 +462,14 @@ func (tr *tracker) coveredByRefusal(p *pendingHold) bool {
 	return r != nil && r.Unread && r.Until >= max(p.Until, p.Longest) && r.Seen > tr.released
 }
 
-func (tr *tracker) lacking(p *pendingHold) (partitions []model.Partition, none bool) {
-	if p.partitions == nil {
-		return nil, slices.Min(tr.committed) >= p.first
-	}
-	for _, id := range p.partitions {
-		if tr.committed[id] < p.first {
-			partitions = append(partitions, id)
-		}
-	}
-	return partitions, partitions == nil
-}
-
 // inFlight returns holds that last until this intake's next heartbeat. Only a stuck
 // request holds for all the time between its oldest and newest point: a busy
 // relay with one ancient series would otherwise stop the watermark for good.
 // A request that has yet to be read may be a retry, and the partition knows best of what.
-func (tr *tracker) inFlight(now int64) spans {
+func (tr *tracker) inFlight(now int64, allRefused bool) spans {
 	s := spans{}
 	for f := range tr.active {
-		if f.partitions == nil {
+		if f.partitions == nil || (allRefused && f.terms.Horizon > 0) {
 			continue
 		}
 		hold := func(from, to int64, streams []watermark.Stream) {

@@ -119,7 +119,7 @@ func (s *Sender) Pipelined(t *tenant.Tenant, sender string, waited time.Duration
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.now()
-	s.tracker.late.add(f, watermark.Hold{
+	s.tracker.add(f, watermark.Hold{
 		Kind: watermark.InFlight, From: now - waited.Milliseconds() - f.terms.Lateness, To: now, Seen: now, Until: now + stuck,
 	}, now)
 }

@@ -33,14 +33,28 @@ func (s *partitionSet) add(p model.Partition) {
 	(*s)[p/8] |= 1 << (p % 8)
 }
 
+func (s *partitionSet) addAll(other partitionSet) {
+	*s = append(*s, make(partitionSet, max(len(other)-len(*s), 0))...)
+	for i, bits := range other {
+		(*s)[i] |= bits
+	}
+}
+
+// A partial is a partition for which a heartbeat has a Through of its own.
+type partial struct {
+	partition model.Partition
+	through   int64
+}
+
 // A message is one heartbeat, as sent to one node.
 type message struct {
 	watermark.Heartbeat
 	// age is how long after its time the heartbeat was sent, if the intake is slow to read its requests.
 	age int64
-	// complete are the partitions for which no hold has been left out.
+	// complete are the partitions for which it has every hold up to its time or its Through.
 	complete partitionSet
-	// deferred are those whose turn for this heartbeat has not come, or is over.
+	partial  []partial
+	// deferred are those whose holds were left out to spare the node.
 	deferred partitionSet
 	// targets are the partitions of each hold. None means all.
 	targets [][]model.Partition
@@ -64,6 +78,9 @@ func (m *message) encode() []byte {
 	encoded := &heartbeatpb.Message{
 		Heartbeat: m.ToProto(), Age: uint32(m.age), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
 		Reports: watermark.AppendReports(nil, m.reports, m.At), ReportTargets: m.reportTargets, Deferred: m.deferred,
+	}
+	for _, p := range m.partial {
+		encoded.Partial, encoded.PartialAges = append(encoded.Partial, uint32(p.partition)), append(encoded.PartialAges, m.At-p.through)
 	}
 	if c := m.probes; c != nil {
 		encoded.Probes = &heartbeatpb.Probes{
@@ -108,6 +125,12 @@ func decodeMessage(body []byte) (*message, error) {
 	decoded := &message{
 		Heartbeat: hb, age: int64(m.Age), complete: m.Complete, targets: targets, senders: testimony(m.Senders),
 		reports: reports, reportTargets: m.ReportTargets, deferred: m.Deferred,
+	}
+	if len(m.Partial) != len(m.PartialAges) {
+		return nil, fmt.Errorf("%w: a heartbeat has %d partial partitions and times for %d", codec.ErrMalformed, len(m.Partial), len(m.PartialAges))
+	}
+	for i, p := range m.Partial {
+		decoded.partial = append(decoded.partial, partial{model.Partition(p), hb.At - m.PartialAges[i]})
 	}
 	if c := m.Probes; c != nil {
 		decoded.probes = &probeCount{

@@ -10,7 +10,7 @@ func (r *Replica) Timeline() timeline.Timeline { return r.shard.Timeline() }
 
 // followClock passes the watermark's clock on to the shard.
 func (r *Replica) followClock() {
-	r.timeline = r.timeline.Then(r.watermark.Clock())
+	r.timeline = r.timeline.Then(r.watermark.Heard())
 	r.shard.SetTimeline(r.timeline)
 	r.shard.Advance(r.timeline.Now)
 }
@@ -24,7 +24,7 @@ func (r *Replica) snapshotLeaps() (leaps []*partitionpb.Leap) {
 
 // restoreTimeline must follow the restoring of the watermark.
 func (r *Replica) restoreTimeline(leaps []*partitionpb.Leap) {
-	r.timeline.Now = r.watermark.Clock()
+	r.timeline.Now = r.watermark.Heard()
 	for _, leap := range leaps {
 		r.timeline.Leaps = append(r.timeline.Leaps, timeline.Leap{From: leap.From, To: leap.To})
 	}

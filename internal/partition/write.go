@@ -75,7 +75,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
 	intake := r.watermark.Address(in.Uint32())
-	from := shard.Origin{At: r.watermark.Clock(), Lasting: r.watermark.Lasts(), Sites: r.watermark.HasSites()}
+	from := shard.Origin{At: r.watermark.Heard(), Lasting: r.watermark.Lasts(), Sites: r.watermark.HasSites()}
 	for i := 0; in.Len() > 0; i++ {
 		if err := p.Decode(in.Bytes()); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", i, err)

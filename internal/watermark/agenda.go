@@ -55,7 +55,7 @@ func (e *evidence) wake(t *team) { e.agenda[t.place].at = nextTick }
 // noteCircumstances reports which have changed since it was last called.
 func (s *State) noteCircumstances() (intakes, way bool) {
 	alike := func(a, b Intake) bool {
-		a.At, a.Unready, a.Leaving = b.At, b.Unready, b.Leaving
+		a.At, a.Through, a.Unready, a.Leaving = b.At, b.Through, b.Unready, b.Leaving
 		return a == b
 	}
 	seen, closed := &s.circumstances, s.way == WayClosed

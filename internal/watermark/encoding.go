@@ -128,7 +128,7 @@ func horizonsFromProto(ms []*watermarkpb.LongHorizon) map[string]int64 {
 func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
 	return &watermarkpb.Heartbeat{
 		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
-		Zone: []byte(hb.Zone), Resumes: hb.Resumes,
+		Zone: []byte(hb.Zone), Resumes: hb.Resumes, Through: hb.Through,
 		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split,
 		Unreachable: hb.Unreachable, SignAge: hb.SignAge, Unvisited: hb.Unvisited,
 		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Retry.toProto),
@@ -148,7 +148,7 @@ func HeartbeatFromProto(m *watermarkpb.Heartbeat) (Heartbeat, error) {
 func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
 	return Heartbeat{
 		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
-		Zone: string(m.Zone), Resumes: m.Resumes,
+		Zone: string(m.Zone), Resumes: m.Resumes, Through: m.Through,
 		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split,
 		Ingress: Ingress{Unreachable: m.Unreachable, SignAge: m.SignAge, Unvisited: m.Unvisited},
 		Holds:   d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, retryFromProto),
@@ -166,7 +166,7 @@ func TermsFromProto(m *watermarkpb.Terms) Terms {
 }
 
 func (d *decoder) kind(kind uint32) Kind {
-	if kind > uint32(ProxiedChannel) {
+	if kind > uint32(AllBehind) {
 		d.fail("a hold of unknown kind %d", kind)
 	}
 	return Kind(kind)

@@ -50,6 +50,9 @@ type Heartbeat struct {
 	// it restarted, was paused, or told its load balancer to stay away.
 	Epoch int64
 	At    int64
+	// Through, unless it is zero, is an earlier time to which that word applies, because some holds are still to come.
+	// It needs cluster version 11.
+	Through int64
 	// Name is the address at which senders know the intake.
 	Name string
 	Zone string
@@ -70,7 +73,7 @@ type Heartbeat struct {
 // HasNews reports whether the heartbeat says more than that its intake goes on as before.
 func (hb *Heartbeat) HasNews() bool {
 	stopping, hindered := hb.Leaving || hb.Goodbye, hb.Split || hb.Unreachable || hb.Unvisited
-	return stopping || hindered || len(hb.Holds)+len(hb.Stored) > 0
+	return stopping || hindered || hb.Through != 0 || len(hb.Holds)+len(hb.Stored) > 0
 }
 
 // A Retry is a request that was stored, and resembles one that had failed.
@@ -102,7 +105,14 @@ const (
 	// These hold nothing, and need cluster version 10. They say that the tenant writes over gRPC: see channel.go.
 	Channel        // the sender's connection ends at the intake
 	ProxiedChannel // it ends at a proxy, which picks an intake for each call
+
+	// These name no tenant, and need cluster version 11: see crowds.go.
+	AllRefused // the intake refuses most tenants
+	AllBehind  // any tenant's writes may be in a queue, so the partition's clock must not pass From
 )
+
+// IsForAll reports whether a hold of the kind stands for those of a crowd of tenants.
+func (k Kind) IsForAll() bool { return k == AllRefused || k == AllBehind }
 
 // isFailure reports whether the sender has been left to try again.
 func (k Kind) isFailure() bool { return k == Refused || k == Failed }

@@ -103,7 +103,10 @@ func momentFromProto(m *watermarkpb.Moment) moment { return moment{at: m.GetAt()
 func (e *evidence) toProto() *watermarkpb.Evidence {
 	return &watermarkpb.Evidence{
 		Open: e.open, Rough: codec.Convert(e.rough, e.roughSpanToProto), Hindered: e.hindered.toProto(),
-		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial, SignAt: e.signAt,
+		Way: uint32(e.way), ClosedAt: e.closedAt, LastSerial: e.lastSerial, SignAt: e.signAt, OpenLag: e.openLag,
+		Brakes: codec.Convert(e.brakes, func(b brake) *watermarkpb.Brake {
+			return &watermarkpb.Brake{Clock: b.clock, Until: b.until, Intake: uint64(b.intake), Detail: []byte(b.detail)}
+		}),
 		Teams: codec.ConvertMap(e.teams, func(_ string, t *team) *watermarkpb.Team { return t.toProto() }),
 	}
 }
@@ -112,6 +115,9 @@ func (d *decoder) evidence(m *watermarkpb.Evidence) evidence {
 	e := newEvidence(m.GetLastSerial())
 	e.open, e.hindered = m.GetOpen(), momentFromProto(m.GetHindered())
 	e.way, e.closedAt, e.signAt = d.way(m.GetWay()), m.GetClosedAt(), m.GetSignAt()
+	e.openLag, e.brakes = m.GetOpenLag(), codec.Convert(m.GetBrakes(), func(b *watermarkpb.Brake) brake {
+		return brake{clock: b.Clock, until: b.Until, intake: rpc.NodeID(b.Intake), detail: string(b.Detail)}
+	})
 	for _, saved := range m.GetRough() {
 		e.rough = append(e.rough, d.roughSpan(saved, &e))
 	}
@@ -138,7 +144,7 @@ func (e *evidence) roughSpanToProto(r *roughSpan) *watermarkpb.RoughSpan {
 }
 
 func (d *decoder) roughSpan(m *watermarkpb.RoughSpan, e *evidence) *roughSpan {
-	if m.Cause > uint32(maybeSplit) {
+	if m.Cause > uint32(mostRefused) {
 		d.fail("a rough span of unknown cause %d", m.Cause)
 	}
 	r := &roughSpan{

@@ -21,6 +21,8 @@ const (
 	ReasonIntakeBehind = "intake_behind"
 	ReasonNoIntake     = "no_intake"
 	ReasonLoadBalancer = "load_balancer"
+	// ReasonOverload says that an intake has refused most tenants, and so holds all.
+	ReasonOverload = "overload"
 	// ReasonSourceBack says that a silence is over, but for the retries of its senders. A Wait has it only for a source
 	// that keeps falling silent.
 	ReasonSourceBack = "source_back"
@@ -74,6 +76,8 @@ func (c Cause) Remedy() string {
 			return "Check the nodes' disks and processors, and add nodes if they are short. Give gateways and the load balancer more connections."
 		}
 		return "Wait if the named sender is gaining. If it is not, give it more bandwidth, set its clock right, or stop it."
+	case ReasonOverload:
+		return "Check the nodes' disks and processors, bring back those that are down, and add nodes if they are short."
 	case ReasonIntakeLost, ReasonRollCall:
 		return "Bring the node back, or point its senders at another. Removing the node starts a last ten minutes." + release
 	case ReasonLoadBalancer:
@@ -140,7 +144,7 @@ func (s *State) ExplainFor(t Terms) []Cause {
 			causes = append(causes, s.explainTrouble(p, mark))
 		}
 	}
-	causes = slices.Concat(causes, s.explainLosses(t), s.explainRough(t), s.explainDoubts(t))
+	causes = slices.Concat(causes, s.explainLosses(t), s.explainRough(t), s.explainDoubts(t), s.explainCrowds(t))
 	for _, in := range s.intakes {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
@@ -219,6 +223,9 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 		if r.cause == probesFailed || r.cause == probesHang {
 			c.Reason = ReasonLoadBalancer
 		}
+		if r.cause == mostRefused {
+			c.Reason = ReasonOverload
+		}
 		c.Detail = [...]string{
 			intakeSilent:    intake + " fell silent",
 			intakeRestarted: intake + " restarted or was out of service",
@@ -227,6 +234,7 @@ func (s *State) explainRough(t Terms) (causes []Cause) {
 			probesFailed:    "probes of --external-url failed",
 			probesHang:      "probes of --external-url hang",
 			maybeSplit:      "lost intakes may be serving beyond a split",
+			mostRefused:     "an intake refused the writes of most tenants",
 		}[cause] + "; senders that may have been turned away are awaited " + s.timeLeft(r.lastFailure(t.Horizon), t.Horizon)
 		if i := slices.IndexFunc(causes, func(o Cause) bool { return o.Reason == c.Reason && o.Intake == c.Intake }); i < 0 {
 			causes = append(causes, c)
@@ -266,7 +274,7 @@ func (s *State) timeLeft(failure moment, horizon int64) string {
 	if n := len(s.rough); n > 0 {
 		last = latest(last, s.rough[n-1].lastFailure(horizon))
 	}
-	return "for " + span(min(last.at+horizon-s.Clock(), failure.open+MostHorizons*horizon-s.open)) + " more"
+	return "for " + span(min(last.at+horizon-s.Clock(), failure.open+MostHorizons*horizon-s.open+s.openLag)) + " more"
 }
 
 func describe(id rpc.NodeID, name string) string {

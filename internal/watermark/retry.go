@@ -117,7 +117,7 @@ func (t *trouble) noteRetries(stored []Retry) (ended bool) {
 // written again, the sender's next request is still to come. The zero value follows nobody.
 type backlog struct {
 	series model.SeriesID
-	// since is the partition's clock when the trouble began, and longest the latest that it may end.
+	// since is the shard's time when the trouble began, and longest the latest that it may end.
 	since, longest int64
 }
 

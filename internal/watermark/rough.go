@@ -46,6 +46,7 @@ const (
 	probesFailed
 	probesHang
 	maybeSplit
+	mostRefused
 )
 
 // hinders reports whether requests may have failed by it. Those that hang with the probes have not, so far.
@@ -109,6 +110,9 @@ func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 		s.passOnTroubles(r)
 	}
 	r.end, r.hanging = s.thisMoment(), cause == intakeSilent
+	if cause == mostRefused {
+		r.end.at++ // The clock may reach this tick's time, and the next tick must still find the span going on.
+	}
 	s.rough = append(s.rough, r)
 }
 
@@ -120,6 +124,9 @@ func (s *State) takeOngoingSpan(cause roughCause, shut, lastingSign bool) *rough
 			break
 		}
 		hasRoom := shut || s.now-r.began < longestSpan
+		if cause == mostRefused && s.lastRelease() >= r.began {
+			hasRoom = false // A release lets go of no refusal that comes after it.
+		}
 		if r.cause == cause && r.shut == shut && (r.began == s.now || (lastingSign && hasRoom)) {
 			s.rough = slices.Delete(s.rough, i, i+1)
 			return r
@@ -147,6 +154,9 @@ type timer moment
 // timer returns that of senders which try again within a horizon. It looks only at the spans that still hold those.
 func (s *State) timer(horizon int64) timer {
 	t := timer{at: s.Clock() - horizon, open: s.open - MostHorizons*horizon}
+	if horizon > 0 { // Otherwise no span holds, and the lag must not bring one to life.
+		t.open -= s.openLag
+	}
 	for _, r := range slices.Backward(s.rough) {
 		if !t.awaits(r.end.after(lastRefusal)) {
 			break
@@ -168,7 +178,7 @@ func (r *roughSpan) lastFailure(horizon int64) moment {
 
 // isFirstRetry reports whether a request that failed at a moment may not have been tried again even once.
 func (s *State) isFirstRetry(failure moment, horizon int64) bool {
-	return failure.open > s.open-horizon
+	return failure.open > s.open-s.openLag-horizon
 }
 
 // awaits reports whether a request that failed at a moment may still have to be tried again.

@@ -34,6 +34,7 @@ func (s *State) Snapshot() []byte {
 	}
 	if s.version >= versionSources {
 		m.Evidence = s.evidence.toProto()
+		m.Evidence.ClockLag = s.Heard() - s.Clock()
 	}
 	return codec.AppendProto(nil, m)
 }
@@ -47,6 +48,7 @@ func Restore(snapshot []byte) (*State, error) {
 	var d decoder
 	s := New()
 	s.clock.Store(m.Clock)
+	s.heard.Store(m.Clock + m.Evidence.GetClockLag())
 	s.now = m.Now
 	s.version = release.Version(m.Version)
 	s.longestHorizon = m.LongestHorizon
@@ -72,14 +74,14 @@ func Restore(snapshot []byte) (*State, error) {
 
 func (in Intake) toProto() *watermarkpb.Intake {
 	return &watermarkpb.Intake{
-		Id: uint64(in.ID), Name: []byte(in.Name), Epoch: in.Epoch, Joined: in.Joined, At: in.At,
+		Id: uint64(in.ID), Name: []byte(in.Name), Epoch: in.Epoch, Joined: in.Joined, At: in.At, Through: in.Through,
 		Away: in.Away, Unready: in.Unready, Leaving: in.Leaving, Zone: []byte(in.Zone), LostAt: in.LostAt, Ended: in.Ended,
 	}
 }
 
 func intakeFromProto(m *watermarkpb.Intake) Intake {
 	return Intake{
-		ID: rpc.NodeID(m.Id), Name: string(m.Name), Epoch: m.Epoch, Joined: m.Joined, At: m.At,
+		ID: rpc.NodeID(m.Id), Name: string(m.Name), Epoch: m.Epoch, Joined: m.Joined, At: m.At, Through: m.Through,
 		Away: m.Away, Unready: m.Unready, Leaving: m.Leaving, Zone: string(m.Zone), LostAt: m.LostAt, Ended: m.Ended,
 	}
 }

@@ -64,6 +64,8 @@ type Intake struct {
 	Epoch int64
 	// Joined and At are the times of its first and its last heartbeat since it was last away.
 	Joined, At int64
+	// Through is that of its last heartbeat.
+	Through int64
 	// Away says that the partition no longer waits for it.
 	Away bool
 	// Unready and Leaving say that it tells load balancers to stay away: as yet, and from now on.
@@ -89,7 +91,7 @@ func AddressOf(name string) uint32 { return max(uint32(xxh3.HashString(name)), 1
 // State is one partition's watermarks. Apply has one caller at a time; all else
 // is safe for concurrent use beside it.
 type State struct {
-	clock atomic.Int64 // written under mu
+	clock, heard atomic.Int64 // written under mu
 
 	mu             sync.RWMutex
 	version        release.Version       // the highest that a tick has named
@@ -113,8 +115,11 @@ type State struct {
 // evidence is what a partition knows of the failures that no intake has seen.
 type evidence struct {
 	// open is the clock that stands still in shut time.
-	open  int64
-	rough []*roughSpan // by their ends
+	open int64
+	// openLag is how much of it a crowd has kept the partition's clock from passing. Waits end by the rest.
+	openLag int64
+	brakes  []brake
+	rough   []*roughSpan // by their ends
 	// heirs numbers the tenants that have inherited anything in those.
 	heirs map[string]int
 	// hindered is the last sign of rough time, or the return of a lost intake if that is later.
@@ -175,9 +180,13 @@ func (s *State) LastTick() int64 {
 }
 
 // LastRelease returns the time of the latest release of any tenant, or zero.
-func (s *State) LastRelease() (at int64) {
+func (s *State) LastRelease() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return s.lastRelease()
+}
+
+func (s *State) lastRelease() (at int64) {
 	for _, t := range s.releases {
 		at = max(at, t)
 	}
@@ -370,11 +379,12 @@ func (s *State) advance(limit int64) {
 	if next, back := s.nextClock(limit); back {
 		s.rewind(next)
 	} else {
-		s.clock.Store(next)
+		s.heard.Store(next)
+		s.clock.Store(s.brakedClock(next))
 	}
 }
 
-// nextClock returns where the heartbeats take the clock, and whether that sets it back.
+// nextClock returns how far the intakes have now been heard, and whether that sets the clock back.
 func (s *State) nextClock(limit int64) (next int64, back bool) {
 	oldest := int64(math.MaxInt64)
 	newest := int64(math.MinInt64)
@@ -386,11 +396,11 @@ func (s *State) nextClock(limit int64) (next int64, back bool) {
 	}
 	switch {
 	case !s.anyInService():
-		return s.Clock(), false
-	case max(newest, limit) < s.Clock()-MaxClockLead:
+		return s.Heard(), false
+	case max(newest, limit) < s.Heard()-MaxClockLead:
 		return min(oldest, limit), true
 	}
-	return max(s.Clock(), min(oldest, limit)), false
+	return max(s.Heard(), min(oldest, limit)), false
 }
 
 // rewind sets back a clock that every intake and the leader say is far in the
@@ -398,6 +408,7 @@ func (s *State) nextClock(limit int64) (next int64, back bool) {
 // would let every window through before its data.
 func (s *State) rewind(to int64) {
 	s.clock.Store(to)
+	s.heard.Store(to)
 	s.losses = nil
 	clear(s.troubles)
 	clear(s.releases)

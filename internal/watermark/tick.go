@@ -40,7 +40,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.noteCutoff()
 	s.doubtUnsteered()
 	next, _ := s.nextClock(t.Now)
-	s.doubtChannels(next - s.Clock())
+	s.doubtChannels(next - s.Heard())
 	recount := s.now/recountEvery != before/recountEvery
 	s.judgeSources(t, next, recount)
 	s.noteRemoved(t.Removed)
@@ -48,12 +48,13 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.acquitRoamers(shard, recount)
 	s.awaitBacklogs(shard)
 
-	open := next - s.Clock()
+	open := next - s.Heard()
 	if s.shut || open < 0 || open > minOutage {
 		open = 0
 	}
 	s.open += open
 	s.advance(t.Now)
+	s.openLag = min(s.openLag+open, s.Heard()-s.Clock())
 	for _, team := range s.awake {
 		if len(team.doubts) > 0 {
 			s.passTime(team, open)
@@ -105,7 +106,7 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	default:
 		s.noteAway(in, intakeRestarted, shard)
 	}
-	in.Epoch, in.At, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Unready, hb.Leaving
+	in.Epoch, in.At, in.Through, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Through, hb.Unready, hb.Leaving
 	in.Name, in.Zone = cmp.Or(hb.Name, in.Name), hb.Zone
 	switch {
 	case hb.Goodbye:

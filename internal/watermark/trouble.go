@@ -54,6 +54,9 @@ func (s *State) Needs(h Hold) bool {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if h.Kind.IsForAll() {
+		return s.needsCrowdHold(&h)
+	}
 	if t, ok := s.troubleFor(h); ok {
 		known := s.troubles[h.Tenant]
 		prolongs := func(old *trouble) bool {
@@ -96,7 +99,7 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 		t.to = h.Until
 	}
 	if h.Longest != 0 {
-		t.backlog = backlog{series: h.BacklogSeries, since: s.Clock(), longest: h.Longest}
+		t.backlog = backlog{series: h.BacklogSeries, since: s.Heard(), longest: h.Longest}
 		if trails { // It is not catching up, so its next request may be a whole interval away.
 			t.backlog.longest = h.Seen + h.Horizon
 		}
@@ -170,6 +173,10 @@ func (t *trouble) passedOn(clock int64) ceiling {
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	if h.Kind.isChannel() {
 		s.noteChannel(&h, intake)
+		return
+	}
+	if h.Kind.IsForAll() {
+		s.addCrowdHold(&h, intake)
 		return
 	}
 	if len(h.Streams) > 0 {

@@ -40,8 +40,11 @@ type Message struct {
 	ReportTargets []uint32 `protobuf:"varint,6,rep,packed,name=report_targets,json=reportTargets,proto3" json:"report_targets,omitempty"`
 	// How long after its time the heartbeat was sent, if that is a second or more. An intake that is slow to read its requests repeats its last.
 	Age uint32 `protobuf:"varint,14,opt,name=age,proto3" json:"age,omitempty"`
-	// From cluster version 10 on, a bitmap of the partitions whose turn it is not, while a heartbeat is sent in stages.
-	Deferred      []byte `protobuf:"bytes,8,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	// A bitmap of the partitions whose holds have been left out. Their leaders count the intake as alive, and record no new time.
+	Deferred []byte `protobuf:"bytes,8,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	// From cluster version 11 on, the complete partitions that have a through of their own, and how long before the heartbeat's time each is.
+	Partial       []uint32 `protobuf:"varint,9,rep,packed,name=partial,proto3" json:"partial,omitempty"`
+	PartialAges   []int64  `protobuf:"varint,10,rep,packed,name=partial_ages,json=partialAges,proto3" json:"partial_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,20 @@ func (x *Message) GetAge() uint32 {
 func (x *Message) GetDeferred() []byte {
 	if x != nil {
 		return x.Deferred
+	}
+	return nil
+}
+
+func (x *Message) GetPartial() []uint32 {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+func (x *Message) GetPartialAges() []int64 {
+	if x != nil {
+		return x.PartialAges
 	}
 	return nil
 }
@@ -636,7 +653,7 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xdc\x02\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\x99\x03\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
@@ -646,7 +663,10 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\areports\x18\a \x01(\fR\areports\x12%\n" +
 	"\x0ereport_targets\x18\x06 \x03(\rR\rreportTargets\x12\x10\n" +
 	"\x03age\x18\x0e \x01(\rR\x03age\x12\x1a\n" +
-	"\bdeferred\x18\b \x01(\fR\bdeferredJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
+	"\bdeferred\x18\b \x01(\fR\bdeferred\x12\x18\n" +
+	"\apartial\x18\t \x03(\rR\apartial\x12!\n" +
+	"\fpartial_ages\x18\n" +
+	" \x03(\x03R\vpartialAgesJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +

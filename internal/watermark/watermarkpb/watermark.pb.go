@@ -598,8 +598,10 @@ type Heartbeat struct {
 	SignAge   int64 `protobuf:"varint,12,opt,name=sign_age,json=signAge,proto3" json:"sign_age,omitempty"`
 	Unvisited bool  `protobuf:"varint,13,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
 	// These two are set from cluster version 9 on, and unreachable, sign_age and unvisited no longer.
-	Zone          []byte `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
-	Resumes       int64  `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	Zone    []byte `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
+	Resumes int64  `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// From cluster version 11 on, and unless it is 0, the time up to which its holds are complete.
+	Through       int64 `protobuf:"varint,16,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +737,13 @@ func (x *Heartbeat) GetZone() []byte {
 func (x *Heartbeat) GetResumes() int64 {
 	if x != nil {
 		return x.Resumes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetThrough() int64 {
+	if x != nil {
+		return x.Through
 	}
 	return 0
 }
@@ -1120,7 +1129,12 @@ type Evidence struct {
 	Teams      []*Team                `protobuf:"bytes,6,rep,name=teams,proto3" json:"teams,omitempty"`
 	LastSerial uint64                 `protobuf:"varint,7,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
 	// When an intake last gave one of version 8's signs of an outage.
-	SignAt        int64 `protobuf:"varint,8,opt,name=sign_at,json=signAt,proto3" json:"sign_at,omitempty"`
+	SignAt int64 `protobuf:"varint,8,opt,name=sign_at,json=signAt,proto3" json:"sign_at,omitempty"`
+	// The rest need cluster version 11, and are set only while a crowd of tenants holds the clock back.
+	Brakes []*Brake `protobuf:"bytes,9,rep,name=brakes,proto3" json:"brakes,omitempty"`
+	// How far the clock is behind the time up to which all intakes have been heard, and how much of open it has yet to pass.
+	ClockLag      int64 `protobuf:"varint,10,opt,name=clock_lag,json=clockLag,proto3" json:"clock_lag,omitempty"`
+	OpenLag       int64 `protobuf:"varint,11,opt,name=open_lag,json=openLag,proto3" json:"open_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1225,96 @@ func (x *Evidence) GetSignAt() int64 {
 	return 0
 }
 
+func (x *Evidence) GetBrakes() []*Brake {
+	if x != nil {
+		return x.Brakes
+	}
+	return nil
+}
+
+func (x *Evidence) GetClockLag() int64 {
+	if x != nil {
+		return x.ClockLag
+	}
+	return 0
+}
+
+func (x *Evidence) GetOpenLag() int64 {
+	if x != nil {
+		return x.OpenLag
+	}
+	return 0
+}
+
+// A Brake keeps the partition's clock from passing a time, until every intake has reported its holds up to another.
+type Brake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Clock         int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Intake        uint64                 `protobuf:"fixed64,3,opt,name=intake,proto3" json:"intake,omitempty"`
+	Detail        []byte                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Brake) Reset() {
+	*x = Brake{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Brake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Brake) ProtoMessage() {}
+
+func (x *Brake) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Brake.ProtoReflect.Descriptor instead.
+func (*Brake) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Brake) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Brake) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Brake) GetIntake() uint64 {
+	if x != nil {
+		return x.Intake
+	}
+	return 0
+}
+
+func (x *Brake) GetDetail() []byte {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
 type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -1221,7 +1325,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1337,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1350,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Moment) GetAt() int64 {
@@ -1266,7 +1370,7 @@ func (x *Moment) GetOpen() int64 {
 type RoughSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 is an intake's silence, 1 its new epoch, 2 its goodbye, 3 a time without any, 4 failed probes,
-	// 5 hanging probes and 6 a split.
+	// 5 hanging probes, 6 a split, and from cluster version 11 on 7 an intake that refuses most tenants.
 	Cause         uint32       `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Intake        uint64       `protobuf:"fixed64,2,opt,name=intake,proto3" json:"intake,omitempty"`
 	Name          []byte       `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
@@ -1282,7 +1386,7 @@ type RoughSpan struct {
 
 func (x *RoughSpan) Reset() {
 	*x = RoughSpan{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1398,7 @@ func (x *RoughSpan) String() string {
 func (*RoughSpan) ProtoMessage() {}
 
 func (x *RoughSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1411,7 @@ func (x *RoughSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoughSpan.ProtoReflect.Descriptor instead.
 func (*RoughSpan) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoughSpan) GetCause() uint32 {
@@ -1389,7 +1493,7 @@ type Team struct {
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1505,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1518,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Team) GetTerms() *Terms {
@@ -1472,7 +1576,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1588,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1601,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Channel) GetIntake() uint64 {
@@ -1538,7 +1642,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1654,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1667,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Source) GetSerial() uint64 {
@@ -1685,7 +1789,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1801,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1814,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pause) GetAgo() int64 {
@@ -1768,7 +1872,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1884,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1897,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Doubt) GetSource() uint64 {
@@ -1929,7 +2033,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2045,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2058,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Wait) GetReason() string {
@@ -2052,16 +2156,18 @@ type Intake struct {
 	Unready bool                   `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
 	Leaving bool                   `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// These three are set from cluster version 9 on.
-	Zone          []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
-	LostAt        int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
-	Ended         bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	Zone   []byte `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	LostAt int64  `protobuf:"varint,10,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	Ended  bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	// That of its last heartbeat.
+	Through       int64 `protobuf:"varint,12,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2179,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2192,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -2166,6 +2272,13 @@ func (x *Intake) GetEnded() bool {
 	return false
 }
 
+func (x *Intake) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // A Ceiling keeps a watermark at or below both mark and clock less the tenant's lateness. 2^63-1 means no limit.
 type Ceiling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2177,7 +2290,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2302,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2315,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -2247,7 +2360,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2372,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2385,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -2437,7 +2550,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2562,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2575,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -2623,7 +2736,7 @@ type Inherited struct {
 
 func (x *Inherited) Reset() {
 	*x = Inherited{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2748,7 @@ func (x *Inherited) String() string {
 func (*Inherited) ProtoMessage() {}
 
 func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2761,7 @@ func (x *Inherited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
 func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inherited) GetTenant() []byte {
@@ -2684,7 +2797,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2809,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2822,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -2789,7 +2902,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2914,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2927,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{27}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -2912,7 +3025,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\"\x9a\x03\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"\xb4\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -2929,7 +3042,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\bsign_age\x18\f \x01(\x03R\asignAge\x12\x1c\n" +
 	"\tunvisited\x18\r \x01(\bR\tunvisited\x12\x12\n" +
 	"\x04zone\x18\x0e \x01(\fR\x04zone\x12\x18\n" +
-	"\aresumes\x18\x0f \x01(\x03R\aresumes\"U\n" +
+	"\aresumes\x18\x0f \x01(\x03R\aresumes\x12\x18\n" +
+	"\athrough\x18\x10 \x01(\x03R\athrough\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
@@ -2960,7 +3074,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\rR\aversion\x12'\n" +
 	"\x0flongest_horizon\x18\n" +
 	" \x01(\x03R\x0elongestHorizon\x128\n" +
-	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\xa4\x02\n" +
+	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\x8f\x03\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\x03R\x04open\x123\n" +
 	"\x05rough\x18\x02 \x03(\v2\x1d.tidemark.watermark.RoughSpanR\x05rough\x126\n" +
@@ -2970,7 +3084,16 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05teams\x18\x06 \x03(\v2\x18.tidemark.watermark.TeamR\x05teams\x12\x1f\n" +
 	"\vlast_serial\x18\a \x01(\x04R\n" +
 	"lastSerial\x12\x17\n" +
-	"\asign_at\x18\b \x01(\x03R\x06signAt\",\n" +
+	"\asign_at\x18\b \x01(\x03R\x06signAt\x121\n" +
+	"\x06brakes\x18\t \x03(\v2\x19.tidemark.watermark.BrakeR\x06brakes\x12\x1b\n" +
+	"\tclock_lag\x18\n" +
+	" \x01(\x03R\bclockLag\x12\x19\n" +
+	"\bopen_lag\x18\v \x01(\x03R\aopenLag\"c\n" +
+	"\x05Brake\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06intake\x18\x03 \x01(\x06R\x06intake\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\fR\x06detail\",\n" +
 	"\x06Moment\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\x03R\x04open\"\x92\x02\n" +
@@ -3051,7 +3174,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x02to\x18\n" +
 	" \x01(\x03R\x02to\x12\x10\n" +
 	"\x03via\x18\v \x01(\aR\x03via\x12\x18\n" +
-	"\apartial\x18\f \x01(\bR\apartial\"\xf5\x01\n" +
+	"\apartial\x18\f \x01(\bR\apartial\"\x8f\x02\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -3064,7 +3187,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x04zone\x18\t \x01(\fR\x04zone\x12\x17\n" +
 	"\alost_at\x18\n" +
 	" \x01(\x03R\x06lostAt\x12\x14\n" +
-	"\x05ended\x18\v \x01(\bR\x05ended\"3\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\x12\x18\n" +
+	"\athrough\x18\f \x01(\x03R\athrough\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +
@@ -3147,7 +3271,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: tidemark.watermark.Entry
 	(*Tick)(nil),        // 1: tidemark.watermark.Tick
@@ -3162,21 +3286,22 @@ var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Backlog)(nil),     // 10: tidemark.watermark.Backlog
 	(*Snapshot)(nil),    // 11: tidemark.watermark.Snapshot
 	(*Evidence)(nil),    // 12: tidemark.watermark.Evidence
-	(*Moment)(nil),      // 13: tidemark.watermark.Moment
-	(*RoughSpan)(nil),   // 14: tidemark.watermark.RoughSpan
-	(*Team)(nil),        // 15: tidemark.watermark.Team
-	(*Channel)(nil),     // 16: tidemark.watermark.Channel
-	(*Source)(nil),      // 17: tidemark.watermark.Source
-	(*Pause)(nil),       // 18: tidemark.watermark.Pause
-	(*Doubt)(nil),       // 19: tidemark.watermark.Doubt
-	(*Wait)(nil),        // 20: tidemark.watermark.Wait
-	(*Intake)(nil),      // 21: tidemark.watermark.Intake
-	(*Ceiling)(nil),     // 22: tidemark.watermark.Ceiling
-	(*Trouble)(nil),     // 23: tidemark.watermark.Trouble
-	(*Loss)(nil),        // 24: tidemark.watermark.Loss
-	(*Inherited)(nil),   // 25: tidemark.watermark.Inherited
-	(*Roll)(nil),        // 26: tidemark.watermark.Roll
-	(*LateStream)(nil),  // 27: tidemark.watermark.LateStream
+	(*Brake)(nil),       // 13: tidemark.watermark.Brake
+	(*Moment)(nil),      // 14: tidemark.watermark.Moment
+	(*RoughSpan)(nil),   // 15: tidemark.watermark.RoughSpan
+	(*Team)(nil),        // 16: tidemark.watermark.Team
+	(*Channel)(nil),     // 17: tidemark.watermark.Channel
+	(*Source)(nil),      // 18: tidemark.watermark.Source
+	(*Pause)(nil),       // 19: tidemark.watermark.Pause
+	(*Doubt)(nil),       // 20: tidemark.watermark.Doubt
+	(*Wait)(nil),        // 21: tidemark.watermark.Wait
+	(*Intake)(nil),      // 22: tidemark.watermark.Intake
+	(*Ceiling)(nil),     // 23: tidemark.watermark.Ceiling
+	(*Trouble)(nil),     // 24: tidemark.watermark.Trouble
+	(*Loss)(nil),        // 25: tidemark.watermark.Loss
+	(*Inherited)(nil),   // 26: tidemark.watermark.Inherited
+	(*Roll)(nil),        // 27: tidemark.watermark.Roll
+	(*LateStream)(nil),  // 28: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
@@ -3188,40 +3313,41 @@ var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	7,  // 6: tidemark.watermark.Report.terms:type_name -> tidemark.watermark.Terms
 	9,  // 7: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
 	8,  // 8: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
-	21, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	23, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	24, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	22, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	24, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	25, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
 	5,  // 12: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	27, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	28, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
 	12, // 14: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
-	14, // 15: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
-	13, // 16: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
-	15, // 17: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
-	13, // 18: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
-	25, // 19: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
-	7,  // 20: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
-	17, // 21: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
-	19, // 22: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
-	20, // 23: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
-	13, // 24: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
-	16, // 25: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
-	18, // 26: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
-	22, // 27: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
-	22, // 28: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
-	13, // 29: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
-	22, // 30: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	22, // 31: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	8,  // 32: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	10, // 33: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	25, // 34: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	26, // 35: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	4,  // 36: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	22, // 37: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 15: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
+	14, // 16: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
+	16, // 17: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
+	13, // 18: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
+	14, // 19: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
+	26, // 20: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	7,  // 21: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
+	18, // 22: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	20, // 23: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	21, // 24: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	14, // 25: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
+	17, // 26: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
+	19, // 27: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	23, // 28: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	23, // 29: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	14, // 30: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	23, // 31: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	23, // 32: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	8,  // 33: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	10, // 34: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	26, // 35: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	27, // 36: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	4,  // 37: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	23, // 38: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -3242,7 +3368,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
