@@ -134,6 +134,7 @@
 - [A point that comes twice is dropped when it is read](repeated-points.md)
 - [How does a team learn what paged, or would have?](replay-and-history.md)
 - [Replicas in a few sets of nodes](replica-sets.md)
+- [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md)
 - [Restores and later edits](restores-and-edits.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)

@@ -155,6 +155,7 @@ func printRecovery(out io.Writer, r survivor.Recovery, done bool) {
 		fmt.Fprintln(out, "A tenant's deletion that it missed is made again only if a survivor knows of it, or you choose it from the bucket. The name")
 		fmt.Fprintln(out, "then has a tenant with the default settings and no tokens, which has the points that were written since, and keeps them")
 		fmt.Fprintln(out, "until you set its retention_days. Otherwise the deleted tenant is back, with its points and tokens, so delete it again.")
+		fmt.Fprintln(out, "It may have missed a revocation, so tokens may only write until you have checked their list and run tidemark token confirm.")
 		fmt.Fprintln(out, "It may have missed a longer retention. Check each tenant's retention_days and retention_rules, and then set retention_days")
 		fmt.Fprintln(out, "of _default, if only to what it is. No expired point leaves the disks until you have.")
 	}

@@ -47,7 +47,6 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot := c.Snapshot()
 	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
 	snapshot.SaveMarks, snapshot.Bucket = nil, ""
-	clear(snapshot.Tokens)
 	clear(snapshot.Deleted)
 	return snapshot
 }

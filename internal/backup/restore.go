@@ -25,6 +25,8 @@ type Restored struct {
 	Tenants    int   `json:"tenants"`
 	RuleGroups int   `json:"rule_groups"`
 	Points     int64 `json:"points"`
+	// Tokens counts those that the cluster lacked. They may only write until they are confirmed.
+	Tokens int `json:"tokens"`
 	// LeftOut has a sentence for each thing that the source had, or should have had, and that the cluster has not got.
 	LeftOut []string `json:"left_out,omitempty"`
 	// Kept names the later edits that stay, and Replaced what the cluster had and the backup has taken the place of.
@@ -38,6 +40,8 @@ type RestoreOptions struct {
 	Only []string
 	// Replace undoes the edits that are later than the backup.
 	Replace bool
+	// SettingsOnly stops before the points, once the senders have been let in.
+	SettingsOnly bool
 	// Waiting, unless nil, is told now and then why points are being sent again.
 	Waiting func(reason error)
 	// LoadOrder is rules.LoadOrder.
@@ -55,6 +59,8 @@ type restore struct {
 	how     RestoreOptions
 	tenants []*tenant.Tenant
 	here    target
+	// withTemplate says that the cluster gets what the backup has for all tenants.
+	withTemplate bool
 	// defaults are the cluster's, once the backup's have been restored.
 	defaults tenant.Settings
 	// lineages are those of the tenants and the template, as the restore began.
@@ -84,7 +90,7 @@ type restore struct {
 // It goes on past what is damaged, missing or refused. It fails only if the store or the cluster does.
 //
 // A tenant's limits do not apply to its history. Its rules come last
-// and start from the present, so they do not page for the time since the backup.
+// and wait for its senders, so they do not page for the time since the backup.
 func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOptions, progress Progress) (done Restored, err error) {
 	m, err := loadManifest(ctx, from)
 	r := &restore{Manifest: m, to: to, how: how}
@@ -107,14 +113,13 @@ func (r *restore) run(ctx context.Context, partitions int, progress Progress) (R
 	if err := r.traceLineages(ctx); err != nil {
 		return Restored{}, err
 	}
-	withTemplate := r.takesTemplate()
-	if withTemplate {
+	if r.withTemplate = r.takesTemplate(); r.withTemplate {
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
 	}
 	err := r.load(ctx, partitions, progress)
-	if err == nil && withTemplate {
+	if err == nil && r.withTemplate && !r.how.SettingsOnly {
 		err = r.saveBaseline(ctx, tenant.Template)
 	}
 	r.done.Tenants = len(r.tenants)
@@ -139,6 +144,9 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 		return err
 	}
 	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.configured[t.ID] })
+	if err := r.admitSenders(ctx); err != nil || r.how.SettingsOnly {
+		return err
+	}
 	if err := r.eachTenant(ctx, r.findProvisional); err != nil {
 		return err
 	}

@@ -38,11 +38,12 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 	m.Catalog = catalog.Snapshot{
 		Format: all.Format, Version: all.Version, Versions: all.Versions, RulesVersion: all.RulesVersion,
 		InitialCluster: all.InitialCluster, Members: all.Members, Placements: all.Placements,
-		Template: all.Template, Pagers: all.Pagers, Tokens: map[string]catalog.Token{},
+		Template: all.Template, Pagers: all.Pagers, Tokens: all.Tokens, Revoked: all.Revoked,
 		Tenants:    map[string]catalog.TenantRecord{m.Tenant: record},
 		RuleGroups: map[string][]*catalog.RuleGroup{m.Tenant: all.RuleGroups[m.Tenant]},
 	}
 	maps.DeleteFunc(m.Catalog.Pagers, func(id string, _ *catalog.Pager) bool { return id != m.Tenant })
+	maps.DeleteFunc(m.Catalog.Tokens, func(_ string, t catalog.Token) bool { return t.Tenant != m.Tenant })
 	maps.DeleteFunc(m.RetainedFrom, func(id string, _ int64) bool { return id != m.Tenant })
 	// These addresses are the operator's, and may hold passwords.
 	delete(m.Catalog.Template, "alertmanager_urls")

@@ -24,7 +24,7 @@ AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
 	var since string
-	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's",
+	cmd := action("backup PLACE", "Copy a running cluster's points, tenants, rules and tokens; with --tenant, only that tenant's",
 		1, 1, func(args []string) error { return c.backup(args[0], since) })
 	cmd.Flags().StringVar(&since, "since", "", "copy only the blocks that this backup lacks; it must be beside PLACE, and a restore will need it")
 	cmd.Long = cmd.Short + "." + placeHelp
@@ -106,11 +106,10 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 	return nil
 }
 
-func (c *invocation) runRestore(place string, fromBucket, replace bool, o backup.BucketOptions) (backup.Restored, error) {
+func (c *invocation) runRestore(place string, fromBucket bool, how backup.RestoreOptions, o backup.BucketOptions) (backup.Restored, error) {
 	c.cluster = c.cluster.WithAllRoles()
-	how := backup.RestoreOptions{
-		Only: strings.Fields(c.cluster.Tenant), Replace: replace, Waiting: c.waiting, LoadOrder: rules.LoadOrder, NewMending: c.newMending,
-	}
+	how.Waiting, how.LoadOrder = c.waiting, rules.LoadOrder
+	how.NewMending = c.newMending
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
@@ -140,7 +139,7 @@ func (c *invocation) newMending(ctx context.Context, tenant string, loss backup.
 }
 
 func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {
-	done, err := c.runRestore(place, fromBucket, replace, o)
+	done, err := c.runRestore(place, fromBucket, backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace}, o)
 	if err != nil {
 		// The next run finds these changes made, and could not name them.
 		c.reportReplaced(done.Replaced)
@@ -150,6 +149,9 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 	err = c.show(done, func(t table) {
 		t.printf("Restored %s, %s and %s.",
 			plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point"))
+		if done.Tokens > 0 {
+			t.row(adviceOnTokens(done.Tokens))
+		}
 		if fromBucket {
 			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
 		}
@@ -162,6 +164,11 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 		fmt.Fprintln(c.log, "To undo those too, restore again with --replace, and with --tenant for one tenant.")
 	}
 	return cmp.Or(err, c.reportLeftOut(done.LeftOut))
+}
+
+func adviceOnTokens(restored int) string {
+	return fmt.Sprintf("Senders may use the %s at once. For the other scopes, revoke any that have been revoked since "+
+		"(see tidemark token list), and run tidemark token confirm.", plural(restored, "restored token"))
 }
 
 func (c *invocation) reportReplaced(replaced []string) {

@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/client"
 )
 
@@ -20,6 +22,10 @@ type initOptions struct {
 	beside   bool
 	wait     time.Duration
 	certFile string
+	// from is the backup, or with fromBucket the bucket, whose settings are loaded before any write is taken.
+	from       string
+	fromBucket bool
+	source     backup.BucketOptions
 }
 
 // InitCommand returns "tidemark init".
@@ -39,6 +45,9 @@ Exits with 3 if there is a cluster.`
 	f := cmd.Flags()
 	f.IntVar(&o.nodes, "nodes", 0, "wait for at least this many nodes, if --join does not name them all")
 	f.BoolVar(&o.beside, "beside", false, "go on though a running cluster has members at these nodes' addresses")
+	f.StringVar(&o.from, "from", "", "take no write until the tenants' settings and tokens are loaded from this `backup`")
+	f.BoolVar(&o.fromBucket, "from-bucket", false, "--from is no backup, but the --bucket of a cluster that has been lost")
+	f.StringVar(&o.source.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to load")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to wait for the nodes")
 	f.StringVar(&o.certFile, "tls-cert", "", "trust only a node with the certificate in this PEM `file`, by any name")
 	return cmd
@@ -53,7 +62,10 @@ func (c *invocation) found(o initOptions) (err error) {
 			return misuse("--tls-cert: %w", err)
 		}
 	}
-	path := fmt.Sprintf("/admin/init?nodes=%d&beside=%t", o.nodes, o.beside)
+	if err := c.checkSource(o); err != nil {
+		return err
+	}
+	path := fmt.Sprintf("/admin/init?nodes=%d&beside=%t&for_restore=%t", o.nodes, o.beside, o.from != "")
 	var founded adminapi.Founded
 	waiting := func(reason error) { fmt.Fprintln(c.log, "Waiting:", reason) }
 	err = client.Retry(c.ctx, o.wait, waiting, func() (err error) {
@@ -61,11 +73,62 @@ func (c *invocation) found(o initOptions) (err error) {
 		return err
 	})
 	if client.StatusOf(err) == http.StatusConflict {
-		return attention("%w", err)
+		if founded.ClusterID = c.unfinishedFounding(o); founded.ClusterID == "" {
+			return attention("%w", err)
+		}
 	} else if err != nil {
 		return err
 	}
-	return c.show(founded, func(t table) { t.row(founded.ClusterID) })
+	if err := c.show(founded, func(t table) { t.row(founded.ClusterID) }); err != nil || o.from == "" {
+		return err
+	}
+	return c.loadSettings(o)
+}
+
+// checkSource fails if --from cannot be read, since the cluster would then take no writes.
+func (c *invocation) checkSource(o initOptions) error {
+	switch {
+	case o.from == "" && (o.fromBucket || o.source.Cluster != ""):
+		return misuse("--from-bucket and --cluster-id need --from")
+	case o.from == "":
+		return nil
+	case o.fromBucket:
+		from, err := bucket.Open(o.from)
+		if err != nil {
+			return err
+		}
+		return backup.CheckBucket(c.ctx, from, o.source)
+	}
+	store, err := backup.OpenStore(o.from, false)
+	if err != nil {
+		return err
+	}
+	return backup.Check(c.ctx, store)
+}
+
+// unfinishedFounding returns the cluster's ID if an earlier run has founded it, and has not loaded its settings.
+func (c *invocation) unfinishedFounding(o initOptions) string {
+	if o.from == "" {
+		return ""
+	}
+	d, err := get[backup.Description](c, "/admin/backup/catalog")
+	if err != nil || !d.AwaitsSettings {
+		return ""
+	}
+	return fmt.Sprintf("%016x", d.InitialCluster.Cluster.ID)
+}
+
+func (c *invocation) loadSettings(o initOptions) error {
+	c.cluster = c.cluster.As("")
+	done, err := c.runRestore(o.from, o.fromBucket, backup.RestoreOptions{SettingsOnly: true}, o.source)
+	if err != nil {
+		return fmt.Errorf("the cluster is founded, and takes no writes until this command or tidemark restore has loaded its settings: %w", err)
+	}
+	fmt.Fprintf(c.log, "Loaded the settings of %s, whose senders may now write. Load the rest with tidemark restore.\n", plural(done.Tenants, "tenant"))
+	if done.Tokens > 0 {
+		fmt.Fprintln(c.log, adviceOnTokens(done.Tokens))
+	}
+	return c.reportLeftOut(done.LeftOut)
 }
 
 // pinCertificate returns a transport that accepts only the first certificate of a file. No load balancer leads to a

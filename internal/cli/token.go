@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -34,6 +35,8 @@ func tokenCommand(c *invocation) *cobra.Command {
 		create,
 		action("list", "List the tokens; with --tenant, only that tenant's", 0, 0, c.listTokens),
 		action("revoke ID", "Revoke a token", 1, 1, c.revokeToken),
+		action("confirm [ID...]", "Give restored tokens all their scopes back: those named, or all, or with --tenant that tenant's",
+			0, math.MaxInt, c.confirmTokens),
 		action("import FOLDER", "Import the tokens from a data folder of Tidemark b60e70b", 1, 1, c.importTokens),
 	)
 	return cmd
@@ -82,6 +85,9 @@ func (c *invocation) listTokens([]string) error {
 				expires = time.UnixMilli(x.ExpiresAt).Format(time.DateTime)
 			}
 			scopes := strings.TrimSpace(strings.Join(x.Scopes, ",") + " " + x.Selector)
+			if x.Unconfirmed {
+				scopes += " (unconfirmed)"
+			}
 			t.row(x.ID, x.Name, x.Tenant, scopes, time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires)
 		}
 	})
@@ -103,6 +109,29 @@ func (c *invocation) revokeToken(args []string) error {
 		return err
 	}
 	return c.show(map[string]string{"revoked": id}, func(t table) { t.printf("Token %s is revoked.", id) })
+}
+
+func (c *invocation) confirmTokens(ids []string) error {
+	tokens, err := c.tokens()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if c.tenantFlag && !slices.ContainsFunc(tokens, func(t catalog.Token) bool { return t.ID == id }) {
+			return fmt.Errorf("tenant %s has no token %s", c.cluster.Tenant, id)
+		}
+	}
+	asked := access.Confirmation{IDs: append([]string{}, ids...)}
+	for _, t := range tokens {
+		if len(ids) == 0 && t.Unconfirmed {
+			asked.IDs = append(asked.IDs, t.ID)
+		}
+	}
+	done, err := call[access.Confirmation](c, http.MethodPost, "/admin/tokens/confirm", asked)
+	if err != nil {
+		return err
+	}
+	return c.show(done, func(t table) { t.printf("Confirmed %s.", plural(len(done.IDs), "token")) })
 }
 
 // importTokens may be run again after a failure, since the cluster takes the same token twice.

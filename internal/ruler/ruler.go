@@ -156,7 +156,7 @@ type replica struct{ *partition.Replica }
 func (r replica) Clock() int64 { return r.Watermark().Clock() }
 
 func (r replica) Outlook(t *tenant.Tenant) watermark.Outlook {
-	return r.Watermark().Outlook(watermark.TermsOf(t))
+	return r.Watermark().Outlook(watermark.TermsOf(t)).AwaitingRestored(t)
 }
 
 type metrics struct {

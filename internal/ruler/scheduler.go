@@ -72,6 +72,7 @@ func NewScheduler(cfg Config) *Scheduler {
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, kept: map[model.Partition]keptGroups{},
 		time: clusterTime{clock: cfg.Clock},
 	}
+	s.cfg.Marks = awaitingRestored{cfg.Marks, func() int64 { return cfg.Clock.Now().UnixMilli() }}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	rpc.HandleJSON(cfg.Network, methodUnpaged, s.serveUnpaged)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,9 @@ type Holes struct {
 	// LostUntil returns the time up to which a recovery may have lost points, or 0. It heeds the answers so far.
 	LostUntil   func() int64
 	Dependences *Dependences
+	// SendersBackBy, unless it is 0, is when a restored tenant's senders had all had a try. Not all keep what they could not
+	// send, so until then no alert starts that lacking points could start. Afterwards that time is a hole.
+	SendersBackBy int64
 }
 
 // areKept is false while the cluster writes version 8, whose log has no place for a hole.
@@ -113,6 +117,9 @@ func (j *holeJudge) judge(
 	if !j.areKept() {
 		return breaches, nil
 	}
+	if window <= j.SendersBackBy && len(j.Dependences.of(j.rule, present)) > 0 {
+		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
+	}
 	// due says that an alert would page in this window.
 	due := func(old rulestate.Alert) bool {
 		if old.Firing() {
@@ -163,7 +170,7 @@ func (j *holeJudge) judge(
 
 // holeThatStarts returns the hole that may be why an alert is in breach, or none.
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
-	if lost := j.LostUntil(); lost != 0 {
+	if lost := max(j.LostUntil(), j.SendersBackBy); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
 			until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld)
 			if window <= until && d.against == nil {

@@ -44,6 +44,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		n.tasks = append(n.tasks, func(ctx context.Context) error { return n.server.Sweep(ctx, service.Pace, n.listener.Hurry()) })
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
 		accept = meteredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), n.meter}
+		accept = n.watchRestoredSenders(accept)
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

@@ -84,6 +84,8 @@ func (c Cause) Remedy() string {
 		return "Check that every node behind the load balancer answers, then the load balancer, the way to it and --external-url." + release
 	case ReasonSourceSilent:
 		return "Bring the source's senders back, or restore their way to Tidemark. If they are gone, release the source."
+	case ReasonRestored:
+		return "Point the senders at this cluster." + release
 	case ReasonTokenExpired:
 		return "Give the sender a new token. If its data is not wanted, delete the expired token."
 	case ReasonLostWithNodes:

@@ -9,7 +9,7 @@ import (
 
 // IsSilence reports whether a cause is a Wait's.
 func (c Cause) IsSilence() bool {
-	return c.Reason == ReasonSourceSilent || c.Reason == ReasonLostWithNodes || c.Reason == ReasonTokenExpired
+	return c.Reason == ReasonSourceSilent || c.Reason == ReasonRestored || c.Reason == ReasonLostWithNodes || c.Reason == ReasonTokenExpired
 }
 
 // IsSilence reports whether one of the outlook's troubles is a Wait's.
@@ -38,6 +38,8 @@ func (w Wait) Remedy() string {
 	switch w.Reason {
 	case ReasonTokenExpired:
 		return "Give the sender a new token, and its alerts catch up. If it is not wanted, delete the old token."
+	case ReasonRestored:
+		return "Point the senders at this cluster." + release
 	case ReasonLostWithNodes:
 		return "Check whether the silent hosts are up. Once they get through, the alerts catch up." + release
 	}

@@ -43,6 +43,8 @@ type Wait struct {
 func (w Wait) String() string {
 	nodes := strings.Join(w.Nodes, ", ")
 	switch {
+	case w.Reason == ReasonRestored:
+		return "no sender has written since the tenant was restored"
 	case w.Reason == ReasonTokenExpired:
 		return fmt.Sprintf("a sender of source %s is turned away because its token %s has expired", w.Source, w.Token)
 	case w.Reason == ReasonLostWithNodes && len(w.Zones) > 0:

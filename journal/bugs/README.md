@@ -631,7 +631,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T163: a retention rule for one half of a pair deleted both, or neither](t163-a-retention-rule-for-one-half.md)
 - [T200: a deletion of one half of a pair changed its meaning when it was purged](t200-a-deletion-of-one-half-changes-its-meaning.md)
 - [T230: restoring one tenant dropped the settings that it had from `_default`](t230-inherited-settings-lost.md)
-- [T231: a restore in the manual's order stored live series under two names **(open)**](t231-senders-before-a-restore.md)
+- [T231: a restore in the manual's order stored live series under two names](t231-senders-before-a-restore.md)
 - [T232: after a long stop, `export` and `restore` left out points that the source still served, and exited with 0](t232-tools-after-a-long-stop.md)
 - [T235: the migration from b60e70b renamed every OTLP and InfluxDB series, and paged](t235-migration-renames-series.md)
 - [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)

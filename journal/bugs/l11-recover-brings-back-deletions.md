@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-A recovery brings back deleted points and exemplars, and revoked tokens, that no survivor or bucket knew of.
+A recovery brings back deleted points and exemplars that no survivor or bucket knew of.
 
 ## As it was closed
 
@@ -83,3 +83,7 @@ The reader of the two histories was an outside test of the fixes to the operator
 ## Revocations that the bucket knows of
 
 The bucket's copy of the catalog lists the revoked tokens, about ten seconds after each, but `recover` did not look. A catalog that is revived now takes them from there, unless a copy of the cluster may share the bucket. `TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf` shows it. Suspending all tokens where there is no bucket is still not built.
+
+## Tokens wait for the operator
+
+From cluster version 11, a revived catalog marks every token [unconfirmed](../restored-tokens.md). It may write, so no sender loses points, and its other calls get 503 until `tidemark token confirm`. That is safe in both histories, but for the writes of a revoked sender. `TestARevocationThatOnlyLostNodesKnewOfLetsNobodyRead` shows it.

@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-**This bug is open** in part.
-
-## Known issue
-
-A pair that writes before a restore has given its tenant its replica label counts twice in that time, so a sum over a range that reaches back to it can page. Points of OTLP and InfluxDB from that time keep other labels too. The restore names the tenant and exits with 3. It does not happen if the tenant gets those settings before its senders come.
-
 ## How it showed
 
 An outside test of the operator's tools started a cluster, pointed the senders at it, and restored five seconds later. A pair's sum was then 120 for 40, an older tenant's OTLP sum was 80, and both were paged.
@@ -59,3 +51,12 @@ The points from before the change keep their labels. A pair counts twice in that
 ## The tests
 
 `TestAChangeOfHowSeriesAreNamedDoublesNoSum` changes each setting under five kinds of sender, there and back, also through `_default` and across a restart. `TestSendersThatComeBeforeARestoreAreCountedOnce` compares every step with the source's, also those before the restore, and is marked as expected to fail. `TestSendersThatComeAfterTheirTenantsSettingsAreCountedOnce` does the same in the manual's order, and passes.
+
+## The third fix
+
+*No point is taken before the settings that name it.* `tidemark init --from BACKUP` founds the cluster closed, loads every tenant's settings and tokens, and then opens it. The mark is in the initial catalog, so no write can come between the founding and the closing, and a run that is killed leaves the cluster closed until the next. Senders get 503 meanwhile.
+Where senders have tokens, a plain `restore` gives the same order, since [it loads the tokens after the settings](../restored-tokens.md).
+
+A running cluster without tokens has acknowledged an early sender's points under the settings that it had, and they keep those labels. The restore names that tenant and exits with 3, as before.
+
+`TestSendersThatComeBeforeARestoreAreCountedOnce` has lost its mark. Its senders now write from the start of the nodes, and it founds the cluster with `--from`. `TestAClusterFoundedFromABackupTakesNoPointBeforeItsSettings` has the interrupted run.

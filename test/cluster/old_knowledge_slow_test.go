@@ -160,6 +160,28 @@ func TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf(t *testing.T) {
 	})
 	c.Kill()
 	recoverAndStart(t, lost, c.Nodes[:1])
+	await(behind, adminToken, "POST", "/admin/tokens/confirm", `{"ids": ["`+kept.ID+`"]}`, 200)
 	await(behind, kept.Token, "GET", "/api/v1/labels", "", 200)
 	require.Equal(t, 401, await(behind, revoked.Token, "GET", "/api/v1/labels", "", 200, 401).status)
+}
+
+func TestARevocationThatOnlyLostNodesKnewOfLetsNobodyRead(t *testing.T) {
+	t.Parallel()
+	c := startGuarded(t, 3)
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	kept, revoked := issue(t, behind.URL, "a", "write", "read"), issue(t, behind.URL, "a", "write", "read")
+	behind.Stop()
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, []int{204, 404}, call("DELETE", lost[0].URL+"/admin/tokens/"+revoked.ID, "", bearer(adminToken)...).status)
+	})
+	c.Kill()
+	recoverAndStart(t, lost, c.Nodes[:1])
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 204, post(behind.URL, upAt(time.Now()), bearer(kept.Token)...).status)
+	})
+	requireAnswers(t, behind, revoked, 204, 503)
+	administering(behind).run(t, "token revoke "+revoked.ID, 0)
+	administering(behind).run(t, "token confirm", 0, "Confirmed 1 token.")
+	requireAnswers(t, behind, kept, 204, 200)
+	requireAnswers(t, behind, revoked, 401, 401)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // sendEachKind writes one time's points of a pair, of OTLP's gauges and deltas, of line protocol, and of a scraped
@@ -38,12 +37,9 @@ func sendEachKind(t *testing.T, base, id string, at time.Time) {
 		{"name": "orders", "sum": {"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": "%[1]d", "asInt": 10}]}}]}]}]}`, at.UnixNano()))
 }
 
-// The points from before the restore keep their names, so the sums are right only from then on.
+// The senders write from the moment at which the nodes start, and the cluster is founded from the backup.
 func TestSendersThatComeBeforeARestoreAreCountedOnce(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T231", "the series of tenant labels") {
-		return
-	}
 	restoreAfterSenders(t, false)
 }
 
@@ -61,7 +57,8 @@ func restoreAfterSenders(t *testing.T, settingsFirst bool) {
 		"translated": {`{"ha_replica_label": "half", "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes"}`, sameNames},
 		"promoted":   {`{"otlp_scope_labels": false, "otlp_promote_resource_attributes": ["host"]}`, `{__name__=~".+", __name__!="target_info"}`},
 	}
-	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	source, cluster, place := start(t, 1).Nodes[0], start(t, 2), t.TempDir()
+	target := cluster.Nodes[0]
 	for id, c := range cases {
 		team{t, source.URL, id}.must("PUT", "/admin/tenants/"+id, c.settings)
 		if settingsFirst {
@@ -81,9 +78,19 @@ func restoreAfterSenders(t *testing.T, settingsFirst bool) {
 	}
 	send(source.URL)
 	shell{node: source}.run(t, "backup "+place, 0)
-	for range 3 {
-		send(source.URL, target.URL)
+	var early sync.WaitGroup
+	if !settingsFirst {
+		restartEmpty(t, cluster)
 	}
+	early.Go(func() {
+		for range 3 {
+			send(source.URL, target.URL)
+		}
+	})
+	if !settingsFirst {
+		shell{node: target}.run(t, "init --wait 2m --from "+place, 0)
+	}
+	early.Wait()
 	writeHosts(t, target, "translated", "slow", 1, at)
 	writeHosts(t, source, "translated", "slow", 1, at)
 	ctx, stop := context.WithCancel(t.Context())
@@ -94,11 +101,7 @@ func restoreAfterSenders(t *testing.T, settingsFirst bool) {
 			send(source.URL, target.URL)
 		}
 	})
-	if settingsFirst {
-		shell{node: target}.run(t, "restore "+place, 0)
-	} else {
-		shell{node: target}.run(t, "restore "+place, 3, "may count twice") // With T231 fixed, this is 0.
-	}
+	shell{node: target}.run(t, "restore "+place, 0)
 	stop()
 	senders.Wait()
 	for range 3 {

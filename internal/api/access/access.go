@@ -10,6 +10,7 @@
 //   - A token is called wrong only by a node whose catalog is current, because
 //     senders drop their data on a 401.
 //   - A token is taken only by a node that would have heard of its revocation. See [catalog.Catalog.CheckTokenLease].
+//   - A token that a restore or a recovery has brought back may only write, until an operator confirms it (unconfirmed.go).
 //   - A token is signed, and names its tenant. So a node that has yet to learn of a token knows
 //     whose watermark to hold, and a made-up token holds nobody's. The signature grants nothing.
 package access
@@ -51,6 +52,8 @@ type Catalog interface {
 	Token(id string) (catalog.Token, bool)
 	Tokens() []catalog.Token
 	Revoked(id string) bool
+	MayLackSendersTokens() bool
+	Versions() catalog.Versions
 	Generation(tenant string) uint64
 	tenant.Judge
 	Sync(ctx context.Context) error
@@ -104,6 +107,8 @@ type Denial struct {
 	expired *catalog.Token
 	// doubted is the token, if the node knows it but cannot tell whether it has been revoked.
 	doubted *catalog.Token
+	// mayBeRestored says that a restore may yet bring the token. It holds no watermark, since anyone can make one up.
+	mayBeRestored bool
 }
 
 func deny(status int, format string, args ...any) *Denial {
@@ -139,6 +144,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	if denial != nil {
 		switch expired := denial.expired; {
 		case need != rest.Write || rest.IsBackfill(r):
+		case denial.mayBeRestored:
 		case expired == nil && denial.Status == http.StatusServiceUnavailable:
 			a.reportRetry(r, named, denial)
 		case expired != nil && a.OnExpiry != nil && slices.Contains(expired.Scopes, string(rest.Write)):
@@ -159,6 +165,10 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	case token.Tenant != "" && named != "" && named != token.Tenant:
 		return Caller{}, deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
 			token.Tenant)
+	case token.Unconfirmed && (need != rest.Write || rest.IsVerbatim(r) || rest.IsRuleOutput(r)):
+		if denial := a.awaitConfirmation(r.Context(), token.ID); denial != nil {
+			return Caller{}, denial
+		}
 	}
 	id, err := tenant.Canonical(cmp.Or(token.Tenant, named, tenant.Default))
 	if err == nil && need == rest.Write && tenant.IsSeveral(id) {
@@ -237,7 +247,9 @@ func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (c
 		if err := a.sync(context.WithoutCancel(r.Context())); err != nil && !a.catalog.Revoked(id) {
 			return catalog.Token{}, deny(http.StatusServiceUnavailable, "this node does not know the token, and %v", err)
 		}
-		token, _ = a.catalog.Token(id)
+		if token, known = a.catalog.Token(id); !known && need == rest.Write && a.mayBeRestored(offered) {
+			return catalog.Token{}, &Denial{Status: http.StatusServiceUnavailable, Reason: notRestoredYet, mayBeRestored: true}
+		}
 	}
 	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")

@@ -13,10 +13,15 @@ func (a *Authorizer) mayBeForgotten(offered string) bool {
 	if a.adminHash == nil || a.MayHaveForgotten == nil {
 		return false
 	}
-	unprefixed, prefixed := strings.CutPrefix(offered, prefix)
-	id, secret, _ := strings.Cut(unprefixed, "_")
-	if !prefixed || len(id) != idLength || len(secret) < secretLength || !a.MayHaveForgotten(id) {
+	if id, ok := idOf(offered); !ok || !a.MayHaveForgotten(id) {
 		return false
 	}
 	return subtle.ConstantTimeCompare(hash(offered), a.adminHash) == 0
+}
+
+// idOf returns a token's ID, and whether the token has the form of an issued one.
+func idOf(offered string) (id string, ok bool) {
+	unprefixed, prefixed := strings.CutPrefix(offered, prefix)
+	id, secret, _ := strings.Cut(unprefixed, "_")
+	return id, prefixed && len(id) == idLength && len(secret) >= secretLength
 }

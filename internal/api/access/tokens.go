@@ -39,12 +39,14 @@ type Issued struct {
 	Secret string `json:"token"`
 }
 
-// Routes returns the endpoints under /admin/tokens and /api/v1/tokens.
+// Routes returns the endpoints for tokens.
 func (a *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: a.list},
 		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: a.issue},
 		{Pattern: "POST /admin/tokens/import", Scope: rest.Admin, Serve: a.adopt},
+		{Pattern: "POST /admin/tokens/confirm", Scope: rest.Admin, Serve: a.confirm},
+		{Pattern: "POST /admin/backup/senders", Scope: rest.Admin, Serve: a.adoptSenders},
 		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: a.revoke},
 		{Pattern: "GET /api/v1/tokens", Scope: rest.Manage, Serve: a.listOf},
 		{Pattern: "POST /api/v1/tokens", Scope: rest.Manage, Serve: a.issueOwn},
@@ -126,7 +128,7 @@ func (a *Authorizer) adopt(w http.ResponseWriter, r *http.Request, _ string) {
 	var token catalog.Token
 	err := rest.ReadJSON(w, r, &token)
 	if err == nil {
-		err = checkRecord(token)
+		token.Unconfirmed, err = false, checkRecord(token)
 	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)

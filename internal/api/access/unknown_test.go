@@ -24,6 +24,8 @@ func (unreachableCatalog) Token(string) (catalog.Token, bool) { return catalog.T
 func (unreachableCatalog) Revoked(string) bool                { return false }
 func (unreachableCatalog) Sync(context.Context) error         { return context.DeadlineExceeded }
 
+func (unreachableCatalog) MayLackSendersTokens() bool { return false }
+
 func (unreachableCatalog) Cluster() catalog.Cluster { return catalog.Cluster{ID: 7} }
 
 func status(ctx context.Context, g *Authorizer, token string, need rest.Scope) int {

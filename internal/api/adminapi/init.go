@@ -29,7 +29,8 @@ func InitRoute(b *bootstrap.Bootstrapper) rest.Route {
 			rest.Fail(w, http.StatusBadRequest, "nodes must be a whole number")
 			return
 		}
-		outcome := b.Found(r.Context(), bootstrap.Wish{Nodes: nodes, Beside: r.URL.Query().Get("beside") == "true"})
+		isSet := func(name string) bool { return r.URL.Query().Get(name) == "true" }
+		outcome := b.Found(r.Context(), bootstrap.Wish{Nodes: nodes, Beside: isSet("beside"), ForRestore: isSet("for_restore")})
 		if refusal := outcome.Refusal; refusal != nil {
 			rest.Fail(w, cmp.Or(statuses[refusal.Kind], http.StatusBadRequest), "%s", refusal.Reason)
 			return

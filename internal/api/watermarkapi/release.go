@@ -46,7 +46,7 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", id)
 		return
 	case err == nil && source == "":
-		err = cfg.Watermarks.Release(r.Context(), t)
+		t, err = cfg.releaseAll(r.Context(), t)
 	case err == nil && !cfg.awaits(r.Context(), t, source):
 		rest.Fail(w, http.StatusConflict, "source %q is not awaited, so nothing was released; the Alerts page names "+
 			"those that are. If it has only just fallen silent, or nodes are away or just back, try again in a minute", source)
@@ -64,6 +64,20 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 		status.anonymize()
 	}
 	rest.JSON(w, http.StatusOK, status)
+}
+
+// releaseAll returns the tenant as it then is.
+func (cfg Config) releaseAll(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	now := cfg.Clock.Now().UnixMilli()
+	if _, lasts := watermark.RestoredWait(t, now); lasts {
+		end := catalog.EndAwaiting{Tenants: []string{t.ID}, At: now, Release: true}
+		if err := cfg.Tenants.Apply(ctx, catalog.Change{EndAwaiting: &end}); err != nil {
+			return nil, err
+		}
+		t = new(*t)
+		t.Awaiting.Released = now
+	}
+	return t, cfg.Watermarks.Release(ctx, t)
 }
 
 func (cfg Config) awaits(ctx context.Context, t *tenant.Tenant, source string) bool {

@@ -44,6 +44,7 @@ type Tenants interface {
 	Tenant(id string) (*tenant.Tenant, bool)
 	Tenants() []*tenant.Tenant
 	Sync(context.Context) error
+	Apply(context.Context, catalog.Change) error
 }
 
 // Config is what the endpoints need.
@@ -176,10 +177,14 @@ func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
 
 func (cfg Config) status(ctx context.Context, t *tenant.Tenant) Status {
 	status := statusOf(ctx, t, cfg.Watermarks.Explain)
-	if len(status.HeldBy) == 0 {
-		return status
+	var waits []watermark.Wait
+	if w, lasts := watermark.RestoredWait(t, cfg.Clock.Now().UnixMilli()); lasts && w.Reason == watermark.ReasonRestored {
+		waits = append(waits, w)
 	}
-	for _, w := range cfg.Watermarks.Outlooks(ctx, []*tenant.Tenant{t})[0].Waits {
+	if len(status.HeldBy) > 0 {
+		waits = append(waits, cfg.Watermarks.Outlooks(ctx, []*tenant.Tenant{t})[0].Waits...)
+	}
+	for _, w := range waits {
 		status.Awaited = append(status.Awaited, Awaited{
 			Reason: w.Reason, Source: w.Source, Since: seconds(w.Since), Until: seconds(w.Until),
 			Summary: w.ForTenant().String(), Remedy: w.Remedy(),

@@ -219,3 +219,5 @@ func TestAnOperatorDeclaresNodesOrAZoneDead(t *testing.T) {
 		require.Equal(t, want, f.dead, body)
 	}
 }
+
+func (f *fake) Apply(context.Context, catalog.Change) error { return nil }

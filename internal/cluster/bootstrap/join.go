@@ -19,7 +19,7 @@ const minPause, maxPause = 100 * time.Millisecond, time.Second
 // joins through a seed, or becomes a founder by a call of Found.
 func (b *Bootstrapper) Join(ctx context.Context) (catalog.Snapshot, error) {
 	if b.cfg.FoundsItself {
-		if refusal := b.create([]catalog.Member{b.cfg.Self}).Refusal; refusal != nil {
+		if refusal := b.create([]catalog.Member{b.cfg.Self}, false).Refusal; refusal != nil {
 			return catalog.Snapshot{}, errors.New(refusal.Reason)
 		}
 		return <-b.joined, nil

@@ -45,6 +45,8 @@ type InitialCluster struct {
 	Members []Member `json:"members"`
 	// Voters gives the first replicas of each group, the preferred leader first.
 	Voters map[multiraft.Group][]rpc.NodeID `json:"voters"`
+	// ForRestore is the first value of Snapshot.AwaitsSettings.
+	ForRestore bool `json:"for_restore,omitempty"`
 }
 
 // Role is a kind of work that a node does.
@@ -156,6 +158,8 @@ type Token struct {
 	ExpiresAt int64 `json:"expires_at,omitempty"`
 	// Selector, unless it is empty, matches the only series that the token may read.
 	Selector string `json:"selector,omitempty"`
+	// Unconfirmed says that it may have been revoked without the catalog's knowledge. See adoption.go.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // ExpiredAt reports whether the token is no longer valid at a time.

@@ -144,6 +144,10 @@ type Change struct {
 	DeletePager string `json:"delete_pager,omitempty"`
 	// GrantOwn is a Grant that a team makes itself.
 	GrantOwn *Token `json:"grant_own,omitempty"`
+	// AdoptSenders, EndAwaiting and ConfirmTokens, which has IDs, are made from cluster version 11.
+	AdoptSenders  *AdoptSenders `json:"adopt_senders,omitempty"`
+	EndAwaiting   *EndAwaiting  `json:"end_awaiting,omitempty"`
+	ConfirmTokens []string      `json:"confirm_tokens,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -298,6 +302,12 @@ func (s *state) apply(c Change) (err error) {
 		s.Tokens[c.Grant.ID] = *c.Grant
 	case c.GrantOwn != nil:
 		err = s.grantOwn(*c.GrantOwn)
+	case c.AdoptSenders != nil:
+		s.adoptSenders(*c.AdoptSenders)
+	case c.EndAwaiting != nil:
+		s.endAwaiting(*c.EndAwaiting)
+	case c.ConfirmTokens != nil:
+		s.confirmTokens(c.ConfirmTokens)
 	case c.Revoke != "":
 		s.revoke(c.Revoke)
 	case c.Lost != nil:

@@ -125,6 +125,7 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted.RulesVersion = restarted.Version
 	restarted.Superseded = s.supersededAfterRestart()
 	restarted.UnconfirmedRetentions = true
+	restarted.doubtTokens()
 	restarted.Baselines = s.baselinesAtRestart(restarted.Version)
 	restarted.GapsAwaited = s.gapsAwaitedAfterRestart()
 	restarted.place(Group, []rpc.NodeID{on})

@@ -41,6 +41,8 @@ type Snapshot struct {
 	Pagers map[string]*Pager `json:"pagers,omitempty"`
 	// Revoked holds the IDs of the tokens that have been revoked.
 	Revoked []string `json:"revoked,omitempty"`
+	// AwaitsSettings says that only a restore may write, since the tenants do not yet have the settings that name their series.
+	AwaitsSettings bool `json:"awaits_settings,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
 	// Bucket is the address of the cluster's bucket.
@@ -92,6 +94,8 @@ type TenantRecord struct {
 	RestoredThrough int64       `json:"restored_through,omitempty"`
 	// Samplings are kept from cluster version 11.
 	Samplings tenant.Samplings `json:"samplings,omitempty"`
+	// Awaiting is kept from cluster version 11.
+	Awaiting tenant.Awaiting `json:"awaiting,omitzero"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -103,6 +107,7 @@ func InitialSnapshot(c InitialCluster) Snapshot {
 	s := Snapshot{
 		Format:         formatVersion,
 		InitialCluster: c,
+		AwaitsSettings: c.ForRestore,
 		Versions:       initialVersions(c.Members),
 		Members:        map[rpc.NodeID]Member{},
 		Placements:     map[multiraft.Group]Placement{},
@@ -281,7 +286,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		Samplings:   r.Samplings,
+		Samplings: r.Samplings, Awaiting: r.Awaiting,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, Deletions: r.Deletions,
 		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough,

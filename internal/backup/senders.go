@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+)
+
+// sendersAtOnce bounds the tenants, tokens or revocations in one change of the catalog.
+const sendersAtOnce = 1000
+
+// admitSenders gives the cluster the backup's revocations and tokens, and has it await the senders of its new tenants. It
+// must follow the tenants' settings, which name the senders' series, and precede the points, which can take hours.
+func (r *restore) admitSenders(ctx context.Context) error {
+	var awaited []string
+	isRestored := map[string]bool{"": r.withTemplate}
+	for _, t := range r.tenants {
+		isRestored[t.ID] = true
+		if !r.lineages[t.ID].isSame && len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0 {
+			awaited = append(awaited, t.ID)
+		}
+	}
+	revoked, tokens := r.revocationsToAdopt(isRestored), r.tokensToAdopt(isRestored)
+	if r.here.Versions.Current.WritesV10() {
+		if len(tokens) > 0 && r.here.InitialCluster.Cluster.ID != r.Catalog.InitialCluster.Cluster.ID {
+			r.leaveOut("%d tokens; finalize the cluster's upgrade, and restore again", len(tokens))
+		}
+		return nil
+	}
+	var changes []catalog.AdoptSenders
+	for some := range slices.Chunk(awaited, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Await: some})
+	}
+	for some := range slices.Chunk(revoked, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Revoked: some})
+	}
+	for some := range slices.Chunk(tokens, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Tokens: some})
+	}
+	if r.here.AwaitsSettings {
+		changes = append(changes, catalog.AdoptSenders{Open: true})
+	}
+	for _, change := range changes {
+		body, err := json.Marshal(change)
+		if err == nil {
+			err = send(ctx, r.to, http.MethodPost, "/admin/backup/senders", body)
+		}
+		if err == nil {
+			r.done.Tokens += len(change.Tokens)
+		} else if err := r.goOn(err, "some tokens, or the wait for their senders"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// revocationsToAdopt spares the live tokens of other tenants. Those may have moved here earlier, and have then been
+// deleted in the source.
+func (r *restore) revocationsToAdopt(isRestored map[string]bool) []string {
+	revokedHere := setOf(r.here.Revoked)
+	return slices.DeleteFunc(slices.Clone(r.Catalog.Revoked), func(id string) bool {
+		token, isLive := r.here.Tokens[id]
+		return revokedHere[id] || (isLive && !isRestored[token.Tenant])
+	})
+}
+
+func (r *restore) tokensToAdopt(isRestored map[string]bool) (tokens []catalog.Token) {
+	revokedHere := setOf(r.here.Revoked)
+	for _, id := range slices.Sorted(maps.Keys(r.Catalog.Tokens)) {
+		token := r.Catalog.Tokens[id]
+		_, isLive := r.here.Tokens[id]
+		// A tenant has no record until it is configured or written to.
+		_, hadRecord := r.Catalog.Tenants[token.Tenant]
+		_, hasRecord := r.here.Tenants[token.Tenant]
+		isNameUsed := hasRecord || r.here.deletedAt[token.Tenant] != 0
+		switch {
+		case isLive, !isRestored[token.Tenant] && (hadRecord || r.namesTenants()):
+		case revokedHere[id]:
+			r.tell(&r.done.Kept, "the revocation of token %s %q, which no restore undoes", id, token.Name)
+		case isRestored[token.Tenant], token.Tenant != "" && !isNameUsed:
+			tokens = append(tokens, token)
+		default:
+			r.leaveOut("token %s %q, since it would reach a tenant that is not in the backup; create a new one", id, token.Name)
+		}
+	}
+	return tokens
+}
+
+func setOf(ids []string) map[string]bool {
+	set := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+// Check returns an error unless the store has a backup whose settings can be loaded.
+func Check(ctx context.Context, from Store) error {
+	if _, err := loadManifest(ctx, from); !errors.Is(err, errLaterRunUnknown) {
+		return err
+	}
+	return nil
+}
+
+// CheckBucket is Check for a cluster's bucket.
+func CheckBucket(ctx context.Context, from bucket.Bucket, o BucketOptions) error {
+	_, err := findCatalog(ctx, watchedBucket{from}, o.Cluster)
+	return err
+}

@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A catalog that comes from a backup, or that a recovery has revived, may lack the latest revocations. Refusing all its
+// tokens would cost the senders' points, and taking them all would let a revoked one read and delete. So such a token is
+// unconfirmed: it may write, and its other scopes wait until an operator confirms it.
+//
+// Invariants:
+//   - An ID that has been in Revoked is never in Tokens again.
+//   - A token that the catalog has not issued itself is unconfirmed until ConfirmTokens names it.
+//
+// All changes in this file are made from cluster version 11. See journal/restored-tokens.md.
+
+// AdoptSenders lets in the senders of the tenants that a restore has configured.
+type AdoptSenders struct {
+	// Await has the tenants whose rules are to wait for their senders, from At.
+	Await []string `json:"await,omitempty"`
+	At    int64    `json:"at,omitempty"`
+	// Revoked has IDs of tokens, which need not be known here.
+	Revoked []string `json:"revoked,omitempty"`
+	Tokens  []Token  `json:"tokens,omitempty"`
+	// Open ends Snapshot.AwaitsSettings.
+	Open bool `json:"open,omitempty"`
+}
+
+func (s *state) adoptSenders(c AdoptSenders) {
+	s.noteAwaiting(c.Await, func(a *tenant.Awaiting) {
+		if a.Since == 0 {
+			a.Since = c.At
+		}
+	})
+	revoked := map[string]bool{}
+	for _, id := range s.Revoked {
+		revoked[id] = true
+	}
+	s.Revoked = slices.Clip(s.Revoked)
+	for _, id := range c.Revoked {
+		if delete(s.Tokens, id); !revoked[id] {
+			revoked[id], s.Revoked = true, append(s.Revoked, id)
+		}
+	}
+	for _, token := range c.Tokens {
+		_, isLive := s.Tokens[token.ID]
+		// A tenant that has been deleted since the restore configured it must not leave a token to the next of its name.
+		if _, isOrphan := s.Deleted[token.Tenant]; !isLive && !isOrphan && !revoked[token.ID] {
+			token.Unconfirmed = true
+			s.Tokens[token.ID] = token
+		}
+	}
+	s.AwaitsSettings = s.AwaitsSettings && !c.Open
+}
+
+// EndAwaiting says that the first senders of some restored tenants are back or, with Release, are awaited no longer.
+type EndAwaiting struct {
+	Tenants []string `json:"tenants"`
+	At      int64    `json:"at"`
+	Release bool     `json:"release,omitempty"`
+}
+
+func (s *state) endAwaiting(c EndAwaiting) {
+	s.noteAwaiting(c.Tenants, func(a *tenant.Awaiting) {
+		switch {
+		case a.Since == 0:
+		case c.Release && a.Released == 0:
+			a.Released = c.At
+		case !c.Release && a.Back == 0:
+			a.Back = c.At
+		}
+	})
+}
+
+func (s *state) noteAwaiting(ids []string, edit func(*tenant.Awaiting)) {
+	for _, id := range ids {
+		if record, exists := s.Tenants[id]; exists {
+			edit(&record.Awaiting)
+			_ = s.setTenant(id, record) // Its settings have not changed.
+		}
+	}
+}
+
+func (s *state) confirmTokens(ids []string) {
+	for _, id := range ids {
+		if token, isLive := s.Tokens[id]; isLive {
+			token.Unconfirmed = false
+			s.Tokens[id] = token
+		}
+	}
+}
+
+// doubtTokens is for a catalog that may have lost changes.
+func (s *Snapshot) doubtTokens() {
+	if s.Versions.Current.WritesV10() {
+		return
+	}
+	for id, token := range s.Tokens {
+		token.Unconfirmed = true
+		s.Tokens[id] = token
+	}
+}
+
+// MayLackSendersTokens reports whether the cluster has issued or confirmed no token for senders. It is then new, or has been
+// restored or recovered, and a token that it does not know may be one that it has yet to get.
+func (c *Catalog) MayLackSendersTokens() bool {
+	return read(c, func(s *state) bool {
+		for token := range maps.Values(s.Tokens) {
+			if !token.Unconfirmed && slices.Contains(token.Scopes, "write") {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// AwaitsSettings reports whether the cluster was founded for a restore, which has yet to load the tenants' settings.
+func (c *Catalog) AwaitsSettings() bool {
+	return read(c, func(s *state) bool { return s.AwaitsSettings })
+}

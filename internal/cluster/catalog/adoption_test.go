@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/release"
+)
+
+// A source issues and revokes tokens, and is backed up now and then. The target is restored from any of those backups, in any
+// order, and is recovered. The oracle is what its operator has been told, and has said.
+func TestARestoredTokenHasNoMoreRightsThanAnybodyHasConfirmed(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source, target := roomyState(t, release.V11, 0), roomyState(t, release.V11, 0)
+		backups := []Snapshot{source.clone()}
+		restored, revoked, confirmed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+		for step := range 80 {
+			id := fmt.Sprint(random.IntN(step + 1))
+			_, isLive := target.Tokens[id]
+			switch random.IntN(8) {
+			case 0, 1:
+				require.NoError(t, source.apply(Change{Grant: &Token{ID: fmt.Sprint(step), Tenant: "a", Scopes: []string{"write", "read"}}}))
+			case 2:
+				require.NoError(t, source.apply(Change{Revoke: id}))
+			case 3:
+				backups = append(backups, source.clone())
+			case 4:
+				backup := backups[random.IntN(len(backups))]
+				adopt := AdoptSenders{Revoked: backup.Revoked, Tokens: slices.Collect(maps.Values(backup.Tokens))}
+				require.NoError(t, target.apply(Change{AdoptSenders: &adopt}))
+				for id := range backup.Tokens {
+					restored[id] = true
+				}
+				for _, id := range backup.Revoked {
+					revoked[id] = true
+				}
+			case 5:
+				require.NoError(t, target.apply(Change{Revoke: id}))
+				revoked[id] = revoked[id] || isLive
+			case 6:
+				require.NoError(t, target.apply(Change{ConfirmTokens: []string{id}}))
+				confirmed[id] = isLive
+			case 7:
+				text, err := json.Marshal(target.Restarted(1))
+				require.NoError(t, err)
+				target, err = decodeState(text)
+				require.NoError(t, err)
+				clear(confirmed)
+			}
+			for id := range restored {
+				token, isLive := target.Tokens[id]
+				require.Equal(t, !revoked[id], isLive, "seed %d, token %s", seed, id)
+				require.Equal(t, isLive && !confirmed[id], token.Unconfirmed, "seed %d, token %s", seed, id)
+			}
+		}
+	}
+}
+
+func TestNoTokenIsAdoptedForATenantThatHasBeenDeletedMeanwhile(t *testing.T) {
+	s := testState(t, configure("a", `{}`), Change{DeleteTenant: "a"}, Change{AdoptSenders: &AdoptSenders{Tokens: []Token{{ID: "1", Tenant: "a"}}}})
+	require.Empty(t, s.Tokens)
+}
+
+func TestARecoveryBeforeTheUpgradeIsFinalizedMarksNoToken(t *testing.T) {
+	s := roomyState(t, release.V10, 0)
+	require.NoError(t, s.apply(Change{Grant: &Token{ID: "1"}}))
+	require.False(t, s.Restarted(1).Tokens["1"].Unconfirmed)
+}

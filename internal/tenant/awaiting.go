@@ -1,0 +1,29 @@
+package tenant
+
+// Awaiting follows the senders of a tenant that has been restored into another cluster. That cluster has never heard
+// them, so it cannot tell those that have yet to find it from those that are dead. The times are zero until they happen.
+type Awaiting struct {
+	// Since is when the restore gave the tenant its settings.
+	Since int64 `json:"since"`
+	// Back is when its first live write was stored.
+	Back int64 `json:"back,omitempty"`
+	// Released is when somebody ended the wait.
+	Released int64 `json:"released,omitempty"`
+}
+
+// AwaitedUntil returns when the wait for a restored tenant's senders ends, or 0 if there has been none. That is a
+// retry horizon after the first of them is back, or else when the tenant's patience runs out.
+func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
+	a := t.Awaiting
+	if a.Since == 0 {
+		return 0, false
+	}
+	until = a.Since + t.Settings.Patience().Milliseconds()
+	if areBack = a.Back != 0 && a.Back < until && (a.Released == 0 || a.Back < a.Released); areBack {
+		until = a.Back + t.Settings.RetryHorizon().Milliseconds()
+	}
+	if a.Released != 0 {
+		until = min(until, a.Released)
+	}
+	return until, areBack
+}
