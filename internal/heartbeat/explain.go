@@ -164,7 +164,7 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 	answered := map[model.Partition]int{}
 	scatter.Gather[model.Partition, []explanation]{
 		Replicas: w.cfg.Placement.Replicas,
-		Ask:      askAbout[[]explanation](w.cfg.Network, methodExplain, q),
+		Ask:      askAbout[[]explanation](w.cfg.Network, rpc.Read, methodExplain, q),
 		Take: func(_ []model.Partition, explanations []explanation) {
 			for _, a := range explanations {
 				answered[a.Partition]++
@@ -185,11 +185,11 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 }
 
 // askAbout returns a function that asks a node about one tenant, by a method that answers in JSON.
-func askAbout[Answer any](n rpc.Caller, method rpc.Method, q question) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
+func askAbout[Answer any](n rpc.Caller, class rpc.Class, method rpc.Method, q question) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
 	return func(ctx context.Context, node rpc.NodeID, partitions []model.Partition) (answer Answer, err error) {
 		part := q
 		part.Partitions = partitions
-		body, err := n.Call(ctx, node, rpc.Control, method, encodeQuestions([]question{part}))
+		body, err := n.Call(ctx, node, class, method, encodeQuestions([]question{part}))
 		if err == nil {
 			err = json.Unmarshal(body, &answer)
 		}
@@ -220,11 +220,14 @@ func (w *Watermarks) each(ctx context.Context, body []byte, f func(Replica, ques
 // a partition at a time, and together get no more of the processors than the heartbeats do that would end the trouble.
 func (w *Watermarks) serveExplain(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	var explanations []explanation
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	err := w.each(ctx, body, func(r Replica, q question) {
-		w.explaining <- struct{}{}
-		defer func() { <-w.explaining }()
-		explanations = append(explanations, explanationOf(r, q.Terms))
+		if err := w.explaining.take(ctx, func() { explanations = append(explanations, explanationOf(r, q.Terms)) }); err != nil {
+			giveUp(err)
+		}
 	})
+	err = cmp.Or(context.Cause(ctx), err)
 	if err != nil {
 		return nil, err
 	}
@@ -265,7 +268,7 @@ func (w *Watermarks) release(ctx context.Context, q question) error {
 	}
 	release := scatter.Gather[model.Partition, []model.Partition]{
 		Replicas: w.cfg.Placement.Replicas,
-		Ask:      askAbout[[]model.Partition](w.cfg.Network, methodRelease, q),
+		Ask:      askAbout[[]model.Partition](w.cfg.Network, rpc.Control, methodRelease, q),
 		Take: func(_, released []model.Partition) {
 			for _, p := range released {
 				delete(left, p)

@@ -36,9 +36,8 @@ type WatermarksConfig struct {
 // Watermarks reads tenants' watermarks from anywhere in the cluster. Any replica's
 // answer is safe, since one that lags only gives an earlier time.
 type Watermarks struct {
-	cfg WatermarksConfig
-	// explaining has one place, for the call of serveExplain whose turn it is.
-	explaining chan struct{}
+	cfg        WatermarksConfig
+	explaining explainTurns
 
 	mu      sync.Mutex
 	highest map[watermark.Terms]peak // by tenant
@@ -54,7 +53,7 @@ type peak struct{ mark, offset int64 }
 // NewWatermarks returns a Watermarks, which also answers other nodes.
 func NewWatermarks(cfg WatermarksConfig) *Watermarks {
 	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}, failedAt: map[rpc.NodeID]time.Duration{}}
-	w.explaining = make(chan struct{}, 1)
+	w.explaining.place = make(chan struct{}, 1)
 	cfg.Network.Handle(methodMarks, w.serveMarks)
 	cfg.Network.Handle(methodExplain, w.serveExplain)
 	cfg.Network.Handle(methodRelease, w.serveRelease)

@@ -87,7 +87,7 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 // evaluateAround runs an early pass, if one is due, for a lane that is stalled. That may last
 // for days, and the alerts whose own series are whole should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
-	if now := s.cfg.Clock.Mono(); s.work.early.due(&s.outlook, now) && now >= s.work.early.restedAt {
+	if now := s.cfg.Clock.Mono(); s.work.early.due(&s.outlook, now) && now >= s.work.early.restedAt && s.mayPassEarly() {
 		s.evaluateEarly(ctx, state)
 	}
 }

@@ -63,6 +63,8 @@ type Scheduler struct {
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
 	unpaged        unpagedBook
+
+	passesInOtherTiers atomic.Int64 // see maxEarlyPasses
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
@@ -297,7 +299,7 @@ func (s *Scheduler) markRunnable(l *tenantQueue) {
 // doesn't stand before another's.
 func (s *Scheduler) dispatch(ctx context.Context) {
 	for t := range tiers {
-		for s.running[t] < maxRunning && len(s.rounds[t]) > 0 && (t == current || s.unadmitted[t].Load() < maxUnadmitted) {
+		for s.running[t] < t.places() && len(s.rounds[t]) > 0 && (t == current || s.unadmitted[t].Load() < maxUnadmitted) {
 			l := s.rounds[t][0]
 			s.rounds[t] = s.rounds[t][1:]
 			l.inRound[t] = false
@@ -334,6 +336,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	s.unadmitted[st.tier].Add(1)
 	s.background(ctx, func() func() {
 		defer st.noteAdmitted()
+		defer st.leavePassPlace()
 		time.Sleep(pause)
 		due, err := st.runGuarded(j.owner.ctx)
 		return func() { s.finish(ctx, j, st, due, err) }

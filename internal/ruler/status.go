@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rules"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // slack is how long after its lateness a healthy window may take before it is said to wait.
@@ -42,6 +42,8 @@ type GroupStatus struct {
 	Lanes []LaneStatus
 
 	turnout turnout
+	// explain returns the tenant's watermark and what holds it. The statuses of one call share one answer.
+	explain func() (int64, []heartbeat.Cause)
 }
 
 // A LaneStatus is how far some of a group's rules have got.
@@ -78,31 +80,36 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 	if !ok {
 		return nil
 	}
-	explain := sync.OnceValues(func() (int64, *Wait) { return s.explain(ctx, t) })
+	explain := sync.OnceValues(func() (int64, []heartbeat.Cause) {
+		ctx, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		return s.cfg.Marks.Explain(ctx, t)
+	})
 	statuses := make([]GroupStatus, len(sources))
 	for i, source := range sources {
 		p, known := answers[source.Created]
 		if !known || p.NoReplica {
 			statuses[i] = GroupStatus{Source: source, Wait: waitf(WaitLog, "no replica of partition %d answers", source.Owner), turnout: p.turnout}
+			statuses[i].explain = explain
 			continue
 		}
 		g := GroupStatus{
 			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
 			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early, turnout: p.turnout,
-			Lanes: p.Lanes,
+			Lanes: p.Lanes, explain: explain,
 		}
 		if p.ProvisionalFrom != 0 {
 			g.ProvisionalFrom = max(p.ProvisionalFrom, source.UpdatedAt)
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
-			switch watermark, cause := explain(); {
+			switch watermark, causes := explain(); {
 			case !p.Leading && !p.confirmed:
 				g.Wait = waitf(WaitLog, "this node reaches no majority of partition %d. If it is the one that is cut off, the others may be evaluating on time",
 					source.Owner)
 			case !p.Leading:
 				g.Wait = waitf(WaitLog, "partition %d has no leader that this node can reach", source.Owner)
 			case watermark <= p.Next+delayOf(source, p):
-				g.Wait = cause
+				g.Wait = waitForWatermark(causes)
 			default:
 				g.Wait = waitf(WaitTurn, "the group is catching up")
 			}
@@ -116,12 +123,9 @@ func behind(source *catalog.RuleGroup, p progress, now int64) time.Duration {
 	return time.Duration(max(0, now-cmp.Or(p.Next, source.UpdatedAt)-delayOf(source, p))) * time.Millisecond
 }
 
-func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait) {
-	ctx, cancel := context.WithTimeout(ctx, markTimeout)
-	defer cancel()
-	watermark, causes := s.cfg.Marks.Explain(ctx, t)
+func waitForWatermark(causes []heartbeat.Cause) *Wait {
 	if len(causes) == 0 {
-		return watermark, waitf(WaitWatermark, "the tenant's watermark has not passed the window")
+		return waitf(WaitWatermark, "the tenant's watermark has not passed the window")
 	}
 	c := causes[0]
 	detail := fmt.Sprintf("partition %d: %s: %s", c.Partition, c.Reason, c.Detail)
@@ -130,7 +134,7 @@ func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait
 	}
 	wait := waitf(WaitWatermark, "%s", detail)
 	wait.Remedy = c.Remedy()
-	return watermark, wait
+	return wait
 }
 
 func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {

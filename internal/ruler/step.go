@@ -83,8 +83,8 @@ type step struct {
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
 	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
-	tier, yieldsTo tier
-	admitted       bool
+	tier, yieldsTo         tier
+	admitted, hasPassPlace bool
 	// hasTurn says that whatever the step finds to do counts as current.
 	hasTurn bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
@@ -172,7 +172,7 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		// The watermark has yet to follow a leap of the date, which may be a mistake. An early pass through those years would not end.
 	case state.Revision == s.source.Revision && s.tier < s.neededTier(state):
 		s.yieldsTo = s.neededTier(state)
-	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
+	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()) && s.mayPassEarly():
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)
@@ -200,7 +200,7 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 // neededTier returns the tier of the group's next evaluation.
 func (s *step) neededTier(state *rulestate.Group) tier {
 	switch due := s.due(state); {
-	case s.hasTurn:
+	case s.hasTurn && (due < s.outlook.Tenant || s.mayPassEarly()):
 	case due < s.outlook.Tenant:
 		return tierOf(due, s.work.group, &s.outlook)
 	case due < s.outlook.Limit && s.outlook.Held():

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
@@ -24,7 +22,7 @@ const (
 	delayedAlert = "TidemarkAlertsDelayed"
 	// tooLong is the wait, beyond the tenant's lateness, that raises the alert.
 	tooLong = 5 * time.Minute
-	// A suspect's replicas are asked once in checkEvery, and those of maxChecks tenants at a time.
+	// A suspect's replicas are asked once in checkEvery, and those of maxChecks suspects in a round.
 	checkEvery = 30 * time.Second
 	maxChecks  = 64
 	// If manyOverdue of a replica's groups are, one is asked about first.
@@ -42,6 +40,8 @@ type watchdog struct {
 	// stranded and askAt are for the partitions that this node does not hold. See stranded.go.
 	stranded map[model.Partition]time.Duration
 	askAt    time.Duration
+	// crowded says that so many tenants are suspects that none is logged.
+	crowded bool
 }
 
 // A verdict is what the latest check of a tenant found.
@@ -86,7 +86,7 @@ func (w *watchdog) run(ctx context.Context) {
 	}
 }
 
-// watch checks each suspect now and then, and a tenant that no longer looks delayed at once.
+// watch checks each suspect now and then, and a tenant that no longer looks delayed at once, as far as a round allows.
 func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 	suspects := w.suspects(ctx)
 	w.followStranded(ctx)
@@ -94,20 +94,21 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 	mono := w.cfg.Clock.Mono()
 	for id, suspect := range suspects {
 		if suspect && w.verdicts[id] == nil {
-			w.verdicts[id] = &verdict{at: mono - checkEvery}
+			w.verdicts[id] = w.newVerdict(id, mono)
 		}
 	}
 	hasMajority := sync.OnceValue(func() bool { return w.reachesMajority(ctx) })
-	var checks errgroup.Group
-	checks.SetLimit(maxChecks)
-	for id, v := range w.verdicts {
-		v.fresh = mono-v.at >= checkEvery || !suspects[id]
-		if v.fresh {
-			v.at = mono
-			checks.Go(func() error { w.check(ctx, id, v, hasMajority); return nil })
-		}
+	w.noteCrowd()
+	for _, v := range w.verdicts {
+		v.fresh = false
 	}
-	_ = checks.Wait() // none fails
+	var checks sync.WaitGroup
+	for _, id := range w.dueChecks(suspects, mono) {
+		v := w.verdicts[id]
+		v.fresh, v.at = true, mono
+		checks.Go(func() { w.check(ctx, id, v, hasMajority) })
+	}
+	checks.Wait()
 	for id, v := range w.verdicts {
 		switch {
 		case v.notice != nil:
@@ -209,7 +210,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 		}
 		late, unknown = w.lateGroups(ctx, t, now) // This node may have been cut off until just now.
 	}
-	if len(late) > 0 && w.isLateForSilence(ctx, t, v) {
+	if len(late) > 0 && w.isLateForSilence(t, late[0], v) {
 		late = slices.DeleteFunc(late, func(g GroupStatus) bool {
 			return slices.Contains([]string{WaitWatermark, WaitTurn, WaitDependency}, g.Wait.Reason)
 		})
@@ -220,7 +221,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 	}
 
 	worst := slices.MaxFunc(late, func(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) })
-	if !wasLate {
+	if !wasLate && !w.crowded {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
 	v.notice = &announce.Notice{Tenant: id, Partition: worst.Source.Owner}
@@ -278,10 +279,8 @@ func (w *watchdog) lateGroups(ctx context.Context, t *tenant.Tenant, now int64) 
 
 // isLateForSilence reports whether a tenant has long been held only by senders that may be dead. That lasts
 // for tooLong after their wait, since they have a backlog to deliver and the groups have to catch up.
-func (w *watchdog) isLateForSilence(ctx context.Context, t *tenant.Tenant, v *verdict) bool {
-	ctx, cancel := context.WithTimeout(ctx, markTimeout)
-	defer cancel()
-	_, causes := w.cfg.Marks.Explain(ctx, t)
+func (w *watchdog) isLateForSilence(t *tenant.Tenant, late GroupStatus, v *verdict) bool {
+	_, causes := late.explain()
 	for _, c := range causes {
 		isBack := c.Reason == watermark.ReasonSourceBack
 		switch {

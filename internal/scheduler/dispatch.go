@@ -28,6 +28,9 @@ func (q *Queue) lock() {
 	q.pressure = q.scheduler.machine.Pressure()
 	q.foreground.advance(q.now, q.pressure)
 	q.background.advance(q.now, q.pressure)
+	if q.allowance != nil {
+		q.allowance.advance(q.now, q.scheduler.Cores())
+	}
 	if q.foreground.recent < seldom {
 		q.idleAt = q.now
 	}
@@ -96,6 +99,9 @@ func (q *Queue) grant(f *flow, c *Claim) Permit {
 
 func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.advance(q.now, q.pressure)
+	if q.allowance != nil {
+		q.allowance.debt += cost
+	}
 	paced := q.isPaced(f)
 	f.charge(cost, paced)
 	f.class.charge(cost, paced && q.cfg.pacing.together && !f.Background && !q.withinPart(f))

@@ -92,6 +92,8 @@ type Queue struct {
 	// idleAt is when the Queue last had had no foreground work for a while.
 	idleAt   time.Duration
 	standing standing
+	// allowance is nil unless the Queue has a fixed share of the cores.
+	allowance *allowance
 
 	timer              *time.Timer
 	reviewAt           time.Duration // when the timer fires; 0 if it is not set

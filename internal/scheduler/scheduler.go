@@ -43,7 +43,7 @@ type Scheduler struct {
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
 	small, large                    *Queue
 	writes, alerts, decoding, whole *Queue
-	stalled                         *Queue
+	stalled, early                  *Queue
 	// starts has a queue for each class whose work is counted in places.
 	starts map[Class]*Queue
 
@@ -81,6 +81,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 		pacing: &pacing{applies: hasSettledWriters, share: writeShare, shareOfSeries: func(string) float64 { return 0 }},
 	})
 	s.stalled = s.NewQueue(QueueConfig{Room: func() int64 { return min(memoryForWrites()/2, 4*maxWriteBytes) }})
+	s.early = s.newEarlyQueue()
 	return s
 }
 

@@ -32,6 +32,7 @@ type Job struct {
 	limit     time.Duration
 	overLimit func()
 	share     float64 // of the node's series
+	early     bool    // see LimitToEarlyPasses
 
 	served, expected, waited atomic.Int64 // nanoseconds
 }
@@ -96,6 +97,7 @@ type Turn struct {
 
 	holding        bool
 	permit         Permit
+	share          Permit // only for a job of an early pass
 	began, yielded time.Duration
 	given          time.Duration        // to other threads, in this turn
 	stopwatch      func() time.Duration // nil for a small turn, for which the wall clock will do
@@ -146,6 +148,9 @@ func (t *Turn) finish() (correction time.Duration) {
 		t.stopwatch = nil
 	}
 	t.job.served.Add(int64(served))
+	if t.job.early {
+		t.share.settle(charged - turnLength)
+	}
 	return charged - turnLength
 }
 
@@ -175,6 +180,9 @@ func (t *Turn) renew() error {
 }
 
 func (t *Turn) acquire() (err error) {
+	if t.job.early {
+		return t.acquireEarly()
+	}
 	held := t.holding
 	var correction time.Duration
 	if held {

@@ -56,6 +56,9 @@ type execution struct {
 func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease) (context.Context, *execution) {
 	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Scheduler.NewJob(q.Tenant, q.Background), lease: lease}
 	x.job.SetShareOfSeries(s.cfg.Store.ShareOfSeries(q.Tenant))
+	if q.Background && q.Outlook.AsksForLagging() {
+		x.job.LimitToEarlyPasses()
+	}
 	ctx, x.stop = context.WithCancelCause(ctx)
 	x.job.Limit(q.MaxWork*time.Duration(s.cfg.Scheduler.Cores()), func() { x.stop(TooLong(q.MaxWork)) })
 	return ctx, x
