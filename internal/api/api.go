@@ -123,8 +123,9 @@ func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scop
 	}
 }
 
-// Diagnostics returns the routes for a node's own metrics and profiles.
-func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
+// Diagnostics returns the routes for a node's own metrics and profiles. alone keeps a profile of the processors from
+// overlapping another.
+func Diagnostics(metrics prometheus.Gatherer, alone func(http.HandlerFunc) http.HandlerFunc) []rest.Route {
 	route := func(pattern string, scope rest.Scope, h http.HandlerFunc) rest.Route {
 		serve := func(w http.ResponseWriter, r *http.Request, _ string) { h(w, r) }
 		return rest.Route{Pattern: pattern, Scope: scope, Serve: serve}
@@ -132,7 +133,7 @@ func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
 	return []rest.Route{
 		route("GET /metrics", rest.Metrics, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP),
 		route("GET /debug/pprof/", rest.Admin, pprof.Index),
-		route("GET /debug/pprof/profile", rest.Admin, pprof.Profile),
+		route("GET /debug/pprof/profile", rest.Admin, alone(pprof.Profile)),
 		route("GET /debug/pprof/trace", rest.Admin, pprof.Trace),
 	}
 }

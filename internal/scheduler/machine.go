@@ -125,6 +125,9 @@ func (*Process) Stopwatch() func() time.Duration {
 	}
 }
 
+// Used is the processor time that the process has used in all.
+func (*Process) Used() time.Duration { return processorTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
 func processorTime(clock int32) time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(clock, &t) // Every supported system has these clocks.

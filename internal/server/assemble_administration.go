@@ -35,6 +35,6 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time)...)
 	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper))
 	n.routes = append(n.routes, ui.Routes()...)
-	n.routes = append(n.routes, api.Diagnostics(n.metrics)...)
+	n.routes = append(n.routes, api.Diagnostics(n.metrics, n.workTime.Alone)...)
 	n.routes = append(n.routes, n.env.routes(n)...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/server/worktime"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -35,7 +36,8 @@ func (n *node) assembleScheduler() {
 		Name: "tidemark_processor_speed",
 		Help: "The fraction of its processors' time that this node has lately been able to get. Its host or other programs took the rest.",
 	}, machine.Speed)
-	n.tasks = append(n.tasks, machine.Run, machine.RunSpeed, func(ctx context.Context) error {
+	n.workTime = worktime.New(n.metrics, machine.Used)
+	n.tasks = append(n.tasks, machine.Run, machine.RunSpeed, n.workTime.Run, func(ctx context.Context) error {
 		for interval := measureEvery; clock.Poll(ctx, interval); {
 			n.memory.Measure()
 			interval = measureIdleEvery

@@ -57,12 +57,12 @@ type AppendHandler struct {
 	cfg AppendHandlerConfig
 	// creation counts the series that proposed entries are about to create.
 	creation *scheduler.Queue
-	// readingBack counts the batches that are being read back.
-	readingBack *scheduler.Queue
-	scratch     sync.Pool
-	entries     prometheus.Counter
-	bytes       prometheus.Counter
-	late        prometheus.Counter
+	// readingBack counts the batches that are being read back, and readingBackLate those that may wait for the bucket.
+	readingBack, readingBackLate *scheduler.Queue
+	scratch                      sync.Pool
+	entries                      prometheus.Counter
+	bytes                        prometheus.Counter
+	late                         prometheus.Counter
 }
 
 // NewAppendHandler returns an AppendHandler that serves on cfg.Network.
@@ -71,13 +71,14 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	h := &AppendHandler{
-		cfg:         cfg,
-		creation:    cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
-		readingBack: cfg.Scheduler.NewQueue(scheduler.QueueConfig{}),
-		scratch:     sync.Pool{New: func() any { return new(scratch) }},
-		entries:     counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
-		bytes:       counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
-		late:        counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
+		cfg:             cfg,
+		creation:        cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
+		readingBack:     newReadBackQueue(cfg),
+		readingBackLate: newReadBackQueue(cfg),
+		scratch:         sync.Pool{New: func() any { return new(scratch) }},
+		entries:         counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
+		bytes:           counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
+		late:            counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
 	cfg.Network.Handle(methodAppend, h.serve)
 	return h

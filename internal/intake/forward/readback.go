@@ -42,7 +42,7 @@ func (h *AppendHandler) completeByReadingBack(
 		if h.mayStayUncompared(replica, t) {
 			ack = h.readBackLate(ctx, replica, &t)
 		} else {
-			ack = h.readBack(ctx, replica, &t, t.claim().Flow)
+			ack = h.readBack(ctx, replica, &t, h.readingBack)
 		}
 		if t.replaces && !alone[0].replaces {
 			alone[0].data, alone[0].replaces = t.data, true
@@ -64,6 +64,13 @@ func (t *admittedBatch) addReplacements(p *batch.Batch, replacements map[int][]m
 	}
 }
 
+// newReadBackQueue returns a queue that bounds the memory of reading back over all tenants, since all retry after an outage.
+// Each batch may take what a shard decodes at once, and together they have about half as much as the queries.
+func newReadBackQueue(cfg AppendHandlerConfig) *scheduler.Queue {
+	const bytesPerBatch, least = 32 << 20, 4
+	return cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return max(least, cfg.Memory.Queries.Most()/bytesPerBatch) }})
+}
+
 // mayStayUncompared reports whether a batch is live and has points behind the watermark, for which no alert waits.
 func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admittedBatch) bool {
 	owner, ok := h.cfg.Tenant(t.holder.Tenant)
@@ -76,9 +83,7 @@ func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Rep
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout/2, errors.New("its blocks are slow to read; check the bucket"))
 	defer cancel()
 	// Retries of current points must not queue behind reads that hang.
-	flow := t.claim().Flow
-	flow.Group = 1
-	ack := h.readBack(ctx, replica, t, flow)
+	ack := h.readBack(ctx, replica, t, h.readingBackLate)
 	if ack.Outcome == Throttled {
 		ack.Outcome = Uncompared
 	}
@@ -91,11 +96,11 @@ func cannotCompare(replica *partition.Replica, why any) string {
 
 // readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
 // requests was first, and every later leader finds the same. The ack is void if it has called addReplacements.
-func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t *admittedBatch, flow scheduler.Flow) Ack {
+func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t *admittedBatch, queue *scheduler.Queue) Ack {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	permit, err := h.readingBack.Acquire(ctx, scheduler.Claim{
-		Flow: flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
+	permit, err := queue.Acquire(ctx, scheduler.Claim{
+		Flow: t.claim().Flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
 	})
 	if err != nil {
 		return *throttled(t.holder.Tenant, replica)
