@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults check-promises check-agents lint docs proto tools with-faults raced clean
+.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults ci-real-time ci-fake-time check-promises check-agents lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -66,10 +66,18 @@ test-sim:
 test-sim-raced:
 	$(RUN_TESTS) -match '^test/sim/' $(POOL) race slow
 
-## test-faults: a fixed set of runs of tidemark-lab verify, three at a time for every four cores.
-FAULT_RUNS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) * 3 + 1) / 4 )))
+## test-faults: a fixed set of runs of tidemark-lab verify.
 test-faults: tools with-faults
-	TEST_TIDEMARK_UNRACED=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags faults -timeout 60m -parallel $(FAULT_RUNS) ./test/faults
+	$(RUN_TESTS) $(POOL) faults
+
+# CI runs the tests of test-packages, test-clusters, test-sim-raced and test-faults in two pools. The folders whose tests are
+# all on fake time can wait for a processor as long as they like. All others share one pool, which so has only one tail.
+ON_FAKE_TIME := ^internal/(heartbeat|watermark|ruler)$$
+ci-fake-time:
+	$(RUN_TESTS) -match '$(ON_FAKE_TIME)' $(POOL) race slow
+
+ci-real-time:
+	$(RUN_TESTS) -omit '$(ON_FAKE_TIME)' $(POOL) race slow e2e s3 faults
 
 ## check-promises: the second checker, which needs root and is not part of CI. STORIES="storm five" picks some, and SEED is their seed.
 SEED ?= 1

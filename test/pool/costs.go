@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -52,6 +53,33 @@ func (table costs) update(ran []test, passed costs) {
 	}
 	maps.DeleteFunc(table, func(t test, _ cost) bool { return programs[t.testProgram] && !slices.Contains(ran, t) })
 	maps.Copy(table, passed)
+}
+
+// checkComplete fails unless each test of nodes has a row. A guess starts ahead of the tests that really are long.
+func (table costs) checkComplete() error {
+	known := map[string]bool{}
+	for t := range table {
+		known[t.dir+" "+t.name] = true
+	}
+	var missing []string
+	for _, dir := range foldersWithNodes() {
+		files, _ := filepath.Glob(dir + "/*_test.go") // The pattern is valid.
+		for _, file := range files {
+			names, err := testsIn(file)
+			if err != nil {
+				return err
+			}
+			for _, name := range names {
+				if !known[dir+" "+name] {
+					missing = append(missing, dir+" "+name)
+				}
+			}
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("%s lacks these tests; run `make test-clusters POOL='-record -new'`:\n%s", costsFile, strings.Join(missing, "\n"))
+	}
+	return nil
 }
 
 // of returns a test's cost, or a guess. A new test of nodes may be long, so the guess has it start early.

@@ -4,8 +4,8 @@
 //
 // "go test" gives a package one process. Under the race detector a process on fake time keeps to one core, so a large
 // package takes minutes while other cores idle. A long test that starts last does the same to a suite. The pool knows
-// from costs.txt how long each test takes and how many cores it keeps busy, and fills the machine by that. An outdated
-// table costs only time, since a test that it lacks still runs. The Makefile builds the programs that the tests start.
+// from costs.txt how long each test takes and how many cores it keeps busy, and fills the machine by that and by the
+// load that it measures. A test that the table lacks still runs. The Makefile builds the programs that the tests start.
 package main
 
 import (
@@ -25,11 +25,11 @@ import (
 const costsFile = "test/pool/costs.txt"
 
 type options struct {
-	suites      []string
-	match, omit string
-	cores       float64
-	timeout     time.Duration
-	record      bool
+	suites                 []string
+	match, omit            string
+	cores                  float64
+	timeout                time.Duration
+	record, onlyNew, check bool
 }
 
 func main() {
@@ -39,6 +39,8 @@ func main() {
 	flag.Float64Var(&o.cores, "cores", float64(runtime.GOMAXPROCS(0)), "how many cores to fill")
 	flag.DurationVar(&o.timeout, "timeout", 30*time.Minute, "how long one test may take")
 	flag.BoolVar(&o.record, "record", false, "write what the tests took into "+costsFile)
+	flag.BoolVar(&o.onlyNew, "new", false, "run only the tests that "+costsFile+" lacks")
+	flag.BoolVar(&o.check, "check", false, "run nothing, and fail if "+costsFile+" lacks a test of nodes")
 	flag.Parse()
 	o.suites = flag.Args()
 
@@ -57,6 +59,9 @@ func run(ctx context.Context, o options) error {
 	if err := errors.Join(matchErr, omitErr, costsErr); err != nil {
 		return err
 	}
+	if o.check {
+		return costs.checkComplete()
+	}
 	tests, err := compile(ctx, o.suites, func(dir string) bool { return match.MatchString(dir) && !omit.MatchString(dir) })
 	if err != nil {
 		return err
@@ -65,15 +70,19 @@ func run(ctx context.Context, o options) error {
 	for _, t := range tests {
 		tests = append(tests, costs.subtestsOf(t)...)
 	}
+	all := slices.Clone(tests)
+	tests = slices.DeleteFunc(tests, func(t test) bool { _, known := costs[t]; return known && o.onlyNew })
 	if len(tests) == 0 {
 		return errors.New("no test was chosen: name a suite, and check -match and -omit")
 	}
 
 	report := newReport(os.Stdout, tests)
-	schedule(ctx, tests, costs, o.cores, func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	schedule(ctx, tests, costs, o.cores, watchMachine(watching), func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
 	err = report.close()
 	if o.record {
-		costs.update(tests, report.passed)
+		costs.update(all, report.passed)
 		err = errors.Join(err, costs.write(costsFile))
 	}
 	return err

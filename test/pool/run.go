@@ -1,17 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 type test struct {
@@ -22,8 +18,10 @@ type test struct {
 func (t test) String() string { return t.suite + " " + t.dir + " " + t.name }
 
 // startsNodes reports whether the test runs real processes against real time.
-func (t test) startsNodes() bool {
-	return slices.Contains([]string{"test/cluster", "test/e2e", "lab/bench", "lab/reads"}, t.dir)
+func (t test) startsNodes() bool { return slices.Contains(foldersWithNodes(), t.dir) }
+
+func foldersWithNodes() []string {
+	return []string{"test/cluster", "test/e2e", "test/faults", "lab/bench", "lab/reads"}
 }
 
 type result struct {
@@ -64,25 +62,4 @@ func (t test) run(ctx context.Context, apart []test, timeout time.Duration) resu
 	}
 	busy := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	return result{cost: cost{seconds: time.Since(began).Seconds(), coreSeconds: busy.Seconds()}}
-}
-
-// schedule calls run for each test, longest first, as soon as the cores that the test needs are free.
-func schedule(ctx context.Context, tests []test, costs costs, cores float64, run func(test)) {
-	const sharesPerCore = 100
-	free := semaphore.NewWeighted(int64(cores * sharesPerCore))
-	var running sync.WaitGroup
-	defer running.Wait()
-	longestFirst := func(a, b test) int {
-		return cmp.Or(cmp.Compare(costs.of(b).seconds, costs.of(a).seconds), cmp.Compare(a.String(), b.String()))
-	}
-	for _, t := range slices.SortedFunc(slices.Values(tests), longestFirst) {
-		shares := int64(min(costs.coresFor(t), cores) * sharesPerCore)
-		if free.Acquire(ctx, shares) != nil {
-			return
-		}
-		running.Go(func() {
-			defer free.Release(shares)
-			run(t)
-		})
-	}
 }

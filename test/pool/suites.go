@@ -33,6 +33,8 @@ var suites = map[string]suite{
 	"e2e":   {flags: []string{"-tags=e2e"}, packages: "./test/e2e", program: "tidemark-raced", names: "."},
 	"s3":    {flags: []string{"-tags=e2e"}, packages: "./test/cluster", program: "tidemark-raced", names: "InS3"},
 	"slow":  {flags: []string{"-tags=slow"}, packages: "./...", program: "tidemark-faults", onlyTagged: true},
+
+	"faults": {flags: []string{"-tags=faults"}, packages: "./test/faults", program: "tidemark-faults", names: "."},
 }
 
 // compile builds the suites' test programs for the wanted folders, and returns their tests.
@@ -94,20 +96,29 @@ func (s suite) patterns(ctx context.Context, wanted func(dir string) bool) (map[
 	if err != nil {
 		return nil, err
 	}
-	declaration, names := regexp.MustCompile(`(?m)^func (Test\w+)`), map[string][]string{}
+	names := map[string][]string{}
 	for _, file := range slices.DeleteFunc(files, func(file string) bool { return slices.Contains(untagged, file) }) {
-		source, err := os.ReadFile(file)
+		declared, err := testsIn(file)
 		if err != nil {
 			return nil, err
 		}
-		for _, match := range declaration.FindAllSubmatch(source, -1) {
-			names[filepath.Dir(file)] = append(names[filepath.Dir(file)], string(match[1]))
+		for _, name := range declared {
+			names[filepath.Dir(file)] = append(names[filepath.Dir(file)], name)
 		}
 	}
 	for dir := range names {
 		patterns[dir] = "^(" + strings.Join(names[dir], "|") + ")$"
 	}
 	return patterns, nil
+}
+
+// testsIn returns the names of the tests that a file declares.
+func testsIn(file string) (names []string, _ error) {
+	source, err := os.ReadFile(file)
+	for _, match := range regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`).FindAllSubmatch(source, -1) {
+		names = append(names, string(match[1]))
+	}
+	return names, err
 }
 
 // testFiles returns the paths, from the repository's root, of the test files that are compiled with the flags.
