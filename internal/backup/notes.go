@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
 
@@ -31,9 +30,6 @@ func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, now tenant
 	body, err := json.Marshal(notes)
 	if err == nil {
 		_, err = call(ctx, r.to, http.MethodPost, tenantPath(t.ID)+"/notes", body, client.Verbatim()...)
-	}
-	if client.StatusOf(err) == http.StatusNotFound {
-		err = errors.New("the node does not take them; restore again once it has been upgraded")
 	}
 	return r.goOn(err, "the warnings and the hosts' tags of tenant %s", t.ID)
 }

@@ -58,6 +58,7 @@ func (r *recording) fill() {
 	r.configure()
 	r.makeGap()
 	r.configureTeam()
+	r.writeAsDatadogAgent()
 	r.settled = time.Now().Add(time.Second).UnixMilli()
 	r.writeRound(sealedRound)
 	// The points' period must end and be sealed, and the bucket gets the catalog and the documents within 10 seconds.
@@ -127,6 +128,18 @@ rules:
 `)
 	r.await(m.id, "/alertmanager/api/v2/alerts", "Firing")
 }
+
+// writeAsDatadogAgent announces a host's tags, and then sends a point of that host.
+func (r *recording) writeAsDatadogAgent() {
+	send := func(path, body string) {
+		a := postUntilFinal(r.t, r.cluster.Nodes[0].URL+"/datadog"+path, body, "X-Scope-OrgID", taggedTenant, "Content-Type", "application/json")
+		require.Equal(r.t, http.StatusAccepted, a.status, a.body)
+	}
+	send("/intake/", `{"internalHostname": "a", "host-tags": {"system": ["region:eu"]}}`)
+	send("/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "load", "host": "a", "points": [[%d, 9]]}]}`, time.Now().Unix()))
+}
+
+const taggedTenant = "tagged"
 
 const tooCostly = "quantile_over_time(0.5, quantile_over_time(0.5, vector(time() % 997)[6h:1s])[6h:1s])"
 
@@ -251,6 +264,7 @@ func (r *recording) noteAnswers() {
 		query(medium(in), fixtureTenant, "count(paired)", from+120_000, `"1"`)
 	}
 	query(inBackup, fixtureTenant, "clock:seconds[1h]", r.settled, `"metric"`)
+	query(inBackup, taggedTenant, `sum by (region) (last_over_time(load{region="eu"}[1h]))`, r.settled, `"eu"`)
 	query(inBackup, gapTenant, "steps[1h]", r.settled, `"5001"`)
 	query(inFolders, fixtureTenant, "deleted[1h]", loggedRound+120_000, `"result":[]`)
 
