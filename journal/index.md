@@ -11,6 +11,7 @@
 - [Simulating the way from agent to page](alert-simulation.md)
 - [Which alerts can fire while some of their series are awaited?](alerts-that-no-late-point-can-undo.md)
 - [A first attempt at cheaper writes and reads, whose code was lost](an-attempt-that-was-lost.md)
+- [An import that exits with 0 has each point once](an-import-that-is-whole.md)
 - [Six ways to ask several replicas, and then one](asking-replicas.md)
 - [Backlogs, overload and who is to blame for a page](backlogs-and-overload.md)
 - [A backup is files, a restore is writes](backups.md)

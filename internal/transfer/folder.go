@@ -38,6 +38,16 @@ func (sel Selection) filter(s Span) promdir.Filter {
 	}}
 }
 
+// CheckFolder returns an error if two of a selection's series would become one on their way to a cluster. It returns
+// the external labels that some series hide by their own, and by which they could meet the series of another import.
+func CheckFolder(ctx context.Context, f *promdir.Folder, sel Selection, to *Backfill) (hidden []string, _ error) {
+	hidden, err := f.HiddenLabels(ctx, to.Labels)
+	if len(hidden) == 0 || f.ExportLabels {
+		return nil, err
+	}
+	return hidden, f.CheckApart(ctx, to.Labels, sel.filter(sel.Span).Matches)
+}
+
 // FolderHasEarlier reports whether a folder has a point of a selection's series from before its span.
 func FolderHasEarlier(ctx context.Context, f *promdir.Folder, sel Selection) (bool, error) {
 	earlier := sel.filter(Span{math.MinInt64, sel.MinT - 1})

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
@@ -23,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/transfer/promdir"
 )
 
 // A prometheus is Prometheus's own database, which can be restarted.
@@ -181,6 +184,51 @@ func TestADeletionInABlockOfStaleSeriesHolds(t *testing.T) {
 	p.requireCopy(partsOf(t, p.dir, allTime))
 }
 
+// The server is not told of the block, as it would not be for a minute, and goes on serving all that is in its log.
+func TestABlockThatWasPutIntoTheFolderHidesNoPointOfTheLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		metric string
+		times  []int64
+	}{
+		"by promtool":                      {"invoices", []int64{250 * minute, 330 * minute}},
+		"of a series that the log has":     {"up", []int64{250*minute + 1, 330*minute + 1}},
+		"with some of the log's points":    {"up", []int64{250 * minute, 330 * minute}},
+		"from another server, on the hour": {"up", []int64{240*minute + 1, 300*minute - 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPrometheus(t, func(*tsdb.Options) {})
+			p.scrape(0, 350, "up", "load")
+			p.delete("load", 200, 220)
+			want, added := pointsOf(t, p.DB), promql.Series{Metric: labels.FromStrings("__name__", c.metric)}
+			for _, at := range c.times {
+				added.Floats = append(added.Floats, promql.FPoint{T: at, F: float64(at / minute)})
+			}
+			want.add(promql.NewStorageSeries(added))
+			_, err := promdir.WriteBlock(t.Context(), p.dir, func(yield func(*promql.Series) error) error { return yield(&added) })
+			require.NoError(t, err)
+			got := points{}
+			require.NoError(t, copyAll(t, partsOf(t, p.dir, allTime), got))
+			require.Equal(t, countByMetric(want), countByMetric(got))
+			require.Equal(t, want, got)
+		})
+	}
+}
+
+func TestPointsThatWereCleanedOutOfABlockDoNotComeBackFromTheLog(t *testing.T) {
+	p := startPrometheus(t, func(*tsdb.Options) {})
+	p.scrape(0, 200, "up", "secret")
+	before := t.TempDir()
+	require.NoError(t, os.CopyFS(before, os.DirFS(p.dir)))
+	p.delete("secret", 0, 100)
+	require.NoError(t, p.CleanTombstones())
+	p.requireCopy(partsOf(t, p.dir, allTime))
+
+	// The server has stopped before it could delete the block that it had replaced.
+	replaced, _ := filepath.Glob(filepath.Join(before, "0*"))
+	require.NoError(t, os.CopyFS(filepath.Join(p.dir, filepath.Base(replaced[0])), os.DirFS(replaced[0])))
+	p.requireCopy(partsOf(t, p.dir, allTime))
+}
+
 var folderSeeds = flag.Int("folder-seeds", 12, "how many seeds TestARandomFolderGivesWhatPrometheusAnswers runs")
 
 // Series come and go, and are deleted and sent late, while the server compacts and restarts.
@@ -207,6 +255,9 @@ func TestARandomFolderGivesWhatPrometheusAnswers(t *testing.T) {
 					from := rng.Int64N(now)
 					metric, to := anyMetric(), from+rng.Int64N(now-from)
 					p.delete(metric, from, to)
+					if rng.IntN(3) == 0 {
+						require.NoError(t, p.CleanTombstones())
+					}
 					for _, at := range sentLate[metric] {
 						if from*minute <= at && at <= to*minute {
 							p.revivable = append(p.revivable, fmt.Sprint(labels.FromStrings("__name__", metric), at))

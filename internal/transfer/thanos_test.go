@@ -46,6 +46,62 @@ func TestTheBlocksOfTwoServersKeepTheirExternalLabels(t *testing.T) {
 	require.Equal(t, points{eu: "0"}, some)
 }
 
+func TestSeriesThatHideTheirExternalLabelAreKeptApartOrRefused(t *testing.T) {
+	dir := t.TempDir()
+	writeThanosBlock(t, dir, "A", `{"labels": {"job": "eu"}}`)
+	check := func(export bool) (points, error) {
+		folder, err := promdir.Open(dir)
+		require.NoError(t, err)
+		defer folder.Close()
+		folder.ExportLabels = export
+		got := points{}
+		hidden, err := CheckFolder(t.Context(), folder, allTime, &Backfill{})
+		require.Equal(t, export, len(hidden) == 0)
+		require.NoError(t, copyAll(t, FolderParts(folder, allTime), got))
+		return got, err
+	}
+	got, err := check(false)
+	require.NoError(t, err)
+	require.Equal(t, points{`{__name__="up", job="api"} 3600000`: "0"}, got, "one server's series keep the names of earlier imports")
+
+	writeThanosBlock(t, dir, "B", `{"labels": {"job": "us"}}`)
+	_, err = check(false)
+	require.ErrorContains(t, err, "--exported-labels")
+	got, err = check(true)
+	require.NoError(t, err)
+	require.Equal(t, points{
+		`{__name__="up", exported_job="api", job="eu"} 3600000`: "0", `{__name__="up", exported_job="api", job="us"} 3600000`: "0",
+	}, got)
+}
+
+func TestWhatAStoreLeavesBehindIsPassedOverAndNamed(t *testing.T) {
+	touch := func(path string) error {
+		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("{}"), 0o600))
+	}
+	for name, c := range map[string]struct {
+		leave     func(dir, id string) error
+		isPartial bool
+	}{
+		"marked by Thanos": {leave: func(dir, id string) error { return touch(filepath.Join(dir, id, "deletion-mark.json")) }},
+		"marked by Mimir":  {leave: func(dir, id string) error { return touch(filepath.Join(dir, "markers", id+"-deletion-mark.json")) }},
+		"without its meta": {func(dir, id string) error { return os.Remove(filepath.Join(dir, id, "meta.json")) }, true},
+	} {
+		dir := t.TempDir()
+		writeThanosBlock(t, dir, "A", `{"labels": {"dc": "north"}}`)
+		entries, err := os.ReadDir(dir)
+		require.NoError(t, errors.Join(err, c.leave(dir, entries[0].Name())))
+		writeThanosBlock(t, dir, "B", `{"labels": {"site": "north"}}`)
+		folder, err := promdir.Open(dir)
+		require.NoError(t, err, name)
+		got := points{}
+		require.NoError(t, copyAll(t, FolderParts(folder, allTime), got))
+		require.Equal(t, points{`{__name__="up", job="api", site="north"} 3600000`: "0"}, got, name)
+		require.Equal(t, []string{entries[0].Name()}, append(folder.Retired, folder.Partial...), name)
+		require.Equal(t, c.isPartial, len(folder.Partial) > 0, name)
+		folder.Close()
+	}
+}
+
 func TestABucketThatCannotBeImportedWholeIsRefused(t *testing.T) {
 	for want, second := range map[string]string{
 		"several tenants":      `{"labels": {"__org_id__": "b"}}`,

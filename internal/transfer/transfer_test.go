@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,7 +181,7 @@ func serve(t *testing.T, db *tsdb.DB, streamed bool, allow func(remoteread.Query
 			http.Error(w, "too much", http.StatusUnprocessableEntity)
 		default:
 			request.Streamed = streamed
-			response, err := request.Encode(r.Context(), [][]storage.Series{all}, func(int64) error { return nil })
+			response, err := request.Encode(r.Context(), slices.Repeat([][]storage.Series{all}, len(request.Queries)), func(int64) error { return nil })
 			require.NoError(t, err)
 			w.Header().Set("Content-Type", response.ContentType)
 			for _, piece := range response.Pieces {

@@ -2,6 +2,8 @@ package promdir
 
 import (
 	"fmt"
+	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 type Thanos struct {
 	// Labels are the external labels of the server that the block is from. Its series do not have them.
 	Labels     map[string]string `json:"labels"`
+	Source     string            `json:"source,omitempty"`
 	Downsample struct {
 		Resolution int64 `json:"resolution"`
 	} `json:"downsample"`
@@ -20,19 +23,18 @@ type Thanos struct {
 // tenantLabel names the tenant that a block of Cortex or Mimir belongs to.
 const tenantLabel = "__org_id__"
 
-// withExternalLabels adds those that a series lacks, as the block's server would in remote write. Names that begin with
-// two underscores are the store's own notes, such as the shard of its compactor, unless they tell a pair apart.
-func (t Thanos) withExternalLabels(own labels.Labels) labels.Labels {
-	if len(t.Labels) == 0 {
-		return own
-	}
-	builder := labels.NewBuilder(own)
-	for name, value := range t.Labels {
-		if isNote := strings.HasPrefix(name, "__") && name != "__replica__"; !isNote && !own.Has(name) {
-			builder.Set(name, value)
-		}
-	}
-	return builder.Labels()
+// externalLabels leaves out the names that begin with two underscores. Those are the store's own notes, such as the shard of
+// its compactor, unless they tell a pair apart.
+func (t Thanos) externalLabels() labels.Labels {
+	kept := maps.Clone(t.Labels)
+	maps.DeleteFunc(kept, func(name, _ string) bool { return strings.HasPrefix(name, "__") && name != "__replica__" })
+	return labels.FromMap(kept)
+}
+
+// isMarkedForDeletion reports whether Thanos or Mimir has retired a block. Mimir keeps a second mark beside the blocks.
+func isMarkedForDeletion(dir string) bool {
+	const mark = "deletion-mark.json"
+	return exists(filepath.Join(dir, mark)) || exists(filepath.Join(filepath.Dir(dir), "markers", filepath.Base(dir)+"-"+mark))
 }
 
 // DropExternalLabel keeps a label of the blocks' meta.json off their series.

@@ -1,0 +1,45 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/remoteread"
+)
+
+// proxyOf passes on so many frames of each answer, and then ends it as if it were whole.
+func proxyOf(t *testing.T, source Remote, frames int) Remote {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer, err := http.Post(source.URL, "", r.Body)
+		require.NoError(t, err)
+		defer answer.Body.Close()
+		body, err := io.ReadAll(answer.Body)
+		require.NoError(t, err)
+		w.Header().Set("Content-Type", answer.Header.Get("Content-Type"))
+		for range frames {
+			if size, n := binary.Uvarint(body); n > 0 {
+				_, _ = w.Write(body[:n+4+int(size)])
+				body = body[n+4+int(size):]
+			}
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	return Remote{URL: proxy.URL}
+}
+
+func TestAStreamThatBreaksOffBetweenTwoSeriesIsNotTakenForWhole(t *testing.T) {
+	p := startPrometheus(t, func(*tsdb.Options) {})
+	p.scrape(0, 30, "a", "b", "c")
+	source := serve(t, p.DB, true, func(remoteread.Query) bool { return true })
+	sel := Selection{Span: Span{0, 30 * minute}}
+	for frames := 1; frames <= 3; frames++ {
+		require.ErrorIs(t, copyAll(t, proxyOf(t, source, frames).Parts(sel), points{}), errBroken, "after %d frames", frames)
+	}
+	p.requireCopy(proxyOf(t, source, 100).Parts(sel))
+}
