@@ -32,6 +32,7 @@
 - [Decimal chunks against XOR](chunks.md)
 - [Which clock to believe](clocks.md)
 - [A target's times and labels, once in a block](compact-blocks.md)
+- [Comparing old points before the log](comparing-before-the-log.md)
 - [Whose connection is closed?](connections.md)
 - [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)
@@ -102,6 +103,7 @@
 - [One host, or a site of many?](one-host-or-many.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
+- [A series has one writer](one-writer.md)
 - [Opening version 10, and deleting the writers of version 8](opening-version-10.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)

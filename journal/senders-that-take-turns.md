@@ -1,6 +1,8 @@
 # Senders that take turns
 
-Five open bugs have one shape: [T627](bugs/t627-workers-of-one-instance-share-a-series.md), [Y640](bugs/y640-two-versions-of-one-library.md), [A7](bugs/a7-with-name-translation-two-spellings-in-separate.md), [A10](bugs/a10-tenants-from-before-030-mix-scopes-and.md) and [T732](bugs/t732-older-tenants-keep-their-otlp-labels.md). Naming a series leaves out something in which two senders differ, so their counters interleave. A true rate of 2 was 144.
+This design lost. [A series has one writer](one-writer.md) took its place.
+
+Five bugs had one shape: [T627](bugs/t627-workers-of-one-instance-share-a-series.md), [Y640](bugs/y640-two-versions-of-one-library.md), [A7](bugs/a7-with-name-translation-two-spellings-in-separate.md), [A10](bugs/a10-tenants-from-before-030-mix-scopes-and.md) and [T732](bugs/t732-older-tenants-keep-their-otlp-labels.md). Naming a series leaves out something in which two senders differ, so their counters interleave. A true rate of 2 was 144.
 
 **The rule:** two senders' series never become one by our naming, and a series that collides with none is never renamed.
 
@@ -54,4 +56,4 @@ The last three were slips. The first three would each have needed one more guess
 
 ## The tests
 
-`test/cluster/senders_in_turns_test.go` has both sides: the series that must stay one, and, marked as expected to fail, those that should be two.
+`test/cluster/senders_in_turns_test.go` has the series that must stay one.

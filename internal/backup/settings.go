@@ -200,12 +200,13 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant
 	here.setRetentionRules(o, rules)
 	r.suspendRetentionRules(t.ID, o, rules)
 	// The tenant may be older than these labels, and its senders must go on with the series that are restored.
-	keep := func(name string, present, wanted bool) {
+	keep := func(name string, present, wanted any) {
 		if present != wanted || o[name] != nil {
-			o[name] = json.RawMessage(fmt.Sprint(wanted))
+			o[name] = json.RawMessage(fmt.Sprintf("%#v", wanted))
 		}
 	}
 	keep("otlp_scope_labels", here.OTLPScopeLabels, t.Settings.OTLPScopeLabels)
+	keep("otlp_scope_version_label", here.OTLPScopeVersionLabel, t.Settings.OTLPScopeVersionLabel)
 	keep("influx_bucket_label", here.InfluxBucketLabel, t.Settings.InfluxBucketLabel)
 	keep("datadog_host_tags", here.DatadogHostTags, t.Settings.DatadogHostTags)
 	keep("otlp_exact_labels", here.OTLPExactLabels, t.Settings.OTLPExactLabels)

@@ -53,6 +53,9 @@ func New(c clock.Clock, limit int64, left func() int64) *Budget {
 	return b
 }
 
+// Limit is the node's memory.
+func (b *Budget) Limit() int64 { return b.limit }
+
 func (b *Budget) free() int64 { return max(0, b.left()) }
 func (b *Budget) used() int64 { return b.limit - b.left() }
 

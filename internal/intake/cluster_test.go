@@ -70,14 +70,16 @@ type cluster struct {
 	lostOutcomes atomic.Int64
 	slowPoints   atomic.Int64 // how much longer than commitTime an entry of points takes
 
-	mu       sync.Mutex
-	leaders  [partitions]rpc.NodeID
-	stalled  [partitions]bool
-	onCommit func(p model.Partition) // runs before an entry of points is applied
-	onApply  func(p model.Partition) // runs once, unlocked, between applying an entry of points and saying so
-	tenants  map[string]*tenant.Tenant
-	unsynced *tenant.Tenant
-	lookUp   time.Duration // how long the catalog takes to tell of unsynced
+	mu         sync.Mutex
+	leaders    [partitions]rpc.NodeID
+	elections  uint64 // counts the calls of leadAll
+	stalled    [partitions]bool
+	onCommit   func(p model.Partition) // runs before an entry of points is applied
+	onApply    func(p model.Partition) // runs once, unlocked, between applying an entry of points and saying so
+	tenants    map[string]*tenant.Tenant
+	rejections map[string]tenant.Rejections
+	unsynced   *tenant.Tenant
+	lookUp     time.Duration // how long the catalog takes to tell of unsynced
 }
 
 func (c *cluster) clusterVersion() release.Version {
@@ -157,6 +159,7 @@ func (in *crowdedIntake) Accept(ctx context.Context, r intake.Request) (written 
 func simulateOnce(t *testing.T, inTasks bool, test func(t *testing.T, c *cluster)) {
 	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, machine: watchedMachine{Idle: 4}, tenants: map[string]*tenant.Tenant{}}
+		c.rejections = map[string]tenant.Rejections{}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer time.Sleep(time.Second)
@@ -204,7 +207,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
-		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} },
+		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected,
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
@@ -254,18 +257,19 @@ func (n *node) Status(g multiraft.Group) (multiraft.Status, bool) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	leader := n.cluster.leaders[g]
-	return multiraft.Status{Leader: leader, Leading: leader == n.Self(), Term: 1}, true
+	return multiraft.Status{Leader: leader, Leading: leader == n.Self(), Term: 1 + n.cluster.elections}, true
 }
 
 func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
-	const kindWrite = 1
+	const kindWrite, kindWriteInPeriod = 1, 20
+	isWrite := entry[1] == kindWrite || entry[1] == kindWriteInPeriod
 	c := n.cluster
 	if status, _ := n.Status(g); !status.Leading {
 		done(nil, &multiraft.NotLeader{Leader: status.Leader})
 		return
 	}
 	takes := commitTime
-	if entry[1] == kindWrite {
+	if isWrite {
 		takes += time.Duration(c.slowPoints.Load())
 	}
 	time.AfterFunc(takes, func() {
@@ -276,7 +280,7 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 			done(nil, multiraft.ErrUnknownOutcome)
 			return
 		}
-		if c.onCommit != nil && entry[1] == kindWrite {
+		if c.onCommit != nil && isWrite {
 			c.onCommit(model.Partition(g))
 		}
 		var result any
@@ -286,14 +290,14 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 			result, err = replica.Apply(0, entry)
 		}
 		var onApply func(model.Partition)
-		if entry[1] == kindWrite {
+		if isWrite {
 			onApply, c.onApply = c.onApply, nil
 		}
 		c.mu.Unlock()
 		if onApply != nil {
 			onApply(model.Partition(g))
 		}
-		if entry[1] == kindWrite && c.lostOutcomes.Add(-1) >= 0 {
+		if isWrite && c.lostOutcomes.Add(-1) >= 0 {
 			result, err = nil, multiraft.ErrUnknownOutcome
 		}
 		done(result, err)
@@ -312,6 +316,11 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 }
 
 func (c *cluster) ConfirmPatiently(context.Context) bool { return true }
+
+func (c *cluster) noteRejected(_ context.Context, t *tenant.Tenant, r tenant.Rejection) error {
+	c.change(func() { c.rejections[t.ID] = c.rejections[t.ID].With(r) })
+	return nil
+}
 
 func (c *cluster) HasLease() bool { return true }
 
@@ -366,6 +375,7 @@ func (c *cluster) leadAll(leader rpc.NodeID) {
 		for p := range c.leaders {
 			c.leaders[p] = leader
 		}
+		c.elections++
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // noteConflicts refuses the points that a leader has found not to count. Sending them again would not help.
@@ -38,6 +39,7 @@ func (job *write) noteConflicts(item *forward.Item) {
 // noteRepeats warns of deltas that were taken for a retry, unless it was this node that sent them twice.
 func (job *write) noteRepeats(item *forward.Item) {
 	if positions := job.locate(nil, item); len(positions) > 0 && !item.MayBeStoredTwice() {
+		job.widen(&job.repeated, tenant.RepeatedDeltas, positions)
 		job.warning = fmt.Sprintf("series %.300s has had this delta before, with the same value, start time and time. "+
 			"It counts once, as a retry, though Tidemark knows of no request that failed. If it is another sender's, "+
 			"counts are too low: set ignore_host: true in the Collector's statsd receiver, "+

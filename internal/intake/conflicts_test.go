@@ -138,3 +138,49 @@ func TestOperatorsCanCountTheWarningsAboutRepeatedDeltas(t *testing.T) {
 		require.Equal(t, 2.0, counts["tidemark_intake_repeated_delta_requests_total"])
 	})
 }
+
+// cut ends the open period of all partitions, on all replicas. The caller holds the cluster's lock.
+func (c *cluster) cut() {
+	for _, n := range c.nodes {
+		for _, r := range n.set.All() {
+			r.Shard().Cut(r.Shard().Period())
+		}
+	}
+}
+
+// written counts the changes that a tenant's points have made to the shards.
+func (c *cluster) written(id string) (total uint64) {
+	for _, r := range c.nodes[0].set.All() {
+		total += r.Shard().Written(id)
+	}
+	return total
+}
+
+// There it would be sealed apart from the first value, and be read once that one's block was lost (T605, T750).
+func TestASecondValueNeverEntersALaterPeriod(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now()
+		c.post("team", hosts("up", 0, 1, at, 1)).is(t, 204, "")
+		c.change(c.cut)
+		before := c.written("team")
+		c.post("team", hosts("up", 0, 1, at, 2)).is(t, 400, "conflicting_values")
+		require.Equal(t, before, c.written("team"))
+
+		// Both are admitted before either is applied, and the cut comes between them.
+		at = at.Add(time.Second)
+		c.slowPoints.Store(int64(400 * time.Millisecond))
+		c.change(func() {
+			c.onApply = func(model.Partition) {
+				c.change(c.cut)
+				before = c.written("team")
+			}
+		})
+		var first sync.WaitGroup
+		first.Go(func() { assert.Equal(t, 204, c.post("team", hosts("up", 0, 1, at, 1)).Code) })
+		time.Sleep(200 * time.Millisecond)
+		c.post("team", hosts("up", 0, 1, at, 2)).is(t, 400, "conflicting_values")
+		first.Wait()
+		require.Equal(t, before, c.written("team"))
+		c.expect("team", 1, 1, 1)
+	})
+}

@@ -139,10 +139,10 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	return decode.Rules{
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
-		ScopeLabels: s.OTLPScopeLabels, BucketLabel: s.InfluxBucketLabel,
+		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
 		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned,
 		Reserve: reserve, Verbatim: r.Verbatim,
-		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant, &in.spellings),
+		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}
 }

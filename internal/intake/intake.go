@@ -144,7 +144,6 @@ type Intake struct {
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
 	jobs          pools[job]
-	spellings     decode.Spellings
 	workspaces    pools[workspace]
 
 	learner      learner

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -60,12 +61,27 @@ func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) err
 
 // rejection describes the series that were left out.
 func (job *write) rejection() tenant.Rejection {
-	r := tenant.Rejection{From: math.MaxInt64, Until: math.MinInt64}
-	listed := map[string]bool{}
+	var positions []int
 	for i, state := range job.states {
-		if state != omitted {
-			continue
+		if state == omitted {
+			positions = append(positions, i)
 		}
+	}
+	var r tenant.Rejection
+	job.widen(&r, tenant.Chosen, positions)
+	return r
+}
+
+// widen makes a rejection cover some of the sorted series.
+func (job *write) widen(r *tenant.Rejection, cause tenant.Causes, positions []int) {
+	if len(r.Metrics) == 0 {
+		*r = tenant.Rejection{From: math.MaxInt64, Until: math.MinInt64}.For(cause)
+	}
+	listed := map[string]bool{}
+	for _, metric := range r.Metrics {
+		listed[metric] = true
+	}
+	for _, i := range positions {
 		s := &job.sorted[i]
 		if metric := s.Labels.Get(model.MetricName); !listed[string(metric)] {
 			listed[string(metric)] = true
@@ -78,5 +94,33 @@ func (job *write) rejection() tenant.Rejection {
 			r.From, r.Until = min(r.From, h.T), max(r.Until, h.T)
 		}
 	}
-	return r
 }
+
+// noteDoubts has answers warn of the series that a write has found to have two writers, or repeated deltas.
+func (in *Intake) noteDoubts(ctx context.Context, r *request, job *job) error {
+	rivalled := job.builder.Merged
+	if len(job.rivalled.Metrics) > 0 {
+		rivalled = new(job.rivalled.Union(*cmp.Or(rivalled, &job.rivalled)))
+	}
+	if (rivalled == nil && len(job.repeated.Metrics) == 0) || in.noteRejected == nil || in.version().WritesV10() {
+		return nil
+	}
+	// A call follows that may block, so the request is no part of a convoy.
+	r.Task.StepAside()
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	if rivalled != nil && in.noteRejected(ctx, r.tenant, *rivalled) != nil {
+		return limits.Refuse(limits.Unavailable, 2*time.Second,
+			"some of these series have another writer, and the catalog cannot be reached to note that for tenant %s", r.Tenant)
+	}
+	if len(job.repeated.Metrics) > 0 {
+		// A refusal would gain nothing: after one, the next repeat is expected.
+		ctx, cancel := context.WithTimeout(ctx, repeatTimeout)
+		defer cancel()
+		_ = in.noteRejected(ctx, r.tenant, job.repeated)
+	}
+	return nil
+}
+
+// repeatTimeout outlasts an election of the catalog.
+const repeatTimeout = 3 * time.Second

@@ -32,7 +32,7 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	defer b.Close()
 	each := func(t *tenant.Tenant, visit func(*model.Series)) error {
 		rules := in.rulesFor(&request{Request: r.Request, tenant: t}, nil)
-		rules.Now, rules.Filter, rules.Translation.Recent = now, nil, nil
+		rules.Now, rules.Filter = now, nil
 		err := b.Decode(r.Decoder, plain, rules)
 		for ; err == nil; err = b.NextPart() {
 			for i := range b.Series {

@@ -17,6 +17,7 @@
 //   - A request is acknowledged only once all its valid points are stored. Otherwise it is refused, and the agent
 //     sends all of it again. Storing a point twice is harmless.
 //   - A point that does not count, because its series has another value for that time, is refused for good.
+//   - So is a point of a series that has another writer, and answers warn of that first. See package variant.
 //   - The heartbeat sender learns of every live request before its body is read, and of its outcome before the agent
 //     does.
 //   - A request's memory is counted against the node's for as long as the request lasts.
@@ -105,7 +106,7 @@ func New(cfg Config) *Service {
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
-		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,
+		Inherited: cfg.Inherited, Clock: cfg.Clock, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,
 	})
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -25,6 +26,10 @@ type sorter struct {
 	table      []int32 // open addressing: 1 + the last piece of a series and partition
 	points     []model.Point
 	histograms []model.Histogram
+
+	// variants is beside sorted, and ofPieces beside pieces. Both are empty unless sortWithVariants was called.
+	variants variant.List
+	ofPieces []variant.Variant
 }
 
 // A piece stands for some of the points of one series that go to one partition. It does not hold them, since a
@@ -37,12 +42,20 @@ type piece struct {
 }
 
 func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.Series) {
+	s.sortWithVariants(hasher, layout, batch, false)
+}
+
+// sortWithVariants is sort for series that may come from a decoder which has attached variants.
+func (s *sorter) sortWithVariants(hasher model.Hasher, layout tenant.Layout, batch []model.Series, attached bool) {
 	s.pieces = slices.Grow(s.pieces[:0], len(batch))
-	s.cuts = s.cuts[:0]
+	s.cuts, s.ofPieces = s.cuts[:0], s.ofPieces[:0]
 	if !layout.Fixed() || slices.ContainsFunc(batch, hasNoPoints) {
 		for _, whole := range batch {
+			v := variant.Of(&whole)
 			whole.ID = hasher.ID(whole.Labels)
-			s.cut(layout, whole)
+			for s.cut(layout, whole); attached && len(s.ofPieces) < len(s.pieces); {
+				s.ofPieces = append(s.ofPieces, v)
+			}
 		}
 		s.arrange(s.cuts)
 		return
@@ -50,6 +63,9 @@ func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.S
 	for i := range batch {
 		id := hasher.ID(batch[i].Labels)
 		s.pieces = append(s.pieces, piece{id: id, partition: layout.Route(id, 0)})
+	}
+	for i := 0; attached && i < len(batch); i++ {
+		s.ofPieces = append(s.ofPieces, variant.Of(&batch[i]))
 	}
 	s.arrange(batch)
 }
@@ -84,6 +100,10 @@ func (s *sorter) arrange(parts []model.Series) {
 		s.ends[p], total = total, total+s.ends[p]
 	}
 	s.sorted = slices.Grow(s.sorted[:0], int(total))[:total]
+	s.variants = variant.List{Series: s.variants.Series[:0]}
+	if len(s.ofPieces) > 0 {
+		s.variants.Series = slices.Grow(s.variants.Series, int(total))[:total]
+	}
 	for i := range s.pieces {
 		if p := &s.pieces[i]; !p.follows {
 			to := &s.sorted[s.ends[p.partition]]
@@ -92,9 +112,30 @@ func (s *sorter) arrange(parts []model.Series) {
 			if p.next != 0 {
 				s.join(to, parts, p.next)
 			}
+			if len(s.ofPieces) > 0 {
+				s.placeVariants(int(s.ends[p.partition]), parts, int32(i))
+			}
 			s.ends[p.partition]++
 		}
 	}
+}
+
+// placeVariants gives a sorted series the variants of the chain of pieces that it was made from.
+func (s *sorter) placeVariants(at int, parts []model.Series, first int32) {
+	s.variants.Series[at] = s.ofPieces[first]
+	next := s.pieces[first].next
+	for next != 0 && s.ofPieces[next] == s.ofPieces[first] {
+		next = s.pieces[next].next
+	}
+	if next == 0 {
+		return
+	}
+	var floats, histograms []variant.Variant
+	for i, more := first, true; more; i, more = s.pieces[i].next, s.pieces[i].next != 0 {
+		floats = append(floats, slices.Repeat(s.ofPieces[i:i+1], len(parts[i].Points))...)
+		histograms = append(histograms, slices.Repeat(s.ofPieces[i:i+1], len(parts[i].Histograms))...)
+	}
+	s.variants.SetMixed(at, append(floats, histograms...))
 }
 
 // cut adds a series of a resharded tenant, for which each point's partition depends on its timestamp.

@@ -123,6 +123,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 			return err
 		}
 		leftOut = err
+		if err := in.noteDoubts(ctx, r, j); err != nil {
+			return err
+		}
 		rejected := refused && slices.Contains(j.states, omitted)
 		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r) || rejected); err != nil || !rejected {
 			return err
@@ -163,6 +166,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
 	j.request.Reached = new(r.reached)
 	j.request.Task = r.Task
+	j.hasVariants = j.builder.HasVariants && !r.Backfill && !in.version().WritesV10()
 	if !j.covered {
 		// A retry is known by its first series.
 		r.notePoints(&j.builder)

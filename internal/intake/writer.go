@@ -131,6 +131,8 @@ type write struct {
 	sender  model.SenderTag
 	// source is that of a live request, as batch.Stamp has it.
 	source uint32
+	// hasVariants says that the series have variants, and that the leaders are to judge them.
+	hasVariants bool
 	// stamp is encoded, and goes before each batch.
 	stamp []byte
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
@@ -152,6 +154,8 @@ type write struct {
 	leftOut Written
 	// warning is as in Written.
 	warning string
+	// rivalled and repeated are what answers must warn of, if they name any metric.
+	rivalled, repeated tenant.Rejection
 	// created counts the series that were sent with their labels.
 	created int
 }
@@ -179,7 +183,7 @@ const (
 // write sorts series by partition and delivers them. New series need the consent of the limiter, unless that is nil.
 // The error is errStale if the tenant has been resharded, and a *limits.Refusal if a limit or an outage was the cause.
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, sender model.SenderTag, batch []model.Series, limiter seriesLimiter) error {
-	job.sort(model.NewHasher(w.seed, t.ID), t.Layout, batch)
+	job.sortWithVariants(model.NewHasher(w.seed, t.ID), t.Layout, batch, job.hasVariants)
 	job.sender = sender.For(job.sorted)
 	if class == forward.Backfill {
 		job.sender = model.BackfillTag
@@ -232,6 +236,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				return limits.Refuse(limits.Unavailable, time.Second, "some of its points were deleted while this request was held up; send it again if they are to be kept")
 			case forward.Conflict:
 				job.noteConflicts(item)
+			case forward.SecondWriter:
+				job.noteRivalry(item)
 			case forward.Repeated:
 				job.noteRepeats(item)
 			case forward.Uncompared:
@@ -266,7 +272,7 @@ func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, 
 func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
 	job.refusal, job.warning = nil, ""
-	job.leftOut = Written{}
+	job.leftOut, job.rivalled, job.repeated = Written{}, tenant.Rejection{}, tenant.Rejection{}
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]
 	job.encoded = job.encoded[:0]
@@ -336,7 +342,24 @@ func (job *write) send(item *forward.Item, series []model.Series, labelled bool)
 	job.encoded = append(job.encoded, job.stamp...)
 	job.encoded = encode(job.encoded, job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]
+	if job.hasVariants {
+		job.addVariants(item, labelled)
+	}
 	job.outgoing = append(job.outgoing, item)
+}
+
+// addVariants gives an item the variants of its series. Only a batch that is made again can lack some of its span.
+func (job *write) addVariants(item *forward.Item, isMadeAgain bool) {
+	const bytesPerVariant = 9
+	var skips func(int) bool
+	if isMadeAgain {
+		skips = func(i int) bool { return job.states[i] == omitted }
+	}
+	span := job.spans[item.Tag]
+	job.encoded = codec.Chunk(job.encoded, bytesPerVariant*(span.end-span.start))
+	start := len(job.encoded)
+	job.encoded = job.variants.Append(job.encoded, span.start, span.end, skips)
+	item.Variants = job.encoded[start:]
 }
 
 // resolveUnknown deals with the series that leaders did not know. Each one is either sent again with its labels, or,
@@ -344,7 +367,7 @@ func (job *write) send(item *forward.Item, series []model.Series, labelled bool)
 func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
 	job.unknown = job.unknown[:0]
 	for _, item := range returned {
-		if item.Ack.Outcome == forward.Conflict {
+		if v := item.Ack.Outcome; v != forward.UnknownSeries && v != forward.NoMemory {
 			continue
 		}
 		first := len(job.unknown)

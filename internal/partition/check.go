@@ -27,7 +27,10 @@ func CheckEntry(entry []byte) (err error) {
 	in := codec.NewReader(entry)
 	in.Version(FormatVersion)
 	switch kind := in.Byte(); kind {
-	case kindWrite:
+	case kindWrite, kindWriteInPeriod:
+		if kind == kindWriteInPeriod {
+			in.Uvarint()
+		}
 		in.Uint32()
 		for in.Len() > 0 && err == nil {
 			err = batch.CheckVersion(in.Bytes())

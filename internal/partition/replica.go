@@ -52,6 +52,8 @@ const (
 	kindSave
 	kindRecovery
 	kindHistory
+
+	kindWriteInPeriod byte = 20
 )
 
 // Replica is one node's copy of a partition.
@@ -228,6 +230,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	switch kind := in.Byte(); kind {
 	case kindWrite:
 		result, err = r.applyWrite(in)
+	case kindWriteInPeriod:
+		result, err = r.applyWriteInPeriod(in)
 	case kindWatermark:
 		result = r.watermark.Apply(in.Rest(), r.shard)
 		r.followClock()

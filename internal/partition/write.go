@@ -20,6 +20,8 @@ type BatchResult struct {
 	Stale bool
 	// Deleted says that the batch is for a tenant that has been deleted, and that none of it was stored.
 	Deleted bool
+	// AfterCut says that the period in which the batch was compared has ended, and that none of it was stored.
+	AfterCut bool
 	// Unknown lists the positions of the series that came without labels and that the shard does not know. The
 	// other series were stored.
 	Unknown []int
@@ -29,18 +31,30 @@ type BatchResult struct {
 }
 
 // Failed reports whether the batch was not stored in full, so that the intake must send it again.
-func (b BatchResult) Failed() bool { return b.Stale || b.Deleted || len(b.Unknown) > 0 }
+func (b BatchResult) Failed() bool { return b.Stale || b.Deleted || b.AfterCut || len(b.Unknown) > 0 }
 
 // ProposeWrite proposes one entry that holds the given batches. via identifies the intake that they came through.
 // If done gets no error, each batch that has not Failed is durable.
 //
 // The caller must have decoded each batch successfully, because a malformed one halts every replica.
 func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchResult, error)) {
-	capacity := 4
+	r.ProposeWriteIn(0, via, batches, done)
+}
+
+// ProposeWriteIn is ProposeWrite for batches that have been compared with all periods before the given one, and are
+// stored only in that. Two values for one time thus share a block, and the second cannot outlive the first. 0 is any period.
+func (r *Replica) ProposeWriteIn(period uint64, via uint32, batches [][]byte, done func([]BatchResult, error)) {
+	capacity := 4 + binary.MaxVarintLen64
 	for _, p := range batches {
 		capacity += binary.MaxVarintLen32 + len(p)
 	}
-	entry := binary.LittleEndian.AppendUint32(newEntry(kindWrite, capacity), via)
+	var entry []byte
+	if period == 0 || r.set.ClusterVersion().WritesV10() {
+		entry = newEntry(kindWrite, capacity)
+	} else {
+		entry = binary.AppendUvarint(newEntry(kindWriteInPeriod, capacity), period)
+	}
+	entry = binary.LittleEndian.AppendUint32(entry, via)
 	for _, p := range batches {
 		entry = codec.AppendBytes(entry, p)
 	}
@@ -67,6 +81,16 @@ func (r *Replica) Warm(batches [][]byte) {
 		}
 	}
 	r.shard.PrefetchIdentify(ids)
+}
+
+func (r *Replica) applyWriteInPeriod(in *codec.Reader) (results []BatchResult, _ error) {
+	if in.Uvarint() == r.shard.Period() {
+		return r.applyWrite(in)
+	}
+	for in.Uint32(); in.Len() > 0 && in.Err() == nil; in.Bytes() {
+		results = append(results, BatchResult{Batch: len(results), AfterCut: true})
+	}
+	return results, in.Err()
 }
 
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is

@@ -81,7 +81,52 @@ func (c *Conflicts) noteReplacement(position int, t int64, sent sample) {
 func (sh *Shard) ReadBack(
 	ctx context.Context, tenant string, batch []model.Series, positions []int,
 ) (Conflicts, error) {
+	return sh.compare(ctx, tenant, batch, positions, comparison{})
+}
+
+// DropSecondValues is ReadBack for a batch that is yet to be appended. It takes the points that would not count out of the
+// batch, and describes them. A point that would lose only to a stale marker stays, for ReadBack to replace that.
+func (sh *Shard) DropSecondValues(ctx context.Context, tenant string, batch []model.Series, positions []int) (Conflicts, error) {
+	type loser struct {
+		position int
+		t        int64
+		v        uint64
+		h        string
+	}
 	var found Conflicts
+	losers := map[loser]bool{}
+	_, err := sh.compare(ctx, tenant, batch, positions, comparison{isPending: true, observe: func(position int, t int64, sent sample, s standing) {
+		if s == loses {
+			losers[loser{position, t, math.Float64bits(sent.v), string(sent.h)}] = true
+			found.note(position, t, sent.isNumber())
+		}
+	}})
+	if err != nil {
+		return Conflicts{}, err
+	}
+	for _, i := range found.Series {
+		s := &batch[i]
+		s.Points = slices.DeleteFunc(slices.Clone(s.Points), func(p model.Point) bool { return losers[loser{i, p.T, math.Float64bits(p.V), ""}] })
+		s.Histograms = slices.DeleteFunc(slices.Clone(s.Histograms), func(h model.Histogram) bool { return losers[loser{i, h.T, 0, string(h.Data)}] })
+	}
+	return found, nil
+}
+
+// FindRepeats returns, by position, the times for which the shard has the same values as some series of a batch.
+func (sh *Shard) FindRepeats(ctx context.Context, tenant string, batch []model.Series, positions []int) (map[int][]int64, error) {
+	repeats := map[int][]int64{}
+	_, err := sh.compare(ctx, tenant, batch, positions, comparison{observe: func(position int, t int64, sent sample, s standing) {
+		if s == stands && !sent.isStale() {
+			repeats[position] = append(repeats[position], t)
+		}
+	}})
+	return repeats, err
+}
+
+// compare takes a comparison that has only its options.
+func (sh *Shard) compare(ctx context.Context, tenant string, batch []model.Series, positions []int, c comparison) (Conflicts, error) {
+	var found Conflicts
+	c.found = &found
 	for _, deltas := range []bool{false, true} {
 		search := idSearch{tenant: tenant, deltas: deltas, minT: math.MaxInt64, maxT: math.MinInt64}
 		for _, i := range positions {
@@ -89,7 +134,7 @@ func (sh *Shard) ReadBack(
 				search.add(&batch[i], i)
 			}
 		}
-		if err := sh.readBack(ctx, &search, batch, &found); err != nil {
+		if err := sh.readBack(ctx, &search, batch, c); err != nil {
 			return Conflicts{}, err
 		}
 	}
@@ -98,7 +143,7 @@ func (sh *Shard) ReadBack(
 	return found, nil
 }
 
-func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.Series, found *Conflicts) error {
+func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.Series, c comparison) error {
 	if len(search.positions) == 0 {
 		return nil
 	}
@@ -106,7 +151,7 @@ func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.S
 	if err != nil {
 		return err
 	}
-	c := comparison{set: &Set{store: sh.store, f: f}, reader: sh.store.readers.Get().(*reader), found: found, sums: map[int64]sample{}}
+	c.set, c.reader, c.sums = &Set{store: sh.store, f: f}, sh.store.readers.Get().(*reader), map[int64]sample{}
 	defer c.set.Close()
 	defer sh.store.putReader(c.reader)
 	defer func() { c.reader.points = chunk.Points{} }()
@@ -122,12 +167,26 @@ func (sh *Shard) readBack(ctx context.Context, search *idSearch, batch []model.S
 
 // A comparison reads the series of a set, and notes where they differ from a batch.
 type comparison struct {
+	// isPending says that the batch is not in the shard, and is to be compared as if it had just been appended.
+	isPending bool
+	// observe, if set, is told of each point for whose time the shard has one.
+	observe func(position int, t int64, sent sample, s standing)
+
 	set    *Set
 	reader *reader
 	found  *Conflicts
 	// sums has, by time, the sums of the tallies that were last read.
 	sums map[int64]sample
 }
+
+// A standing says what becomes of a sent point.
+type standing byte
+
+const (
+	stands standing = iota
+	loses
+	losesToMarker
+)
 
 // compare takes series n of the set, and what was sent at a position of the batch. A dense series is read in parts,
 // since no query accounts for this memory.
@@ -136,7 +195,7 @@ func (c *comparison) compare(ctx context.Context, n, position int, sent *model.S
 	if minT > maxT {
 		return nil
 	}
-	stored, err := c.read(ctx, n, minT, maxT)
+	stored, err := c.read(ctx, n, sent, minT, maxT)
 	if errors.Is(err, errSliceTooLarge) {
 		parts := divideAt(sent, minT+(maxT-minT)/2)
 		if err := c.compare(ctx, n, position, &parts[0]); err != nil {
@@ -178,13 +237,19 @@ func (c *comparison) comparePoint(ctx context.Context, stored *chunk.Points, pos
 			counts, err = first.standsFor(ctx, sent)
 		}
 	}
+	outcome := stands
 	if !counts {
+		outcome = loses
 		c.found.note(position, t, sent.isNumber())
 		if first.isStale() && !tally.Is(first.h) && !tally.Is(sent.h) {
+			outcome = losesToMarker
 			c.found.noteReplacement(position, t, sent)
 		}
 	} else if repeated {
 		c.found.Repeats = append(c.found.Repeats, position)
+	}
+	if ok && c.observe != nil {
+		c.observe(position, t, sent, outcome)
 	}
 	return cmp.Or(err, ctx.Err())
 }
@@ -203,7 +268,7 @@ func (c *comparison) sumOnce(ctx context.Context, t int64, stored sample) (sum s
 }
 
 // read returns the points of series n in a span. Unlike a query, it leaves tallies as they are.
-func (c *comparison) read(ctx context.Context, n int, minT, maxT int64) (*chunk.Points, error) {
+func (c *comparison) read(ctx context.Context, n int, sent *model.Series, minT, maxT int64) (*chunk.Points, error) {
 	r, f := c.reader, c.set.f
 	f.sel.MaxT = maxT
 	minT = max(minT, f.shards[0].minT)
@@ -220,6 +285,14 @@ func (c *comparison) read(ctx context.Context, n int, minT, maxT int64) (*chunk.
 	}
 	if err := r.readSeries(ctx, f, c.set.latest(n), minT); err != nil {
 		return nil, err
+	}
+	if c.isPending {
+		for _, p := range sent.Points {
+			r.points.AddFloat(p.T, p.V)
+		}
+		for _, h := range sent.Histograms {
+			r.points.AddHistogram(h.T, h.Data)
+		}
 	}
 	r.points.EraseOutside(0, minT, maxT)
 	return &r.points, r.points.NormalizeUnlessStopped(ctx)

@@ -166,7 +166,9 @@ func (o *conflictOracle) stored() map[cell]float64 {
 	var samples Samples
 	for i := range set.Len() {
 		require.NoError(o.t, set.Read(o.t.Context(), i, &samples))
-		require.Empty(o.t, samples.Histograms)
+		for _, h := range samples.Histograms { // Each is known by its count.
+			stored[cell{string(set.Labels(i, nil).Get(model.MetricName)), h.T}] = model.HistogramCount(h.Data)
+		}
 		for n, t := range samples.T {
 			stored[cell{string(set.Labels(i, nil).Get(model.MetricName)), t}] = samples.V[n]
 		}

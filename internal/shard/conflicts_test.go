@@ -31,10 +31,23 @@ func tallied(metric string, at int64, data []byte) model.Series {
 	return s
 }
 
+// appendAndReadBack takes a batch through a leader's steps.
 func appendAndReadBack(t testing.TB, sh *Shard, now int64, batch ...model.Series) Conflicts {
+	batch = slices.Clone(batch)
+	serials, _ := sh.Identify("t", batch, nil)
+	_, old := sh.OldPoints("t", batch, serials, math.MinInt64)
+	dropped, err := sh.DropSecondValues(t.Context(), "t", batch, old)
+	require.NoError(t, err)
 	_, overlapping := sh.AppendBySerial("t", Origin{At: now}, batch, nil)
 	found, err := sh.ReadBack(t.Context(), "t", batch, overlapping)
 	require.NoError(t, err)
+	if len(dropped.Series) > 0 {
+		if len(found.Series) == 0 || dropped.Series[0] <= found.Series[0] {
+			found.T = dropped.T
+		}
+		found.Series = slices.Compact(slices.Sorted(slices.Values(append(found.Series, dropped.Series...))))
+		found.Points, found.Histograms = found.Points+dropped.Points, found.Histograms+dropped.Histograms
+	}
 	return found
 }
 

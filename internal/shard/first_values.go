@@ -17,8 +17,9 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// A batch is appended before it is compared, so a period also has the values that were refused. The first value hides
-// such a value from queries, but only for as long as its own block lasts. So sealing leaves them out.
+// A leader keeps out of the log a point that loses to one of an earlier period. But what rules record is not compared, and
+// before cluster version 11 a second value could race across a cut. The first value hides such a value from queries, but
+// only for as long as its own block lasts. So sealing leaves them out.
 //
 // It drops only what no query would return. If it cannot read a block, it seals the points that this might hide: a lost
 // block must not stop all sealing.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -113,6 +112,9 @@ func TestARefusedValueOfAnyKindDoesNotOutliveTheFirst(t *testing.T) {
 				sum, err := sampleOf(sent[0]).summed(t.Context())
 				require.NoError(t, err)
 				acknowledged := sum.v
+				if sum.h != nil {
+					acknowledged = model.HistogramCount(sum.h)
+				}
 				o.loseAndGiveUp(first)
 				for _, v := range o.stored() {
 					require.True(t, v == acknowledged || value.IsStaleNaN(v), "%v is read", v)
@@ -149,9 +151,6 @@ func TestWhileTheBucketIsDownOnlyPointsOfItsTimeCannotBeCompared(t *testing.T) {
 }
 
 func TestARefusedValueIsNotReadThoughTheFirstIsLostBeforeTheNextSeal(t *testing.T) {
-	if knownbug.Open(t, "T605", "the refused value is read") {
-		return
-	}
 	o := newBucketOracle(t, 0)
 	o.refuses(point("t", start, 1, "__name__", "m"))
 	o.sealAfter(4)
@@ -161,9 +160,6 @@ func TestARefusedValueIsNotReadThoughTheFirstIsLostBeforeTheNextSeal(t *testing.
 }
 
 func TestADeltaThatIsRefusedBehindAPlainPointNeverCounts(t *testing.T) {
-	if knownbug.Open(t, "T750", "the sum of what was acknowledged") {
-		return
-	}
 	o := newBucketOracle(t, 0)
 	o.refuses(tallied("m", start, tally.AppendNumber(nil, 1, tally.Origin{})))
 	o.sealAfter(1)

@@ -75,6 +75,9 @@ func (sh *Shard) cut(nonce uint64) {
 	sh.markCut(nonce)
 	sh.period = period{number: sh.period.number + 1}
 	sh.unsavedBeforeCut = sh.unsaved
+	for _, t := range sh.tenants {
+		t.earlierMaxT = t.newest
+	}
 	sh.newHead()
 }
 

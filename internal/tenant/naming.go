@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -18,6 +19,8 @@ type Naming struct {
 	OTLPTranslationStrategy       string   `json:"otlp_translation_strategy"`
 	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
 	DatadogHostTags               bool     `json:"datadog_host_tags"`
+	// OTLPScopeVersionLabel is empty for ScopeVersionIfSeveral, which is all that cluster version 10 has.
+	OTLPScopeVersionLabel string `json:"otlp_scope_version_label,omitempty"`
 }
 
 // A Renaming is a change of a tenant's Naming.
@@ -33,9 +36,13 @@ func (r Renaming) IsUnderWay(now int64) bool {
 
 // Naming returns that part of the settings.
 func (s *Settings) Naming() Naming {
+	versions := s.OTLPScopeVersionLabel
+	if versions == ScopeVersionIfSeveral {
+		versions = ""
+	}
 	return Naming{
 		s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes,
-		s.DatadogHostTags,
+		s.DatadogHostTags, versions,
 	}
 }
 
@@ -45,6 +52,7 @@ func (t Tenant) WithNaming(n Naming) *Tenant {
 	s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel = n.HAReplicaLabel, n.OTLPScopeLabels, n.InfluxBucketLabel
 	s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes = n.OTLPExactLabels, n.OTLPTranslationStrategy, n.OTLPPromoteResourceAttributes
 	s.DatadogHostTags = n.DatadogHostTags
+	s.OTLPScopeVersionLabel = cmp.Or(n.OTLPScopeVersionLabel, ScopeVersionIfSeveral)
 	return &t
 }
 

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +14,23 @@ const (
 	maxRejectionBytes = 4 << 10
 )
 
-// A Rejection says that some of a tenant's new series may have been refused for good, so that their points are lost.
+// Causes is a set of reasons for which points are missing.
+type Causes uint8
+
+// The causes of a Rejection. Only Chosen is noted before cluster version 11.
+const (
+	// Chosen says that the tenant's settings reject new series.
+	Chosen Causes = 1 << iota
+	// ConflictingSenders says that series had several writers, of which all but one were refused.
+	ConflictingSenders
+	// RepeatedDeltas says that deltas were taken for retries, although no request is known to have failed.
+	RepeatedDeltas
+)
+
+// A Rejection says that some of a tenant's points may have been turned away for good, so that they are lost.
 type Rejection struct {
+	// Causes is 0 for Chosen alone.
+	Causes Causes `json:"causes,omitempty"`
 	// From and Until bound the times of those points.
 	From  int64 `json:"from"`
 	Until int64 `json:"until"`
@@ -24,20 +40,31 @@ type Rejection struct {
 	Recorded []string `json:"recorded,omitempty"`
 }
 
+// For returns a copy that has other causes.
+func (r Rejection) For(causes Causes) Rejection {
+	if r.Causes = causes; causes == Chosen {
+		r.Causes = 0
+	}
+	return r
+}
+
+// Why returns its causes.
+func (r Rejection) Why() Causes { return cmp.Or(r.Causes, Chosen) }
+
 // OfAnyMetric reports whether the rejection no longer knows its metrics.
 func (r Rejection) OfAnyMetric() bool { return len(r.Metrics) == 0 }
 
-// Covers reports whether the rejection has all the times and rejected metrics of another.
+// Covers reports whether the rejection has all the causes, times and rejected metrics of another.
 func (r Rejection) Covers(other Rejection) bool {
 	isNew := func(metric string) bool { return !slices.Contains(r.Metrics, metric) }
 	hasMetrics := r.OfAnyMetric() || (!other.OfAnyMetric() && !slices.ContainsFunc(other.Metrics, isNew))
-	return hasMetrics && r.From <= other.From && other.Until <= r.Until
+	return hasMetrics && other.Why()&^r.Why() == 0 && r.From <= other.From && other.Until <= r.Until
 }
 
 // Union returns a rejection that covers both.
 func (r Rejection) Union(other Rejection) Rejection {
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	vague := Rejection{From: min(r.From, other.From), Until: max(r.Until, other.Until)}
+	vague := Rejection{From: min(r.From, other.From), Until: max(r.Until, other.Until)}.For(r.Why() | other.Why())
 	both := vague
 	both.Metrics, both.Recorded = union(r.Metrics, other.Metrics), union(r.Recorded, other.Recorded)
 	if r.OfAnyMetric() || other.OfAnyMetric() || both.NameBytes() > maxRejectionBytes {
@@ -56,27 +83,44 @@ func (r Rejection) NameBytes() (bytes int) {
 
 // Series names the rejected series, for a message.
 func (r Rejection) Series() string {
+	return "new series of " + r.metrics()
+}
+
+func (r Rejection) metrics() string {
 	if r.OfAnyMetric() {
-		return "new series of many metrics"
+		return "many metrics"
 	}
-	return "new series of " + strings.Join(r.Metrics, ", ")
+	return strings.Join(r.Metrics, ", ")
 }
 
 // Warning is for an answer or a rule that the rejection could have changed.
 func (r Rejection) Warning() string {
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
-	return fmt.Sprintf("rejected: %s may be missing from %s until %s, because the tenant has chosen to reject them; "+
-		"tidemark tenant allow, or a higher max_series_per_metric, ends that", r.Series(), date(r.From), date(r.Until))
+	span := fmt.Sprintf("from %s until %s", date(r.From), date(r.Until))
+	var texts []string
+	if r.Why()&Chosen != 0 {
+		texts = append(texts, fmt.Sprintf("%s may be missing %s, because the tenant has chosen to reject them; "+
+			"tidemark tenant allow, or a higher max_series_per_metric, ends that", r.Series(), span))
+	}
+	if r.Why()&ConflictingSenders != 0 {
+		texts = append(texts, fmt.Sprintf("points of %s may be missing or mixed up %s, because several senders write one series; "+
+			"the 400 conflicting_senders in their logs says how to keep them apart", r.metrics(), span))
+	}
+	if r.Why()&RepeatedDeltas != 0 {
+		texts = append(texts, fmt.Sprintf("counts of %s may be too low %s, because equal deltas of one time were taken for retries; "+
+			"if they are of several senders, give each a label of its own", r.metrics(), span))
+	}
+	return "rejected: " + strings.Join(texts, ". Also, ")
 }
 
-// Rejections cover every point that a tenant's settings have rejected for being of a new series. The latest is last.
+// Rejections cover every point that has been turned away for one of the Causes. The latest is last.
 type Rejections []Rejection
 
 // With returns a copy that also covers r. It decides what applying a change of the catalog does, so it must not change.
 func (all Rejections) With(r Rejection) Rejections {
 	all, r = slices.Clone(all), r.Union(r)
 	last := len(all) - 1
-	if last >= 0 && slices.Equal(all[last].Metrics, r.Metrics) && all[last].overlaps(r.From, r.Until) {
+	if last >= 0 && all[last].Causes == r.Causes && slices.Equal(all[last].Metrics, r.Metrics) && all[last].overlaps(r.From, r.Until) {
 		all[last] = all[last].Union(r)
 		return all
 	}
@@ -94,6 +138,16 @@ func (all Rejections) Cover(some ...Rejection) bool {
 }
 
 func (r Rejection) overlaps(minT, maxT int64) bool { return r.From <= maxT && minT <= r.Until }
+
+// Latest returns the latest that has one of some causes and covers a time, or nil.
+func (all Rejections) Latest(causes Causes, at int64) *Rejection {
+	for i, r := range slices.Backward(all) {
+		if r.Why()&causes != 0 && r.overlaps(at, at) {
+			return &all[i]
+		}
+	}
+	return nil
+}
 
 // Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.
 func (all Rejections) Affecting(metric string, minT, maxT int64) *Rejection {

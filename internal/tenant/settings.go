@@ -60,6 +60,8 @@ type Settings struct {
 	// OTLPScopeLabels and InfluxBucketLabel add the labels that tell apart OTLP's scopes, and InfluxDB's buckets.
 	OTLPScopeLabels   bool `json:"otlp_scope_labels"`
 	InfluxBucketLabel bool `json:"influx_bucket_label"`
+	// OTLPScopeVersionLabel says when a scope's labels include its version.
+	OTLPScopeVersionLabel string `json:"otlp_scope_version_label"`
 	// OTLPExactLabels keeps both values of a name that a point shares with its resource, and follows Prometheus's names
 	// to the letter where the tenant has those. Without it, series have the labels that release 0.3.0 gave them.
 	OTLPExactLabels bool `json:"otlp_exact_labels"`
@@ -157,6 +159,7 @@ func Defaults() Settings {
 		RetentionRules:        RetentionRules{},
 		OwnLimits:             Overrides{},
 
+		OTLPScopeVersionLabel:         ScopeVersionNever,
 		OTLPTranslationStrategy:       NoTranslation,
 		OTLPPromoteResourceAttributes: []string{AllAttributes},
 	}

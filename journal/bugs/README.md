@@ -644,7 +644,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T407: `import` said "Copied" and exited with 0 for points that the tenant's relabelling had dropped](t407-import-counts-dropped-points.md)
 - [T408: the restore that fills in lost points undid every tenant's later edits](t408-restore-undid-later-edits.md)
 - [T409: with fewer than three replicas, a removal that left under three nodes never ended](t409-a-small-cluster-never-finishes-a-removal.md)
-- [T605: after a lost block is given up, answers have a value that got 400 **(open)**](t605-a-refused-value-is-answered.md)
+- [T605: after a lost block is given up, answers have a value that got 400](t605-a-refused-value-is-answered.md)
 - [T640: behind a stock nginx, an archive that broke off passed for a backup](t640-a-cut-archive-passed.md)
 - [T642: a restore changed the settings of tenants that were not in the backup](t642-restore-changed-other-tenants.md)
 - [T643: `rules replay --record` stores wrong values for good, from expired inputs and from rules in the wrong order](t643-replay-record-stores-wrong-values.md)
@@ -653,7 +653,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T649: a `keep` rule on the replica label drops the exemplars of the series that it keeps](t649-a-kept-half-loses-its-exemplars.md)
 - [T650: a backup of one tenant had other tenants' rule groups](t650-others-rules-in-a-tenants-backup.md)
 - [T652: a short local copy of a sealed block stops a partition's only replica, though the bucket's copy is good](t652-a-missing-copy-stops-a-lone-partition.md)
-- [T750: a delta that got 400 counts after a merge **(open)**](t750-a-refused-delta-counts-after-a-merge.md)
+- [T750: a delta that got 400 counts after a merge](t750-a-refused-delta-counts-after-a-merge.md)
 - [T843: a restore ended a series that nothing had renamed](t843-a-restore-ended-a-jobs-series.md)
 - [T844: a restore copied misnamed series, and left the originals](t844-a-half-done-renaming.md)
 - [T845: a restore merged the old series of a tenant of the same name](t845-a-restore-merged-old-series.md)
@@ -850,10 +850,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A2: current points get 400 while most nodes' clocks are slow **(open)**](a2-current-points-get-400-while-most-nodes.md)
 - [A3: in its first second a node acknowledges points that have expired](a3-in-its-first-second-a-node-acknowledges.md)
 - [A5: invalid exemplars, strings and service checks get 2xx and are dropped **(open)**](a5-invalid-exemplars-strings-and-service-checks-get.md)
-- [A7: with name translation, two spellings in separate requests become one series **(open)**](a7-with-name-translation-two-spellings-in-separate.md)
+- [A7: with name translation, two spellings in separate requests become one series](a7-with-name-translation-two-spellings-in-separate.md)
 - [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
 - [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
-- [A10: tenants from before 0.3.0 mix scopes and Influx buckets in one series **(open)**](a10-tenants-from-before-030-mix-scopes-and.md)
+- [A10: tenants from before 0.3.0 mix scopes and Influx buckets in one series](a10-tenants-from-before-030-mix-scopes-and.md)
 - [A11: the warning of rejected series is missing at a node that is behind, and in remote read **(open)**](a11-the-warning-of-rejected-series-is-missing.md)
 - [A12: uneven or late halves of a pair are mixed in one answer **(open)**](a12-uneven-or-late-halves-of-a-pair.md)
 - [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
@@ -924,10 +924,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T607: a graph of `quantile_over_time` gives zeros another sign than an instant query, or Prometheus](t607-a-quantile-of-zeros-has-the-other-sign.md)
 - [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would](t622-a-failed-scrapes-report-beside-up-1.md)
 - [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error](t626-increase-of-summed-deltas-is-zero.md)
-- [T627: with promoted attributes, the workers of one instance share a series **(open)**](t627-workers-of-one-instance-share-a-series.md)
+- [T627: with promoted attributes, the workers of one instance share a series](t627-workers-of-one-instance-share-a-series.md)
 - [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
-- [T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes **(open)**](t732-older-tenants-keep-their-otlp-labels.md)
+- [T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes](t732-older-tenants-keep-their-otlp-labels.md)
 - [T823: with `honor_labels`, a pair showed both series when a label changed](t823-honored-labels-have-no-witness.md)
 - [T824: a half that had just died hid a series of the other](t824-a-dead-half-hides-the-others-series.md)
 - [T825: finalizing renamed OTLP series, and range functions then paged](t825-finalizing-paged-for-renamed-series.md)
@@ -978,12 +978,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U12: Back, or the tenant picker, discarded a dashboard's draft without asking](u12-draft-discarded-unasked.md)
 - [U13: the UI and `silence add` still misread some matchers as one that mutes every alert](u13-silence-form-misreads.md)
 - [U14: a stray brace or curly quotes made a silence mute every alert](u14-stray-brace-in-a-silence.md)
+- [U300: two different metrics became one series under default settings](u300-two-names-of-one-series.md)
+- [U301: two equal Datadog counts of one second counted once, and nobody was told](u301-equal-datadog-counts-gave-no-warning.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
 - [Y9: deltas of two streams that became one series were acknowledged, and only one counted **(open)**](y9-deltas-of-one-series.md)
 - [Y350: a Collector's full batch of histograms gets 413 on a small node](y350-a-collectors-full-batch-of-histograms.md)
-- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter **(open)**](y640-two-versions-of-one-library.md)
+- [Y640: two versions of one OpenTelemetry library were acknowledged, and made one wrong counter](y640-two-versions-of-one-library.md)
 
 ## Checking the fixes
 

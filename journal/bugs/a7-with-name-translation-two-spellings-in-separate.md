@@ -2,11 +2,9 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+**Fixed.**
 
-**This bug is open.**
-
-## Known issue
+## What was wrong
 
 With name translation, `a.b` and `a_b` in separate requests become one series: with a warning at one node, with none across nodes.
 
@@ -20,6 +18,8 @@ The reviewer's opinion: Fixable: keep the spelling with the series at its leader
 
 Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
 
-## The test
+## What fixed it
 
-`TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` shows it. It has one node.
+[A series has one writer](../one-writer.md). The leader sees the names as they were sent, through whichever node, refuses one of the two with `conflicting_senders`, and has answers warn. Nothing is renamed.
+
+`TestWritersThatRunAtOnceAreRefusedAndAnswersWarn` in `internal/intake` and `TestTwoSpellingsInSeparateRequestsShareNoSeries` in `test/cluster` show it.

@@ -2,11 +2,9 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+**Fixed.**
 
-**This bug is open.**
-
-## Known issue
+## What was wrong
 
 With promoted attributes, the workers of one instance share a series. It takes plain use.
 
@@ -32,6 +30,8 @@ Notice two live resources with one `job` and `instance` and different hashes, an
 
 Commit 0807bb1d gave one of two senders a label once a node had seen them take turns. That also split series that were right, doubled their sums and paged, so [it was undone](../senders-that-take-turns.md) before any release had it.
 
-## The test
+## What fixed it
 
-`TestTheWorkersOfOneInstanceShareNoSeries` in `test/cluster` shows it.
+[A series has one writer](../one-writer.md). The leader sees each point's `process.pid`, and for a counter all other attributes that are not promoted, refuses one of the two with `conflicting_senders`, and has answers warn. Nothing is renamed.
+
+`TestWritersThatRunAtOnceAreRefusedAndAnswersWarn` in `internal/intake` and `TestOneOfTwoSendersInTurnsIsRefusedUntilASettingKeepsThemApart` in `test/cluster` show it.

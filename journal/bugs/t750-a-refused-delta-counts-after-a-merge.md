@@ -2,9 +2,9 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.** We found it by reading, while fixing [T605](t605-a-refused-value-is-answered.md), and have played it in one process only.
+**Fixed.**
 
-## Known issue
+## What was wrong
 
 If one millisecond of a series gets a delta, and then by remote write a plain value labelled `__temporality__="delta"`, further deltas for it can get 400 and yet count later. Don't write a series of deltas in both ways.
 
@@ -14,6 +14,6 @@ Tallies of one millisecond are joined only up to the first point that is no tall
 
 To join all tallies behind the first would lose an acknowledged delta whenever it is merged with the plain point alone. A log of refusals, as T605 describes, would mend both bugs.
 
-## The test
+## What fixed it
 
-`TestADeltaThatIsRefusedBehindAPlainPointNeverCounts` in `shard` is marked as expected to fail.
+[A point that loses to one of an earlier period no longer enters the log](../comparing-before-the-log.md). So the plain point is either never stored, or sealed together with the first tally, and no later tally is kept out by a point that a merge could drop. `TestADeltaThatIsRefusedBehindAPlainPointNeverCounts` in `shard` shows it.

@@ -8,7 +8,12 @@ Harm: Lost data
 
 ## Known issue
 
-Equal deltas of one series and time in two requests get 200 and count once, so a stock StatsD receiver undercounts unless `ignore_host` is set.
+Equal deltas of one series and time in two requests get 200 and count once, so a stock StatsD receiver undercounts unless `ignore_host` is set. They are the bytes of a retry, so the count has no fix. The sender and the answers get a warning.
+
+## Answers warn
+
+A repeat for which the leader knows of no failure is noted in the catalog like a rejection, with a cause of its own. Answers and rules that read the metric over that time then say that counts may be too low. The note is waited for, but for 3 s at most: a 503 would gain nothing, since after one the next repeat is expected.
+`TestARepeatedDeltaWarnsItsSenderAndAnswers` in `test/cluster` shows it. See also [U301](u301-equal-datadog-counts-gave-no-warning.md).
 
 ## As it was closed
 

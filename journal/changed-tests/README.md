@@ -49,6 +49,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Rules that are now refused, declared or anchored](rules-that-are-now-refused-or-anchored.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
+- [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The tests that went with six undone fixes](tests-that-went-with-undone-fixes.md)

@@ -50,8 +50,6 @@ func TestATenantChoosesWhatOTLPsNamesBecome(t *testing.T) {
 	require.Equal(t, http.StatusOK, postUntilFinal(t, base+"/v1/metrics", export, "Content-Type", "application/json").status)
 	awaitValue(t, base, `orders_placed_total{host_name="a", os_type=""} * on(job, instance) target_info{os_type="linux"}`, 7)
 	require.JSONEq(t, "{}", postUntilFinal(t, base+"/v1/metrics", export, "Content-Type", "application/json").body)
-	respelt := postUntilFinal(t, base+"/v1/metrics", strings.Replace(export, "orders.placed", "orders_placed", 1), "Content-Type", "application/json")
-	require.Contains(t, respelt.body, "makes one series of both")
 }
 
 // awaitValue waits for a complete answer, which must have the one value.

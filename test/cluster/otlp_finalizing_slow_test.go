@@ -3,10 +3,13 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -64,4 +67,59 @@ func TestFinalizingRenamesNoOTLPSeries(t *testing.T) {
 	sh.run(t, "tenant set default max_series=5000 max_labels_per_series=9 otlp_exact_labels=true", 0)
 	pollHosts(t, n, time.Now())
 	require.Equal(t, 300.0, instantValue(t, n.URL, `sum(load{resource_host.name="poller"})`))
+}
+
+// Each request has a scope in two versions, one in a single version, and a line. Its counters rise by one a second.
+func writeEveryNaming(t *testing.T, n *localcluster.Node, began, second int64) {
+	var scopes []string
+	for i, scope := range []string{`"http", "version": "1"`, `"http", "version": "2"`, `"sql", "version": "1"`} {
+		scopes = append(scopes, fmt.Sprintf(`{"scope": {"name": %s}, "metrics": [{"name": "calls_total", "sum": {"aggregationTemporality": 2,
+			"isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}]}`, scope, (began+second)*1e9, int64(i)*1000+second))
+	}
+	require.True(t, exportJSON(t, n, `{"resourceMetrics": [{"scopeMetrics": [`+strings.Join(scopes, ",")+`]}]}`))
+	a := postUntilFinal(t, n.URL+"/api/v2/write?bucket=b&precision=s", fmt.Sprintf("calls total=%d %d", second, began+second))
+	require.Equal(t, http.StatusNoContent, a.status, a.body)
+}
+
+func TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries(t *testing.T) {
+	t.Parallel()
+	last := clustertest.BuildCommit(t, clustertest.LastRelease)
+	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 3, Partitions: 4})
+	began, second := time.Now().Unix()-200, int64(0)
+	goOn := func(nodes ...*localcluster.Node) {
+		t.Helper()
+		for _, n := range nodes {
+			for range 2 {
+				second += 5
+				writeEveryNaming(t, n, began, second)
+			}
+		}
+		require.Equal(t, 4.0, instantValue(t, nodes[0].URL, "count(count_over_time(calls_total[1h]))"))
+		require.Equal(t, 4.0, instantValue(t, nodes[0].URL, "sum(irate(calls_total[1h]))"))
+	}
+	exchange := func(n *localcluster.Node, program string) {
+		n.Kill()
+		n.Command[0] = program
+		require.NoError(t, n.Restart(patiently(t)))
+	}
+	goOn(c.Nodes...)
+	oldBackup := t.TempDir()
+	shell{node: c.Nodes[0]}.run(t, "backup "+oldBackup, 0)
+	exchange(c.Nodes[0], clustertest.Binary(t))
+	goOn(c.Nodes...)
+	require.Contains(t, call("PUT", c.Nodes[0].URL+"/admin/tenants/default", `{"otlp_scope_version_label": "always"}`).body, "until the upgrade is finalized")
+	restartAllWith(t, c, last)
+	goOn(c.Nodes...)
+	restartAllWith(t, c, clustertest.Binary(t))
+	goOn(c.Nodes...)
+	eventually(t, func(t *assert.CollectT) { shell{node: c.Nodes[0]}.run(t, "upgrade finalize", 0) })
+	goOn(c.Nodes...)
+
+	newBackup := t.TempDir()
+	shell{node: c.Nodes[0]}.run(t, "backup "+newBackup, 0)
+	for _, backup := range []string{oldBackup, newBackup} {
+		restored := start(t, 1).Nodes[0]
+		shell{node: restored}.run(t, "restore "+backup, 0)
+		goOn(restored)
+	}
 }

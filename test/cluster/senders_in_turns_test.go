@@ -3,13 +3,13 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -18,6 +18,9 @@ import (
 type likeness struct {
 	settings, resource, scope, point string
 	byBucket                         bool
+	// apart is the setting that keeps the difference, and mayBeRefused lets a write get 400.
+	apart        string
+	mayBeRefused bool
 	// oneCounter says that both report the same thing.
 	oneCounter bool
 }
@@ -31,29 +34,39 @@ func likenesses() map[string]likeness {
 		"workers": {
 			settings: `{"otlp_promote_resource_attributes": ["k8s.pod.name"]}`,
 			resource: attribute("service.instance.id", "web-0") + "," + attribute("process.pid", "#"),
+			apart:    `{"otlp_promote_resource_attributes": ["process.pid"]}`,
 		},
-		"versions": {settings: `{}`, scope: `"name": "http", "version": "#"`},
-		"scopes":   {settings: `{"otlp_scope_labels": false}`, scope: `"name": "library-#"`},
-		"hidden":   {settings: `{"otlp_exact_labels": false}`, resource: attribute("host", "#"), point: attribute("host", "db")},
-		"buckets":  {settings: `{"influx_bucket_label": false}`, byBucket: true},
+		"versions": {settings: `{}`, scope: `"name": "http", "version": "#"`, apart: `{"otlp_scope_version_label": "always"}`},
+		"scopes":   {settings: `{"otlp_scope_labels": false}`, scope: `"name": "library-#"`, apart: `{"otlp_scope_labels": true}`},
+		"hidden":   {settings: `{"otlp_exact_labels": false}`, resource: attribute("host", "#"), point: attribute("host", "db"), apart: `{"otlp_exact_labels": true}`},
+		"buckets":  {settings: `{"influx_bucket_label": false}`, byBucket: true, apart: `{"influx_bucket_label": true}`},
 	}
 }
 
 // send writes a counter that rises by one a second. Each sender's is at another height, unless oneCounter is set.
-func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) {
+func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) (refusal string) {
 	value, at := int64(sender)*1000+second, (began+second)*1e9
 	if l.oneCounter {
 		value = 1000 + second
 	}
 	if l.byBucket {
 		a := postUntilFinal(t, fmt.Sprint(n.URL, "/api/v2/write?bucket=b", sender), fmt.Sprintf("requests,a=1,z=1 total=%d %d", value, at))
-		require.Equal(t, http.StatusNoContent, a.status, a.body)
-		return
+		return l.refusalIn(t, a)
 	}
 	export := fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [%s]}, "scopeMetrics": [{"scope": {%s},
 		"metrics": [{"name": "requests_total", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
 		"dataPoints": [{"attributes": [%s], "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, l.resource, l.scope, l.point, at, value)
-	require.True(t, exportJSON(t, n, strings.ReplaceAll(export, "#", fmt.Sprint(sender))))
+	return l.refusalIn(t, postUntilFinal(t, n.URL+"/v1/metrics", strings.ReplaceAll(export, "#", fmt.Sprint(sender)), "Content-Type", "application/json"))
+}
+
+func (l likeness) refusalIn(t *testing.T, a answer) string {
+	if l.mayBeRefused && a.status == http.StatusBadRequest {
+		require.Contains(t, a.body, "conflicting_senders")
+		return a.body
+	}
+	require.Equal(t, 2, a.status/100, a.body)
+	require.NotContains(t, a.body, "rejectedDataPoints")
+	return ""
 }
 
 // takeTurns has two senders write from one second to another.
@@ -106,6 +119,7 @@ func TestSendersInTurnsKeepTheirPointsAtTheLimitOfLabels(t *testing.T) {
 	t.Parallel()
 	n, l := start(t, 1).Nodes[0], likenesses()["buckets"]
 	l.settings = `{"influx_bucket_label": false, "max_labels_per_series": 3}`
+	l.oneCounter = true
 	l.configure(t, n)
 	l.takeTurns(t, n, time.Now().Unix()-200, 0, 150)
 	require.Equal(t, 20, pointsIn(t, n, "default", "requests_total[1h]"))
@@ -115,8 +129,9 @@ func TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries(t *testing.T) {
 	t.Parallel()
 	n, began, l := start(t, 1).Nodes[0], time.Now().Unix()-200, likenesses()["buckets"]
 	l.configure(t, n)
+	l.mayBeRefused = true
 	l.takeTurns(t, n, began, 0, 150)
-	l.settings = `{"influx_bucket_label": true}`
+	l.settings, l.mayBeRefused = l.apart, false
 	l.configure(t, n)
 	l.takeTurns(t, n, began, 150, 180)
 	require.Equal(t, 2.0, instantValue(t, n.URL, "count(requests_total)"))
@@ -153,33 +168,35 @@ func TestASenderThatFollowsAnotherGoesOnWithItsSeries(t *testing.T) {
 	}
 }
 
-func (l likeness) requireApart(t *testing.T) {
-	n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
-	l.configure(t, n)
-	l.takeTurns(t, n, began, 0, 210)
-	requireBothRates(t, n, began+200)
+// warningsOf returns those of an answer for the present.
+func warningsOf(t *testing.T, n *localcluster.Node, expr string) string {
+	return strings.Join(decode[struct{ Warnings []string }](t, call("GET", n.URL+"/api/v1/query?query="+url.QueryEscape(expr), "")).Warnings, "\n")
 }
 
-func TestVersionsThatTakeTurnsShareNoSeries(t *testing.T) {
+// Each sender keeps to a node of its own, so only the series' leader sees both (T627, Y640, A10, T732).
+func TestOneOfTwoSendersInTurnsIsRefusedUntilASettingKeepsThemApart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Y640", "requests a second of both senders") {
-		return
-	}
-	likenesses()["versions"].requireApart(t)
-}
+	for name, l := range likenesses() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, began := start(t, 3).Nodes, time.Now().Unix()-400
+			l.configure(t, nodes...)
+			l.mayBeRefused = true
+			var refusals []string
+			for at := int64(0); at < 240; at += 15 {
+				refusals = append(refusals, l.send(t, nodes[0], 1, began, at), l.send(t, nodes[1], 2, began, at+1))
+			}
+			require.Empty(t, strings.Join(refusals[:4], ""), "the first switches look like a restart and its rollback")
+			require.Contains(t, refusals[len(refusals)-2]+refusals[len(refusals)-1], strings.Split(l.apart, `"`)[1])
+			require.InDelta(t, 1, instantValue(t, nodes[2].URL, "sum(rate(requests_total[1m]))", fmt.Sprint("time=", began+225)), 0.01)
+			require.Contains(t, warningsOf(t, nodes[2], "rate(requests_total[10m])"), "rejected: points of requests_total may be missing or mixed up")
+			require.NotContains(t, warningsOf(t, nodes[2], "other"), "rejected")
 
-func TestBucketsThatTakeTurnsShareNoSeries(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "A10", "requests a second of both senders") {
-		return
+			l.settings, l.mayBeRefused = l.apart, false
+			l.configure(t, nodes...)
+			l.takeTurns(t, nodes[0], began, 240, 390)
+			requireBothRates(t, nodes[0], began+380)
+			require.Equal(t, 2.0, instantValue(t, nodes[0].URL, "count(requests_total)"))
+		})
 	}
-	likenesses()["buckets"].requireApart(t)
-}
-
-func TestHiddenResourcesThatTakeTurnsShareNoSeries(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "T732", "requests a second of both senders") {
-		return
-	}
-	likenesses()["hidden"].requireApart(t)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -20,40 +19,18 @@ func exportJSON(t *testing.T, n *localcluster.Node, body string) bool {
 	return a.status == http.StatusOK && !strings.Contains(a.body, "rejectedDataPoints")
 }
 
-// Each of two workers counts one request a second. They differ only in an attribute that is not promoted.
-func TestTheWorkersOfOneInstanceShareNoSeries(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "T627", "requests a second of both workers") {
-		return
-	}
-	n, began := start(t, 1).Nodes[0], time.Now().Unix()-400
-	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"otlp_promote_resource_attributes": ["k8s.pod.name"]}`)
-	const export = `{"resourceMetrics": [{"resource": {"attributes": [
-		{"key": "service.name", "value": {"stringValue": "web"}}, {"key": "service.instance.id", "value": {"stringValue": "web-0.app"}},
-		{"key": "k8s.pod.name", "value": {"stringValue": "web-0"}}, {"key": "process.pid", "value": {"intValue": "%d"}}]},
-		"scopeMetrics": [{"metrics": [{"name": "requests", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
-		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`
-	for second := int64(0); second < 300; second += 15 {
-		for _, pid := range []int64{1, 2} {
-			require.True(t, exportJSON(t, n, fmt.Sprintf(export, pid, (began-pid*1000)*1e9, (began+second+pid)*1e9, pid*1000+second)))
-		}
-	}
-	rate := instantValue(t, n.URL, "sum(rate(requests[2m]))", fmt.Sprint("time=", began+200))
-	require.InDelta(t, 2, rate, 0.01, "requests a second of both workers")
-}
-
-// The second spelling may be refused, or get a series of its own.
+// A gauge cannot show that it is one thing, so turns alone lock it (A7).
 func TestTwoSpellingsInSeparateRequestsShareNoSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A7", "one series has the points of both spellings") {
-		return
-	}
-	n, began := start(t, 1).Nodes[0], time.Now().Unix()-60
+	n, began := start(t, 1).Nodes[0], time.Now().Unix()-200
 	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"otlp_translation_strategy": "UnderscoreEscapingWithSuffixes"}`)
 	const gauge = `{"name": %q, "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}`
-	require.True(t, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a.b", began*1e9, 1))))
-	exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a_b", (began+1)*1e9, 2)))
-	require.Zero(t, instantValue(t, n.URL, "sum(changes(a_b[1h]))"), "one series has the points of both spellings")
+	for i := range int64(12) {
+		require.Equal(t, i < 2, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a.b", (began+15*i)*1e9, 1))))
+		require.True(t, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a_b", (began+15*i+1)*1e9, 2))))
+	}
+	require.Equal(t, 3.0, instantValue(t, n.URL, "sum(changes(a_b[1h]))"))
+	require.Contains(t, warningsOf(t, n, "a_b"), "conflicting_senders")
 }
 
 func sendAsAgent(t *testing.T, n *localcluster.Node, path, body string) {

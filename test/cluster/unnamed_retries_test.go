@@ -27,6 +27,24 @@ func TestTheEqualDeltasOfTwoClientsBothCountInSeparateRequests(t *testing.T) {
 	require.Equal(t, 2.0, sendDeltasApart(t, 1, 1), "the counts of both clients")
 }
 
+// The count cannot be right in both histories, but the doubt can be told in both (Y9, U301).
+func TestARepeatedDeltaWarnsItsSenderAndAnswers(t *testing.T) {
+	t.Parallel()
+	n, at := start(t, 1).Nodes[0], time.Now().Add(-time.Minute)
+	for metric, request := range map[string][2]string{
+		"requests": {"/v1/metrics", `{"resourceMetrics": [` + statsdResource(at) + `]}`},
+		"sales":    {"/datadog/api/v2/series", fmt.Sprintf(`{"series": [{"metric": "sales", "type": 1, "points": [{"timestamp": %d, "value": 1}]}]}`, at.Unix())},
+	} {
+		send := func() string {
+			return postUntilFinal(t, n.URL+request[0], request[1], "Content-Type", "application/json").body
+		}
+		require.NotContains(t, send(), "retry")
+		require.NotContains(t, warningsOf(t, n, "increase("+metric+"[10m])"), "rejected")
+		require.Contains(t, send(), "It counts once, as a retry")
+		require.Contains(t, warningsOf(t, n, "increase("+metric+"[10m])"), "may be too low")
+	}
+}
+
 func TestAnExportThatIsBatchedWithItsRetryCountsOnce(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "A8", "the retry has counted") {

@@ -39,7 +39,7 @@ func withoutMetrics(r *tenant.Rejection) *tenant.Rejection {
 	if r == nil {
 		return nil
 	}
-	return &tenant.Rejection{From: r.From, Until: r.Until}
+	return &tenant.Rejection{Causes: r.Causes, From: r.From, Until: r.Until}
 }
 
 func withoutRefusal(warning string) string {

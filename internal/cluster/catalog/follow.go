@@ -120,6 +120,9 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	if err := c.checkSettingsOfV10(&change); err != nil {
+		return err
+	}
 	if change.Configure != nil {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)

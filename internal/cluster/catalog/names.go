@@ -5,7 +5,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Releases 0.3.0 and 0.4.0 give series labels that earlier ones did not. That would rename running series, and page their
+// Releases 0.3.0, 0.4.0 and 0.5.0 give series other labels than earlier ones did. That would rename running series, and page their
 // absence. So a tenant that is older than such a release's cluster version gets its labels only once its settings ask.
 
 // KeptNames says which of those versions a tenant is older than.
@@ -13,6 +13,8 @@ type KeptNames struct {
 	// KeepsSeriesNames is for cluster version 9, and KeepsOTLPLabels for version 10.
 	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
 	KeepsOTLPLabels  bool `json:"keeps_otlp_labels,omitempty"`
+	// KeepsScopeVersions is for version 11.
+	KeepsScopeVersions bool `json:"keeps_scope_versions,omitempty"`
 }
 
 // defaults returns what applies to a tenant where neither it nor the template names a setting.
@@ -24,6 +26,9 @@ func (s *state) defaults(r TenantRecord) tenant.Settings {
 	if r.KeepsOTLPLabels || s.Versions.Current < release.V10 {
 		settings.OTLPExactLabels, settings.DatadogHostTags = false, false
 	}
+	if r.KeepsScopeVersions || s.Versions.Current < release.V11 {
+		settings.OTLPScopeVersionLabel = tenant.ScopeVersionIfSeveral
+	}
 	return settings
 }
 
@@ -33,6 +38,7 @@ func (s *state) keepSeriesNames() {
 	for id, record := range s.Tenants {
 		record.KeepsSeriesNames = record.KeepsSeriesNames || reaches(release.V9)
 		record.KeepsOTLPLabels = record.KeepsOTLPLabels || reaches(release.V10)
+		record.KeepsScopeVersions = record.KeepsScopeVersions || reaches(release.V11)
 		s.Tenants[id] = record
 	}
 }

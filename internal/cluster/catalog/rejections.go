@@ -19,7 +19,7 @@ func (s *state) noteRejection(c NoteRejection) error {
 	before := rejectionBytes(record.Rejections)
 	record.Rejections = record.Rejections.With(c.Rejection)
 	if s.overShare(c.Tenant, rejectionBytes(record.Rejections)-before, s.room()) {
-		whole := tenant.Rejection{From: c.From, Until: c.Until}
+		whole := tenant.Rejection{Causes: c.Causes, From: c.From, Until: c.Until}
 		for _, r := range record.Rejections {
 			whole = whole.Union(r)
 		}
@@ -36,9 +36,9 @@ func rejectionBytes(all tenant.Rejections) (bytes int) {
 	return bytes
 }
 
-// RejectingTenants returns those that have a rejection at a time, in no order.
+// RejectingTenants returns those whose settings reject series at a time, in no order.
 func (c *Catalog) RejectingTenants(at int64) []*tenant.Tenant {
-	return c.TenantsWhere(func(t *tenant.Tenant) bool { return t.Rejections.Affecting("", at, at) != nil })
+	return c.TenantsWhere(func(t *tenant.Tenant) bool { return t.Rejections.Latest(tenant.Chosen, at) != nil })
 }
 
 // TenantsWhere returns those of which something holds, in no order. holds must not call the Catalog.

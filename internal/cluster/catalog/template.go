@@ -26,14 +26,15 @@ func (s *state) configureTemplate(c Configure) error {
 		s.UnconfirmedRetentions = false
 	}
 	inherited := map[KeptNames]*tenant.Settings{}
-	for _, kept := range []KeptNames{{false, false}, {false, true}, {true, false}, {true, true}} {
-		settings, _ := s.settings(TenantRecord{KeptNames: kept}) // They have just been checked.
-		inherited[kept] = &settings
-	}
 	var t tenant.Tenant
 	for id, old := range s.tenants {
 		t = *old
-		from := inherited[s.Tenants[id].KeptNames]
+		kept := s.Tenants[id].KeptNames
+		if inherited[kept] == nil {
+			settings, _ := s.settings(TenantRecord{KeptNames: kept}) // They have just been checked.
+			inherited[kept] = &settings
+		}
+		from := inherited[kept]
 		if t.Settings.LowersAny(c.Overrides) {
 			from = from.WithLimitsOf(&t.Settings)
 		}

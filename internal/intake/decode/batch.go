@@ -24,6 +24,7 @@ import (
 	"unsafe"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -60,6 +61,8 @@ type Rules struct {
 	ReplicaLabel string
 	// ScopeLabels and BucketLabel add the labels of OTLP's scopes, and of InfluxDB's buckets.
 	ScopeLabels, BucketLabel bool
+	// ScopeVersions says when ScopeLabels includes the version. It is a tenant's otlp_scope_version_label.
+	ScopeVersions string
 	// HostTags adds the tags of Datadog's hosts, which are among Learned.
 	HostTags bool
 	Learned  tenant.LearnedLabels
@@ -82,7 +85,7 @@ type Rules struct {
 // A Builder gathers the valid series of one request. For each series a decoder
 // calls Label, Point and Histogram in any order, and then End.
 type Builder struct {
-	// Series are the valid series so far, without IDs. One may appear more than once.
+	// Series are the valid series so far, without IDs, but with what variant.Of returns. One may appear more than once.
 	Series []model.Series
 	// Points and Histograms count what Series holds. A tally counts as what it adds up to.
 	Points, Histograms int
@@ -107,6 +110,9 @@ type Builder struct {
 	copies map[deltaCopy]uint64
 
 	exemplarPairs []pair
+
+	// variant is given to each series that is kept.
+	variant variant.Variant
 
 	open    pendingSeries
 	symbols [][]byte
@@ -136,8 +142,10 @@ type findings struct {
 	Dropped Dropped
 	// SkippedStrings counts the fields of line protocol that were passed over for being strings.
 	SkippedStrings int
-	// Respelt, unless empty, warns of a series that an earlier request has sent with other names.
-	Respelt string
+	// HasVariants says that a series may have one.
+	HasVariants bool
+	// Merged, unless nil, covers the series that were left out because name translation made them another of the request.
+	Merged *tenant.Rejection
 	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
 	NamesSDK bool
 
@@ -499,6 +507,7 @@ func (b *Builder) keep(start int) {
 		b.Newest = max(b.Newest, h.T)
 	}
 	if len(s.Points)+len(s.Histograms) > 0 {
+		variant.Attach(&s, b.variant)
 		b.Series = append(codec.Double(b.Series, 1), s)
 		b.Points = b.Points + len(s.Points)
 		b.Histograms = b.Histograms + len(s.Histograms)

@@ -66,6 +66,7 @@ func (d *otlpDecoder) end() {
 	d.noteInfoTime()
 	switch {
 	case d.isMerged(b.open.pairs, 0):
+		b.noteMerged(d.suffixed, d.t)
 		b.Drop("otlp_translation_strategy gives it the name and labels of another series, which was sent with other names or another unit; rename one of them")
 		b.BreaksSettings = true
 	case d.delta:

@@ -49,8 +49,8 @@ func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 
 // Warning returns what the sender of a request that succeeds should be told, if anything.
 func (b *Builder) Warning() string {
-	if b.Respelt != "" || b.skippedExemplars == 0 {
-		return b.Respelt
+	if b.skippedExemplars == 0 {
+		return ""
 	}
 	return fmt.Sprintf("all points are stored, but not %d of the exemplars: each may have %d bytes, and needs valid labels "+
 		"and a time that a point could have; a point may have %d", b.skippedExemplars, maxExemplarBytes, maxPointExemplars)

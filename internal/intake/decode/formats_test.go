@@ -88,6 +88,7 @@ func TestFormats(t *testing.T) {
 			body := []byte(strings.NewReplacer("<BOM>", "\ufeff", "<LONG>", strings.Repeat("é", 200)).Replace(d.Input))
 			if d.Cmd == "otlp" {
 				rules := formatRules
+				d.MaybeScanArgs(t, "versions", &rules.ScopeVersions)
 				d.MaybeScanArgs(t, "strategy", (*string)(&rules.Translation.Strategy))
 				rules.Translation.PromotesSome = d.MaybeScanArgs(t, "promote", &rules.Translation.Promoted)
 				return strings.ReplaceAll(showBy(t, rules, OTLPJSON, body), strings.Repeat("é", 50), "<50>")

@@ -10,8 +10,10 @@ import (
 	"strconv"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -38,6 +40,8 @@ func LineProtocol(precision, bucket string) (Decoder, error) {
 	}
 	return func(body []byte, b *Builder) error {
 		l := line{unit: nanoseconds}
+		l.dropped[variant.Bucket] = xxh3.HashString(bucket)
+		b.HasVariants = true
 		if b.rules.BucketLabel {
 			l.bucket = []byte(bucket)
 		}
@@ -131,6 +135,7 @@ type line struct {
 	// These are about all the lines so far. firstString names a field.
 	firstString string
 	hasNumbers  bool
+	dropped     variant.Parts
 
 	text   []byte // what tags and fields point into: the decoder reuses its own memory
 	tags   []pair
@@ -163,6 +168,7 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 		return err
 	}
 	measurement = l.keep(bytes.TrimPrefix(measurement, byteOrderMark)) // Files that were joined have one each.
+	l.noteMeasurement(measurement, b)
 	for {
 		name, value, err := in.NextTag()
 		if err != nil {
@@ -202,6 +208,12 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 	}
 	b.undated = b.undated || digits == nil
 	return l.stamp(digits, b.rules.Now)
+}
+
+// noteMeasurement sets the variant of a line's series. Their names say all but where the measurement ends.
+func (l *line) noteMeasurement(measurement []byte, b *Builder) {
+	l.dropped[variant.Name] = uint64(len(measurement))
+	b.variant = variant.New(variant.Untyped, &l.dropped)
 }
 
 // skipString counts a string, and describes the first few of a request in the metadata. Whoever misses the series finds

@@ -35,6 +35,7 @@ func (l *line) parsePlain(text []byte, b *Builder) bool {
 		return false
 	}
 	l.text, l.tags, l.fields = l.text[:0], l.tags[:0], l.fields[:0]
+	l.noteMeasurement(measurement, b)
 	b.shared.reset()
 	var p pair
 	for stop == ',' {

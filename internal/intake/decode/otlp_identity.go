@@ -59,7 +59,7 @@ func unusedName(prefix string, name []byte, isUsed func([]byte) bool) []byte {
 }
 
 // keepApart settles the names that the current point shares with its resource. Both must be sorted.
-// With OldLabels it only notes what is hidden, so that a sender can be warned when two resources do meet.
+// What is hidden all the same, as everything is with OldLabels, goes into the series' variant.
 func (d *otlpDecoder) keepApart() {
 	if d.hidden = 0; len(d.point.pairs) > d.b.mostLabels() {
 		return
@@ -85,6 +85,8 @@ func (d *otlpDecoder) keepApart() {
 			d.point.pairs[i] = rest[0]
 		case d.tellsResourcesApart(rest[0]):
 			move(resourcePrefix, rest[0])
+		default:
+			d.hidden += sumOfPairs(rest[:1])
 		}
 	}
 	if moved == nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/otlptranslator"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -19,16 +20,13 @@ type Translation struct {
 	Promoted     []string
 	// OldLabels gives series the labels that release 0.3.0 gave them, for a tenant without otlp_exact_labels.
 	OldLabels bool
-	// Recent, unless nil, has the spellings of earlier requests. Tenant keeps those of different tenants apart.
-	Recent *Spellings
-	Tenant string
 }
 
 // TranslationOf returns the one that a tenant has chosen.
-func TranslationOf(t *tenant.Tenant, recent *Spellings) Translation {
+func TranslationOf(t *tenant.Tenant) Translation {
 	s := &t.Settings
 	return Translation{
-		Recent: recent, Tenant: t.ID, OldLabels: !s.OTLPExactLabels,
+		OldLabels:    !s.OTLPExactLabels,
 		Strategy:     otlptranslator.TranslationStrategyOption(s.OTLPTranslationStrategy),
 		PromotesSome: !slices.Contains(s.OTLPPromoteResourceAttributes, tenant.AllAttributes),
 		Promoted:     s.OTLPPromoteResourceAttributes,
@@ -163,9 +161,6 @@ func sumOfPairs(pairs []pair) (sum uint64) {
 // isMerged reports whether translation has made a series the same as an earlier one of the request. shared is
 // sumOfPairs of its labels that are not among own.
 func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
-	if d.hidden != 0 {
-		d.b.noteHidden(own, shared+sumOfPairs(own), d.hidden)
-	}
 	if d.names == nil {
 		return false
 	}
@@ -175,7 +170,19 @@ func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
 	if !seen {
 		d.names.spellings[labels] = spelling
 		d.b.scratch += bytesPerSpelling
-		d.b.noteSpelling(own, labels, spelling)
 	}
 	return seen && first != spelling
+}
+
+// noteMerged widens b.Merged. The series' other spelling is stored, but the next request may have the two in another order.
+func (b *Builder) noteMerged(metric []byte, t int64) {
+	if !b.rules.allows(t) {
+		return
+	}
+	r := tenant.Rejection{Causes: tenant.ConflictingSenders, From: t - variant.Window.Milliseconds(), Until: t, Metrics: []string{string(metric)}}
+	if b.Merged == nil {
+		b.Merged = &r
+	} else if !b.Merged.Covers(r) {
+		*b.Merged = b.Merged.Union(r)
+	}
 }

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/harborlight/tidemark/internal/intake/variant"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 func builtFrom(t *testing.T, request pmetric.Metrics, translation Translation) *Builder {
@@ -27,13 +30,15 @@ func TestOldLabelsAddNoLabelAndNoSeries(t *testing.T) {
 		slices.Collect(maps.Keys(stored)))
 }
 
-func TestOldLabelsWarnJustWhereTwoResourcesBecomeOneSeries(t *testing.T) {
+func TestWhatOldLabelsHideIsInTheVariant(t *testing.T) {
 	for _, translation := range everyTranslation {
-		translation.OldLabels, translation.Recent = true, &Spellings{}
-		warning := func(service, instance string) string {
-			return builtFrom(t, gaugeOf(t, anyAttributes{"service.name": service, "instance": instance}, anyAttributes{"instance": "redis"}, 1), translation).Respelt
+		translation.OldLabels = true
+		seriesOf := func(instance string) *model.Series {
+			return &builtFrom(t, gaugeOf(t, anyAttributes{"service.name": "api", "instance": instance}, anyAttributes{"instance": "redis"}, 1), translation).Series[0]
 		}
-		require.Empty(t, warning("api", "a")+warning("web", "b")+warning("api", "a"), "%+v", translation.Strategy)
-		require.Contains(t, warning("api", "b"), "otlp_exact_labels")
+		a, b := seriesOf("a"), seriesOf("b")
+		require.Equal(t, a.Labels, b.Labels)
+		require.Equal(t, variant.Of(a), variant.Of(seriesOf("a")))
+		require.Equal(t, []variant.Part{variant.Resource}, variant.Differences(variant.Of(a), variant.Of(b)), "%+v", translation.Strategy)
 	}
 }

@@ -46,6 +46,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 	sortPairs(d.point.pairs)
 	d.names.labels(&d.point)
 	d.keepApart()
+	d.setVariant()
 	return cmp.Or(f.err, d.b.err)
 }
 

@@ -20,7 +20,7 @@ var targetInfo, instanceLabel = []byte("target_info"), []byte("instance")
 // series. So such a resource gets an instance that stands for the attributes that it loses.
 func (d *otlpDecoder) promote() {
 	d.info.reset()
-	d.infoTimes = d.infoTimes[:0]
+	d.infoTimes, d.dropped.unpromoted = d.infoTimes[:0], 0
 	rules := &d.b.rules.Translation
 	if !rules.PromotesSome {
 		return
@@ -37,6 +37,7 @@ func (d *otlpDecoder) promote() {
 		}
 		return true
 	})
+	d.dropped.unpromoted = lost
 	isFurther := func(p pair) bool { return !namesTarget(p) && !isTargetLabel(p.name) }
 	isNamed := d.resource.has(jobLabel) || d.resource.has(instanceLabel)
 	if lost == 0 && (d.keepsOldLabels() || !isNamed || !slices.ContainsFunc(all, isFurther)) {
@@ -71,6 +72,7 @@ func (d *otlpDecoder) addTargetInfo() {
 	if len(d.infoTimes) == 0 {
 		return
 	}
+	d.b.variant = 0 // It has all attributes.
 	d.b.Label(metricName, targetInfo)
 	for _, p := range d.info.pairs {
 		d.b.Label(p.name, p.value)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -91,6 +92,7 @@ func (b *Builder) plainSeries(shared *sharedLabels, own []pair, point model.Poin
 		labels, copied = model.AppendLabel(append(labels, shared.encoded[copied:end]...), own[i].name, own[i].value), end
 	}
 	b.keepPlain(append(labels, shared.encoded[copied:]...), point)
+	variant.Attach(&b.Series[len(b.Series)-1], b.variant)
 	return true
 }
 

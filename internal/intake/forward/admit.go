@@ -12,8 +12,8 @@ import (
 
 // admit checks a batch and takes memory for it. If the batch cannot be proposed as it is, it returns the ack that says
 // why.
-func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, s *scratch) (t admittedBatch, refusal *Ack) {
-	if failure := h.contain("", func() { refusal = h.checkAndTake(replica, class, data, s, &t) }); failure != nil {
+func (h *AppendHandler) admit(replica *partition.Replica, class Class, data, variants []byte, s *scratch) (t admittedBatch, refusal *Ack) {
+	if failure := h.contain("", func() { refusal = h.checkAndTake(replica, class, data, variants, s, &t) }); failure != nil {
 		refusal = failure
 	}
 	if refusal != nil && t.bytes > 0 {
@@ -23,7 +23,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 }
 
 // checkAndTake is the work of admit. It notes in t what it has taken, even if it goes on to fail.
-func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, data []byte, s *scratch, t *admittedBatch) *Ack {
+func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, data, variants []byte, s *scratch, t *admittedBatch) *Ack {
 	p := &s.batch
 	if len(data) > maxBatchBytes {
 		detail := fmt.Sprintf("one of its series takes over %d MiB; send its points in several requests", maxBatchBytes>>20)
@@ -73,7 +73,11 @@ func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, da
 	if class == Live {
 		h.countLate(replica, p)
 	}
-	return nil
+	if class == Derived || p.Empty() {
+		return nil
+	}
+	t.period, t.old = replica.Shard().OldPoints(p.Tenant, p.Series, s.serials, p.MinT)
+	return h.judgeWriters(replica, variants, s, t)
 }
 
 // checkStamp refuses a batch whose sender had an older copy of the catalog than this node, if that makes a difference.

@@ -87,7 +87,7 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 				c = &call{route: to, sentAt: now, linger: fw.policy.linger(q.class, now, onTimer)}
 			}
 			c.items = append(c.items, item)
-			c.bytes += len(item.Batch)
+			c.bytes += len(item.Batch) + len(item.Variants)
 			if item.request.immediate && !onTimer {
 				c.linger = 0
 			}
@@ -168,7 +168,7 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 				item.age = now - *item.reached + time.Millisecond // The message rounds it down.
 			}
 		}
-		body := appendMessage(make([]byte, 0, c.bytes+(2*len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
+		body := appendMessage(make([]byte, 0, c.bytes+(3*len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
 		response, err := fw.network.Call(rpc.WhenAsked(callCtx, func() { fw.cancelIfAbandoned(c) }), c.node, c.class.connClass(), methodAppend, body)
 		if callCtx.Err() != nil && err != nil {
 			err = context.Cause(callCtx)

@@ -128,6 +128,8 @@ type queue struct {
 type Item struct {
 	Partition model.Partition
 	Batch     []byte
+	// Variants is the encoded variant.List of the batch's series, or empty. None is sent before cluster version 11.
+	Variants []byte
 	// Tag is for the caller's own use. The Forwarder ignores it.
 	Tag int
 	Ack Ack

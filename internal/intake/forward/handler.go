@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -43,6 +45,7 @@ type AppendHandlerConfig struct {
 	// Inherited, if set, is catalog.Catalog.Inherited for the copy in which Tenant looks.
 	Inherited func(model.Partition, multiraft.Status) bool
 	Scheduler *scheduler.Scheduler
+	Clock     clock.Clock
 	Memory    *budget.Budget
 	Metrics   prometheus.Registerer // optional
 	Guard     *crashguard.Guard     // optional
@@ -63,6 +66,7 @@ type AppendHandler struct {
 	entries                      prometheus.Counter
 	bytes                        prometheus.Counter
 	late                         prometheus.Counter
+	judge                        *variant.Judge
 }
 
 // NewAppendHandler returns an AppendHandler that serves on cfg.Network.
@@ -79,6 +83,7 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 		entries:         counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
 		bytes:           counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
 		late:            counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
+		judge:           variant.NewJudge(int(min(cfg.Memory.Limit()/memoryPerContest, mostContests))),
 	}
 	cfg.Network.Handle(methodAppend, h.serve)
 	return h
@@ -91,6 +96,11 @@ type scratch struct {
 	serials []uint64
 	// shortened holds the batches of the next entry that name their series by serial number.
 	shortened []byte
+	// term is that of the batch's partition.
+	term uint64
+	// variants are the batch's, and writers their IDs.
+	variants variant.List
+	writers  []uint32
 }
 
 // A reply collects the acks of one message, as its proposals finish.
@@ -196,6 +206,7 @@ type admittedBatch struct {
 	overlapping []int
 	// replaces says that addReplacements has changed data.
 	replaces bool
+	screening
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -247,7 +258,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		replica.Warm(m.batches[start:end])
 	}
 	behind := status.Leading && h.cfg.Inherited != nil && !h.cfg.Inherited(m.partitions[start], status)
-	s.shortened = s.shortened[:0]
+	s.shortened, s.term = s.shortened[:0], status.Term
 	batches := m.batches[start:start]
 	accepted := make([]admittedBatch, 0, end-start)
 	for i := start; i < end; i++ {
@@ -260,11 +271,16 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		data := m.batches[i]
-		t, ack := h.admit(replica, m.class, data, s)
+		t, ack := h.admit(replica, m.class, data, m.variantsOf(i), s)
 		t.position, t.class = i, m.class
 		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])
 		if ack != nil {
 			r.add(i, *ack)
+			continue
+		}
+		if t.needsScreening() {
+			r.expect()
+			h.proposeScreened(ctx, replica, t, r)
 			continue
 		}
 		if t.newSeries > 0 {
@@ -331,9 +347,12 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 		r.complete(nil, Ack{}, nil)
 		return
 	}
-	size := 0
-	for _, data := range batches {
+	size, period := 0, uint64(0)
+	for i, data := range batches {
 		size += len(data)
+		if own := accepted[i].period; own != 0 && (period == 0 || own < period) {
+			period = own
+		}
 	}
 	h.entries.Inc()
 	h.bytes.Add(float64(size))
@@ -350,7 +369,7 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 		})
 		go h.release(accepted)
 	}
-	h.workOn(accepted, r, func() { replica.ProposeWrite(r.via, batches, done) })
+	h.workOn(accepted, r, func() { replica.ProposeWriteIn(period, r.via, batches, done) })
 }
 
 // expect notes one more proposal to wait for. Each must be ended by a call of complete.
@@ -379,7 +398,7 @@ func (r *reply) complete(
 			unread = append(unread, t)
 			continue
 		}
-		r.response = appendAck(r.response, t.position, ack)
+		r.response = appendAck(r.response, t.position, t.amend(ack))
 	}
 	r.waiting += len(unread) - 1
 	if first || r.waiting == 0 {
@@ -392,6 +411,8 @@ func ackOf(result partition.BatchResult) Ack {
 	switch {
 	case result.Deleted:
 		return *deleted()
+	case result.AfterCut:
+		return Ack{Outcome: unavailable, Detail: "it has begun a new block since the write was checked"}
 	case result.Stale:
 		return Ack{Outcome: StaleLayout}
 	case len(result.Unknown) > 0:

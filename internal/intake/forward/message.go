@@ -20,6 +20,8 @@ const (
 	version = 2
 	// withAges is the version of a message that has an age for each batch.
 	withAges = 3
+	// withVariants is the version of one that also has their variants.
+	withVariants = 4
 )
 
 // Class says what kind of points a batch holds. Classes travel in separate messages.
@@ -47,7 +49,7 @@ func (c Class) connClass() rpc.Class {
 // An Outcome says what became of a batch.
 type Outcome byte
 
-// The outcomes. Only after Stored, Conflict, Repeated or Uncompared is all of a batch in the log.
+// The outcomes. Only after Stored, Conflict, Repeated or SecondWriter is all that counts of a batch in the log.
 const (
 	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
@@ -79,9 +81,12 @@ const (
 	// Repeated says that the batch is stored, and that some series had one of its deltas already, although the leader
 	// expects no retry. Only a batch with tallies gets this answer.
 	Repeated
-	// Uncompared says that the batch is stored, but that the leader cannot tell whether its points behind the watermark
-	// count. Only a live batch gets this answer, and none before cluster version 10.
+	// Uncompared says that the batch is stored ahead of the watermark, but that the leader cannot tell whether its points behind
+	// that count. Only a live batch gets this answer, and none before cluster version 10.
 	Uncompared
+	// SecondWriter says that the batch is stored, but for the points of some series that have another writer. Only a batch
+	// with variants gets this answer.
+	SecondWriter
 
 	numOutcomes
 )
@@ -92,9 +97,9 @@ func (o Outcome) mayFollowStoring() bool { return o == notLeader || o == unavail
 // An Ack is a leader's answer about one batch.
 type Ack struct {
 	Outcome Outcome
-	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict or Repeated is about.
+	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict, Repeated or SecondWriter is about.
 	Series []int
-	// Detail explains NoMemory, Throttled, Malformed, Outdated and Uncompared. For a Conflict, see Loss.
+	// Detail explains NoMemory, Throttled, Malformed, Outdated and Uncompared. See also Loss and Rivalry.
 	Detail string
 
 	leader rpc.NodeID // for notLeader; 0 if unknown
@@ -124,12 +129,18 @@ func appendMessage(dst []byte, id uint64, class Class, linger time.Duration, ite
 	if slices.ContainsFunc(items, func(item *Item) bool { return item.age > 0 }) {
 		v = withAges
 	}
+	if slices.ContainsFunc(items, func(item *Item) bool { return len(item.Variants) > 0 }) {
+		v = withVariants
+	}
 	dst = append(dst, v, byte(class), byte(linger.Milliseconds()))
 	dst = codec.AppendCount(binary.AppendUvarint(dst, id), len(items))
 	for _, item := range items {
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(item.Partition)), item.Batch)
-		if v == withAges {
+		if v >= withAges {
 			dst = binary.AppendUvarint(dst, uint64(item.age.Milliseconds()))
+		}
+		if v == withVariants {
+			dst = codec.AppendBytes(dst, item.Variants)
 		}
 	}
 	return dst
@@ -143,13 +154,22 @@ type message struct {
 	batches    [][]byte
 	// ages has how long before the message each batch's request reached the intake, or 0.
 	ages []time.Duration
+	// variants is nil, or has each batch's Item.Variants.
+	variants [][]byte
+}
+
+func (m *message) variantsOf(i int) []byte {
+	if m.variants == nil || len(m.variants[i]) == 0 {
+		return nil
+	}
+	return m.variants[i]
 }
 
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	v := byte(version)
-	if len(body) > 0 && body[0] == withAges {
-		v = withAges
+	if len(body) > 0 && (body[0] == withAges || body[0] == withVariants) {
+		v = body[0]
 	}
 	r.Version(v)
 	m.class = Class(r.Byte())
@@ -162,11 +182,17 @@ func (m *message) decode(body []byte) error {
 	m.partitions = make([]model.Partition, n)
 	m.batches = make([][]byte, n)
 	m.ages = make([]time.Duration, n)
+	if m.variants = nil; v == withVariants {
+		m.variants = make([][]byte, n)
+	}
 	for i := range n {
 		m.partitions[i] = model.Partition(r.Uvarint())
 		m.batches[i] = r.Bytes()
-		if v == withAges {
+		if v >= withAges {
 			m.ages[i] = time.Duration(min(r.Uvarint(), math.MaxInt32)) * time.Millisecond
+		}
+		if v == withVariants {
+			m.variants[i] = r.Bytes()
 		}
 	}
 	return r.Finish()

@@ -9,6 +9,7 @@ import (
 func FuzzMessage(f *testing.F) {
 	f.Add(appendMessage(nil, 99, Backfill, flushLinger, []*Item{{Partition: 511, Batch: []byte("one")}, {Partition: 3}}))
 	f.Add(appendMessage(nil, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), age: flushInterval}, {Partition: 3}}))
+	f.Add(appendMessage(nil, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), Variants: []byte{0}}, {Partition: 3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var first, second message
 		if first.decode(body) != nil {
@@ -16,9 +17,13 @@ func FuzzMessage(f *testing.F) {
 		}
 		var items []*Item
 		for i, p := range first.partitions {
-			items = append(items, &Item{Partition: p, Batch: first.batches[i], age: first.ages[i]})
+			items = append(items, &Item{Partition: p, Batch: first.batches[i], age: first.ages[i], Variants: first.variantsOf(i)})
 		}
 		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.linger, items)))
+		for i := range items {
+			require.Equal(t, first.variantsOf(i), second.variantsOf(i))
+		}
+		first.variants, second.variants = nil, nil
 		require.Equal(t, first, second)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // blockIsLost is in the detail of an ack that NeedsLostBlock.
@@ -59,7 +60,7 @@ func (t *admittedBatch) addReplacements(p *batch.Batch, replacements map[int][]m
 	for i, some := range replacements {
 		p.Series[i].Histograms = slices.Concat(p.Series[i].Histograms, some)
 	}
-	if data := batch.Append(p.Stamp.Append(nil), p.Tenant, p.ShardSize, p.Sender, p.Series); len(data) <= maxBatchBytes {
+	if data := encodeAgain(p); len(data) <= maxBatchBytes {
 		t.data, t.replaces = data, true
 	}
 }
@@ -71,6 +72,10 @@ func newReadBackQueue(cfg AppendHandlerConfig) *scheduler.Queue {
 	return cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return max(least, cfg.Memory.Queries.Most()/bytesPerBatch) }})
 }
 
+func encodeAgain(p *batch.Batch) []byte {
+	return batch.Append(p.Stamp.Append(nil), p.Tenant, p.ShardSize, p.Sender, p.Series)
+}
+
 // mayStayUncompared reports whether a batch is live and has points behind the watermark, for which no alert waits.
 func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admittedBatch) bool {
 	owner, ok := h.cfg.Tenant(t.holder.Tenant)
@@ -80,7 +85,7 @@ func (h *AppendHandler) mayStayUncompared(replica *partition.Replica, t admitted
 // readBackLate is readBack for a batch that may need the bucket. It answers before the intake gives up, since an intake
 // that hears nothing must take the points for missing, and hold all of the tenant's alerts. The cache goes on fetching.
 func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Replica, t *admittedBatch) Ack {
-	ctx, cancel := context.WithTimeoutCause(ctx, Timeout/2, errors.New("its blocks are slow to read; check the bucket"))
+	ctx, cancel := boundLateRead(ctx)
 	defer cancel()
 	// Retries of current points must not queue behind reads that hang.
 	ack := h.readBack(ctx, replica, t, h.readingBackLate)
@@ -90,33 +95,48 @@ func (h *AppendHandler) readBackLate(ctx context.Context, replica *partition.Rep
 	return ack
 }
 
+func boundLateRead(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, Timeout/2, errors.New("its blocks are slow to read; check the bucket"))
+}
+
 func cannotCompare(replica *partition.Replica, why any) string {
 	return fmt.Sprintf("partition %d cannot check just now whether it has other values for the same times: %v", replica.ID(), why)
 }
 
-// readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
-// requests was first, and every later leader finds the same. The ack is void if it has called addReplacements.
-func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t *admittedBatch, queue *scheduler.Queue) Ack {
+// readShard runs a comparison in its turn. If that fails, it returns an ack that says Throttled.
+func (h *AppendHandler) readShard(ctx context.Context, replica *partition.Replica, t *admittedBatch, queue *scheduler.Queue, read func(context.Context) error) *Ack {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	permit, err := queue.Acquire(ctx, scheduler.Claim{
 		Flow: t.claim().Flow, Limit: int64(max(2, h.cfg.Scheduler.Cores()/2)), MaxWait: scheduler.MaxWriteWait,
 	})
 	if err != nil {
-		return *throttled(t.holder.Tenant, replica)
+		return throttled(t.holder.Tenant, replica)
 	}
 	defer permit.Release()
+	if err = read(ctx); err == nil {
+		return nil
+	}
+	if damage, ok := errors.AsType[*shard.Unreadable](err); ok && damage.IsLost() {
+		err = fmt.Errorf("%s: %w", blockIsLost, err)
+	}
+	// This is not called unavailable, because that would hold up the other tenants' batches.
+	return &Ack{Outcome: Throttled, Detail: cannotCompare(replica, err)}
+}
+
+// readBack returns the ack of a batch that this replica has applied. By then the log has decided which of two racing
+// requests was first, and every later leader finds the same. The ack is void if it has called addReplacements.
+func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica, t *admittedBatch, queue *scheduler.Queue) Ack {
 	var p batch.Batch
 	if err := p.Decode(t.data); err != nil {
 		return Ack{Outcome: Malformed, Detail: err.Error()}
 	}
-	found, err := replica.Shard().ReadBack(ctx, p.Tenant, p.Series, t.overlapping)
-	if err != nil {
-		if damage, ok := errors.AsType[*shard.Unreadable](err); ok && damage.IsLost() {
-			err = fmt.Errorf("%s: %w", blockIsLost, err)
-		}
-		// This is not called unavailable, because that would hold up the other tenants' batches.
-		return Ack{Outcome: Throttled, Detail: cannotCompare(replica, err)}
+	var found shard.Conflicts
+	if failure := h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
+		found, err = replica.Shard().ReadBack(ctx, p.Tenant, p.Series, t.overlapping)
+		return err
+	}); failure != nil {
+		return *failure
 	}
 	if len(found.Replacements) > 0 && !t.replaces {
 		t.addReplacements(&p, found.Replacements)
@@ -134,5 +154,6 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 // expectsRetries reports whether the partition knows of a failure, at any intake, that a tenant's senders may have met.
 func (h *AppendHandler) expectsRetries(replica *partition.Replica, id string) bool {
 	t, ok := h.cfg.Tenant(id)
-	return !ok || len(replica.Watermark().Explain(t)) > 0
+	// That no intake is in service is said of every first second, before any request can have failed.
+	return !ok || slices.ContainsFunc(replica.Watermark().Explain(t), func(c watermark.Cause) bool { return c.Reason != watermark.ReasonNoIntake })
 }

@@ -27,6 +27,7 @@ const (
 	Rejected           = "rejected_metrics"
 	ConflictingValues  = "conflicting_values"
 	ConflictingDeltas  = "conflicting_deltas"
+	ConflictingSenders = "conflicting_senders"
 	ClockAhead         = "clock_ahead"
 	Overload           = "overload"
 	Memory             = "memory"

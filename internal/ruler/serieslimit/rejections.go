@@ -75,8 +75,8 @@ func (g *Register) Note(ctx context.Context, of *tenant.Tenant, r tenant.Rejecti
 func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection {
 	r.From, r.Until = r.From-time.Minute.Milliseconds(), r.Until+lease
 	now := g.Clock.Now().UnixMilli()
-	if current := t.Rejections.Affecting("", now, now); current != nil && isStillChosen(t, *current) {
-		others := *current
+	if current := t.Rejections.Latest(r.Why(), now); current != nil && (r.Why() != tenant.Chosen || isStillChosen(t, *current)) {
+		others := current.For(r.Why())
 		others.From = r.From
 		r = r.Union(others)
 	}
@@ -85,7 +85,7 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 		flow, err := rules.FlowOf(source.Flow, source.YAML)
 		if err != nil {
 			// A group that cannot be parsed does not say what it records.
-			return tenant.Rejection{From: r.From, Until: r.Until}
+			return tenant.Rejection{Causes: r.Causes, From: r.From, Until: r.Until}
 		}
 		flows = append(flows, flow)
 	}
@@ -106,7 +106,7 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 		if _, ok := cfg.Replicas.Get(t.Layout.First()); !ok || !rejectsAny(t) {
 			continue
 		}
-		r := t.Rejections.Affecting("", now, now)
+		r := t.Rejections.Latest(tenant.Chosen, now)
 		summary := fmt.Sprintf("Tenant %s is rejecting %s. They are lost, and no alert can fire for them.", t.ID,
 			r.Series())
 		remedy := "Mend their sender, or have max_series raised. Then undo the rejection with tidemark tenant allow."

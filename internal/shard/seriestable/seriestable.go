@@ -23,11 +23,12 @@ type Table struct {
 	pool    *slab.Pool
 	records slab.List[Record]
 	// newest has, for each slot, the bits that its lifetime leaves out of its newest timestamp.
-	newest slab.List[uint16]
-	frozen *Frozen
-	runs   []run // in order of serial number
-	seeds  [2]uint64
-	byID   hashtab.Table
+	newest  slab.List[uint16]
+	writers Writers
+	frozen  *Frozen
+	runs    []run // in order of serial number
+	seeds   [2]uint64
+	byID    hashtab.Table
 	// groupEnds has, for each group of slots, a time that is no earlier than the end of any lifetime in it.
 	groupEnds []int32
 	inPage    []uint8 // how many slots are in use, by page of records
@@ -147,6 +148,7 @@ func (r *Table) Add(rec Record) uint32 {
 	slot := r.freeSlot()
 	r.records.Occupy(r.pool, slot)
 	*r.Edit(slot) = rec
+	r.writers.clear(slot)
 	*r.newest.Occupy(r.pool, slot) = math.MaxUint16
 	if int(slot/recordsPerPage) == len(r.inPage) {
 		r.inPage = append(r.inPage, 0)
@@ -242,6 +244,7 @@ func (r *Table) Shrink() {
 	}
 	end := uint32(len(r.inPage)) * recordsPerPage
 	r.records.Truncate(r.pool, end)
+	r.writers.truncate(end)
 	if end < r.newest.Len() {
 		clear(r.newest.From(end))
 		r.newest.Truncate(r.pool, end)

@@ -1,0 +1,160 @@
+package forward
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// Two kinds of point must not enter the log: a second writer's, and one that loses to a value of an earlier period. The
+// latter would be read once that value's block was lost. Nearly every batch is known at once to have neither. The
+// others are screened: compared with the shard in the background, and proposed alone without such points.
+
+// A screening is what an admitted batch knows of that.
+type screening struct {
+	// period was open when the batch was admitted, or is 0 if it is not compared. old is as Shard.OldPoints returns it.
+	period uint64
+	old    []int
+	// refusals are the judge's, by position.
+	refusals map[int]refusal
+	// dropped is nil unless points have been taken out.
+	dropped *dropped
+}
+
+// dropped describes the points that screening has taken out of a batch.
+type dropped struct {
+	secondValues shard.Conflicts
+	// rivalled are the positions of the series that had a second writer's points.
+	rivalled []int
+	rivalry  Rivalry
+	// uncompared, unless empty, says why the points behind the watermark were taken out.
+	uncompared string
+}
+
+func (s *screening) needsScreening() bool { return len(s.old)+len(s.refusals) > 0 }
+
+// proposeScreened screens a batch in the background, and proposes what is left of it.
+func (h *AppendHandler) proposeScreened(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
+	alone := []admittedBatch{t}
+	go h.workOn(alone, r, func() {
+		switch failure := h.screen(ctx, replica, &t); {
+		case failure != nil:
+			h.finish(alone, *failure, r)
+		case t.newSeries > 0:
+			h.proposeLater(ctx, replica, t.data, t, r)
+		default:
+			h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
+		}
+	})
+}
+
+// screen takes out of a batch the points that must not be stored. If it cannot tell, it returns the batch's ack.
+func (h *AppendHandler) screen(ctx context.Context, replica *partition.Replica, t *admittedBatch) *Ack {
+	var p batch.Batch
+	if err := p.Decode(t.data); err != nil {
+		return &Ack{Outcome: Malformed, Detail: err.Error()}
+	}
+	var d dropped
+	compare := func(ctx context.Context, queue *scheduler.Queue) *Ack {
+		return h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
+			if len(t.refusals) > 0 {
+				if err := h.dropRivals(ctx, replica, &p, t.refusals, &d); err != nil {
+					return err
+				}
+				t.refusals = nil
+			}
+			d.secondValues, err = replica.Shard().DropSecondValues(ctx, p.Tenant, p.Series, t.old)
+			return err
+		})
+	}
+	var failure *Ack
+	if !h.mayStayUncompared(replica, *t) {
+		failure = compare(ctx, h.readingBack)
+	} else {
+		late, cancel := boundLateRead(ctx)
+		defer cancel()
+		// Alerts wait for the points ahead of the watermark, and comparing those needs no bucket.
+		if failure = compare(late, h.readingBackLate); failure != nil && h.dropUncompared(replica, &p, t) {
+			d.uncompared, failure = failure.Detail, nil
+			if t.needsScreening() {
+				failure = compare(ctx, h.readingBack)
+			}
+		}
+	}
+	if failure == nil && (len(d.secondValues.Series)+len(d.rivalled) > 0 || d.uncompared != "") {
+		t.data, t.dropped = encodeAgain(&p), &d
+	}
+	return failure
+}
+
+// dropUncompared takes out the points behind the watermark of the series that are yet to be compared, and those that the
+// judge has refused. Their sender will be asked to send them again.
+func (h *AppendHandler) dropUncompared(replica *partition.Replica, p *batch.Batch, t *admittedBatch) (ok bool) {
+	owner, ok := h.cfg.Tenant(p.Tenant)
+	if !ok {
+		return false
+	}
+	for i, r := range t.refusals {
+		dropPoints(&p.Series[i], func(n int, _ int64) bool { return r.refuses(n) })
+	}
+	t.refusals = nil
+	mark := replica.Mark(owner)
+	t.old = slices.DeleteFunc(t.old, func(i int) bool {
+		s := &p.Series[i]
+		dropPoints(s, func(_ int, at int64) bool { return at <= mark })
+		return len(s.Points)+len(s.Histograms) == 0
+	})
+	return true
+}
+
+// dropPoints takes points out of a series, and counts them. n counts its floats, followed by its histograms.
+func dropPoints(s *model.Series, drops func(n int, at int64) bool) (dropped Loss) {
+	kept := model.Series{ID: s.ID, Labels: s.Labels}
+	for n, p := range s.Points {
+		if drops(n, p.T) {
+			dropped.Points++
+		} else {
+			kept.Points = append(kept.Points, p)
+		}
+	}
+	for n, h := range s.Histograms {
+		if drops(len(s.Points)+n, h.T) {
+			dropped.Histograms++
+		} else {
+			kept.Histograms = append(kept.Histograms, h)
+		}
+	}
+	*s = kept
+	return dropped
+}
+
+// amend returns the ack of a batch, given the ack of what screening has left of it.
+func (s *screening) amend(ack Ack) Ack {
+	d := s.dropped
+	if d == nil || (ack.Outcome != Stored && ack.Outcome != Repeated && ack.Outcome != Conflict) {
+		return ack
+	}
+	if d.uncompared != "" {
+		return Ack{Outcome: Uncompared, Detail: d.uncompared}
+	}
+	series := d.secondValues.Series
+	loss := Loss{T: d.secondValues.T, Points: d.secondValues.Points, Histograms: d.secondValues.Histograms}
+	if later, ok := ack.Loss(); ok && ack.Outcome == Conflict {
+		if len(series) == 0 || ack.Series[0] < series[0] {
+			loss.T = later.T
+		}
+		series = slices.Compact(slices.Sorted(slices.Values(slices.Concat(series, ack.Series))))
+		loss.Points, loss.Histograms = loss.Points+later.Points, loss.Histograms+later.Histograms
+	}
+	if len(d.rivalled) == 0 {
+		return Ack{Outcome: Conflict, Series: series, Detail: loss.encode()}
+	}
+	rivalry := d.rivalry
+	rivalry.Points, rivalry.Histograms = rivalry.Points+loss.Points, rivalry.Histograms+loss.Histograms
+	return Ack{Outcome: SecondWriter, Series: d.rivalled, Detail: rivalry.encode()}
+}

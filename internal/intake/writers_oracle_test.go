@@ -1,0 +1,337 @@
+package intake_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+var writerSeeds = flag.Int("writers.seeds", 12, "how many histories to draw of each kind, for each way in which writers differ")
+
+// A likeness is a way in which writers differ that naming drops. They all write the series jobs_count.
+type likeness struct {
+	settings func(*tenant.Settings)
+	// remedy is in the refusal, and most is how many writers can differ so.
+	remedy string
+	most   int
+	// Either line or otlp spells a point, the latter as a ResourceMetrics.
+	line, otlp func(writer int, ms int64, v float64) string
+	bucket     bool
+}
+
+func text(key string, value any) string {
+	return fmt.Sprintf(`{"key": %q, "value": {"stringValue": "%v"}}`, key, value)
+}
+
+// exportOf spells a counter, in whose parts # stands for the writer.
+func exportOf(resource, scope, metric, point string) func(int, int64, float64) string {
+	return func(writer int, ms int64, v float64) string {
+		return strings.ReplaceAll(fmt.Sprintf(`{"resource": {"attributes": [%s]}, "scopeMetrics": [{"scope": {%s}, "metrics": [{%s, "sum":
+			{"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [{"attributes": [%s], "timeUnixNano": "%d", "asDouble": %f}]}}]}]}`,
+			resource, scope, cmp.Or(metric, `"name": "jobs_count"`), point, ms*1e6, v), "#", fmt.Sprint(writer))
+	}
+}
+
+func likenesses() map[string]likeness {
+	promotes := func(s *tenant.Settings) { s.OTLPPromoteResourceAttributes = []string{} }
+	instance := text("service.instance.id", "web-0") + ","
+	return map[string]likeness{
+		"pid":        {settings: promotes, remedy: "process.pid", most: 20, otlp: exportOf(instance+text("process.pid", "#"), "", "", "")},
+		"unpromoted": {settings: promotes, remedy: "otlp_promote", most: 20, otlp: exportOf(instance+text("container.id", "#"), "", "", "")},
+		"version":    {remedy: "otlp_scope_version_label", most: 20, otlp: exportOf("", `"name": "http", "version": "#"`, "", "")},
+		"unit":       {remedy: "unit", most: 20, otlp: exportOf("", "", `"name": "jobs_count", "unit": "u#"`, "")},
+		"scope": {settings: func(s *tenant.Settings) { s.OTLPScopeLabels = false }, remedy: "otlp_scope_labels", most: 20,
+			otlp: exportOf("", `"name": "library-#"`, "", "")},
+		"hidden": {settings: func(s *tenant.Settings) { s.OTLPExactLabels = false }, remedy: "otlp_exact_labels", most: 20,
+			otlp: exportOf(text("host", "#"), "", "", text("host", "db"))},
+		"spelling": {settings: func(s *tenant.Settings) { s.OTLPTranslationStrategy = "UnderscoreEscapingWithoutSuffixes" },
+			remedy: "otlp_translation_strategy", most: 4, otlp: func(writer int, ms int64, v float64) string {
+				return exportOf("", "", fmt.Sprintf(`"name": "jobs%ccount"`, "._-/"[writer]), "")(writer, ms, v)
+			}},
+		"suffix": {remedy: "histogram", most: 2, otlp: func(writer int, ms int64, v float64) string {
+			if writer == 0 {
+				return exportOf("", "", "", "")(writer, ms, v)
+			}
+			return fmt.Sprintf(`{"scopeMetrics": [{"metrics": [{"name": "jobs", "histogram": {"aggregationTemporality": 2,
+				"dataPoints": [{"timeUnixNano": "%d", "count": "%.0f"}]}}]}]}`, ms*1e6, v)
+		}},
+		"field": {remedy: "io_time", most: 2, line: func(writer int, ms int64, v float64) string {
+			return fmt.Sprintf("%s=%f %d", []string{"all_jobs count", "all jobs_count"}[writer], v, ms)
+		}},
+		"bucket": {settings: func(s *tenant.Settings) { s.InfluxBucketLabel = false }, remedy: "influx_bucket_label", most: 20, bucket: true,
+			line: func(_ int, ms int64, v float64) string { return fmt.Sprintf("jobs count=%f %d", v, ms) }},
+	}
+}
+
+// A sending is one request. Its points' times are milliseconds from the beginning of the history.
+type sending struct {
+	at     int64
+	points []written
+}
+
+type written struct {
+	writer int
+	t      int64
+}
+
+// A writerHistory plays requests against a tenant of its own.
+type writerHistory struct {
+	*cluster
+	likeness
+	random   *rand.Rand
+	id       string
+	began    int64
+	sendings []sending
+	// value gives the height of a writer's counter.
+	value func(written) float64
+	// failsOver has the leaders change once.
+	failsOver bool
+	accepted  []written
+	refusals  []string
+}
+
+// ownCounters makes each writer count its own thing, whose value names the writer.
+func ownCounters(p written) float64 { return float64(int64(p.writer+1)*1e7 + p.t) }
+
+func oneCounter(p written) float64 { return float64(p.t) }
+
+// stream adds the requests of a writer that measures at an interval, sends some points at a time, and is late by lag.
+func (h *writerHistory) stream(writer int, from, to, interval int64, perRequest int, lag int64) {
+	var points []written
+	for t := from; t < to; t += interval {
+		if points = append(points, written{writer, t}); len(points) == perRequest || t+interval >= to {
+			h.sendings, points = append(h.sendings, sending{t + lag, points}), nil
+		}
+	}
+}
+
+// batchTogether joins consecutive requests, as a relay would.
+func (h *writerHistory) batchTogether() {
+	if h.bucket {
+		return
+	}
+	h.sort()
+	var joined []sending
+	for some := range slices.Chunk(h.sendings, 2+h.random.IntN(12)) {
+		joined = append(joined, sending{at: some[len(some)-1].at})
+		for _, s := range some {
+			joined[len(joined)-1].points = append(joined[len(joined)-1].points, s.points...)
+		}
+	}
+	h.sendings = joined
+}
+
+func (h *writerHistory) sort() {
+	slices.SortStableFunc(h.sendings, func(a, b sending) int { return cmp.Compare(a.at, b.at) })
+}
+
+func (h *writerHistory) send(s sending) response {
+	var spelled []string
+	spell, pattern, query := h.otlp, "POST /v1/metrics", ""
+	if spell == nil {
+		spell, pattern, query = h.line, "POST /api/v2/write", "?precision=ms"
+	}
+	if h.bucket {
+		query += fmt.Sprint("&bucket=b", s.points[0].writer)
+	}
+	for _, p := range s.points {
+		spelled = append(spelled, spell(p.writer, h.began+p.t, h.value(p)))
+	}
+	body := strings.Join(spelled, "\n")
+	if h.otlp != nil {
+		body = `{"resourceMetrics": [` + strings.Join(spelled, ",") + "]}"
+	}
+	r := httptest.NewRequest(http.MethodPost, strings.TrimPrefix(pattern, "POST ")+query, strings.NewReader(body))
+	r.Header.Set("Content-Type", "application/json")
+	w := httptest.NewRecorder()
+	routes := writeapi.Routes(h.intake)
+	for _, route := range routes {
+		if route.Pattern == pattern {
+			route.Serve(w, r, h.id)
+		}
+	}
+	return response{ResponseRecorder: w}
+}
+
+// play sends all requests, some of them twice, and returns the values of the one series that they have made.
+func (h *writerHistory) play(t *testing.T) []float64 {
+	h.sort()
+	var acknowledged []sending
+	failover := h.random.IntN(len(h.sendings))
+	for i, s := range h.sendings {
+		if h.failsOver && i == failover {
+			h.leadAll(rpc.NodeID(1 + h.random.IntN(3)))
+			time.Sleep(5 * time.Second) // The new leaders hear the intake's heartbeats.
+		}
+		if answer := h.send(s); answer.Code/100 == 2 {
+			h.accepted, acknowledged = append(h.accepted, s.points...), append(acknowledged, s)
+		} else {
+			h.refusals = append(h.refusals, answer.is(t, http.StatusBadRequest, "").Body.String())
+		}
+		if len(acknowledged) > 0 && h.random.IntN(8) == 0 {
+			answer := h.send(acknowledged[h.random.IntN(len(acknowledged))])
+			require.Equal(t, 2, answer.Code/100, "a retry of what was acknowledged: %s", answer.Body)
+		}
+	}
+	all := h.stored(h.id)
+	maps.DeleteFunc(all, func(name string, _ []float64) bool { return !strings.Contains(name, "jobs_count") })
+	require.Len(t, all, 1, "no series is split")
+	stored := slices.Collect(maps.Values(all))[0]
+	for _, p := range h.accepted {
+		require.Contains(t, stored, h.value(p), "it was acknowledged")
+	}
+	return stored
+}
+
+func drawWriters(t *testing.T, test func(*testing.T, *writerHistory)) {
+	for name, l := range likenesses() {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				for seed := range uint64(*writerSeeds) {
+					h := &writerHistory{
+						cluster: c, likeness: l, random: rand.New(rand.NewPCG(seed, 0)), id: fmt.Sprint("seed-", seed),
+						began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters,
+					}
+					c.configure(h.id, func(s *tenant.Settings) {
+						if l.settings != nil {
+							l.settings(s)
+						}
+					})
+					t.Log(h.id)
+					test(t, h)
+				}
+			})
+		})
+	}
+}
+
+const second, minute = int64(1000), int64(60_000)
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+// Wherever the stored series passes from one writer to another, a rate would be wrong, so answers must warn there.
+func TestWritersThatRunAtOnceAreRefusedAndAnswersWarn(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		const end = 14 * minute
+		writers := min(h.most, pick(h.random, 2, 2, 2, 3, 12))
+		for w := range writers {
+			h.stream(w, h.random.Int64N(10)*second+int64(w), end, pick(h.random, 15*second, 15*second, 30*second, minute),
+				pick(h.random, 1, 1, 2), pick(h.random, 0, 0, 300, 40*second))
+		}
+		// Of two spellings in one request, the decoder keeps the first, so those need not settle.
+		settles := true
+		if h.random.IntN(4) == 0 {
+			h.batchTogether()
+			settles = h.remedy != "otlp_translation_strategy"
+		}
+		h.failsOver = h.random.IntN(3) == 0
+		stored := h.play(t)
+		require.NotEmpty(t, h.refusals)
+		require.Contains(t, strings.Join(h.refusals, ""), h.remedy)
+		lateSwitches := 0
+		for i := 1; i < len(stored); i++ {
+			if int(stored[i]/1e7) == int(stored[i-1]/1e7) {
+				continue
+			}
+			at := int64(stored[i]) % 1e7
+			// The catalog's note also lasts for five minutes more.
+			warning := h.rejections[h.id].Affecting("", h.began+at-5*minute, h.began+at)
+			require.NotNil(t, warning, "writers are mixed at %d ms without a warning", at)
+			require.Equal(t, tenant.ConflictingSenders, warning.Why())
+			if at > 6*minute && at < end-2*minute {
+				lateSwitches++
+			}
+		}
+		if settles && !h.failsOver {
+			require.LessOrEqual(t, lateSwitches, 1, "the series has settled on one writer: %v", stored)
+		}
+	})
+}
+
+func (h *writerHistory) requireAllAccepted(t *testing.T) {
+	h.failsOver = h.random.IntN(3) == 0
+	h.play(t)
+	require.Empty(t, h.refusals)
+	require.Empty(t, h.rejections[h.id])
+}
+
+func TestSuccessorsAndRollbacksAreNotRefused(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		order := pick(h.random, []int{0, 1}, []int{0, 1, 0}, []int{0, 1, 0, 1}, h.random.Perm(h.most))
+		from := int64(0)
+		for i, w := range order {
+			to := from + pick(h.random, 10*second, 40*second, 3*minute)
+			// The first may work off a backlog while its successor runs.
+			lag := int64(0)
+			if i == 0 && len(order) == 2 {
+				lag = pick(h.random, 0, 25*second, 2*minute)
+			}
+			h.stream(w, from, to, 10*second, 1, lag)
+			from = to
+		}
+		if h.remedy != "otlp_translation_strategy" && h.random.IntN(3) == 0 { // One request may not have two spellings.
+			h.batchTogether()
+		}
+		h.requireAllAccepted(t)
+	})
+}
+
+func TestReportersOfOneCounterAreNotRefused(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.value = oneCounter
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 8*minute, 15*second, pick(h.random, 1, 3), pick(h.random, 0, 50*second))
+		}
+		h.requireAllAccepted(t)
+	})
+}
+
+func TestMirrorsAreNotRefused(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.value = func(p written) float64 { return float64(p.t * 7919 % 1009) }
+		for w := range 2 {
+			h.stream(w, 0, 8*minute, 10*second, pick(h.random, 1, 1, 4), pick(h.random, 0, 0, 50*second))
+		}
+		for i := range h.sendings {
+			h.sendings[i].at += h.random.Int64N(second)
+		}
+		h.requireAllAccepted(t)
+	})
+}
+
+func TestALockPassesOnWhenItsHolderEnds(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		ends := h.random.IntN(2)
+		h.stream(ends, int64(ends), 2*minute, 10*second, 1, 0)
+		h.stream(1-ends, int64(1-ends), 4*minute, 10*second, 1, 0)
+		h.play(t)
+		for at := 2*minute + 20*second; at < 4*minute; at += 10 * second {
+			require.Contains(t, h.accepted, written{1 - ends, at + int64(1-ends)})
+		}
+	})
+}
+
+func TestNoWriterIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.unfinalized.Store(true) // A leader of the last release could not read a message with variants.
+		h := &writerHistory{cluster: c, likeness: likenesses()["field"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
+			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		h.stream(0, 0, 2*minute, 10*second, 1, 0)
+		h.stream(1, 1, 2*minute, 10*second, 1, 0)
+		h.requireAllAccepted(t)
+	})
+}

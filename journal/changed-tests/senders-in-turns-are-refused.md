@@ -1,0 +1,15 @@
+# Senders in turns are refused
+
+Five marked tests in `test/cluster` wanted two senders that take turns to get 2xx, and a series each. [That design doubled sums](../senders-that-take-turns.md), and [the one that replaced it](../one-writer.md) refuses one sender instead.
+
+| Test | Now |
+|---|---|
+| `TestTheWorkersOfOneInstanceShareNoSeries`, `TestVersionsThatTakeTurnsShareNoSeries`, `TestBucketsThatTakeTurnsShareNoSeries`, `TestHiddenResourcesThatTakeTurnsShareNoSeries` | `TestOneOfTwoSendersInTurnsIsRefusedUntilASettingKeepsThemApart` has all four and scopes, on three nodes. It wants the 400 that names the setting, one true rate and a warning. After the setting it wants the old tests' rate of 2, from exactly two series. |
+| `TestTwoSpellingsInSeparateRequestsShareNoSeries` | It wanted the second point refused, which would refuse every program that renames a metric. It now wants every point of one spelling refused after the third switch, and a warning. |
+| `TestSendersInTurnsKeepTheirPointsAtTheLimitOfLabels` | Its senders report one counter, since two different ones are refused. It still wants all 20 points. |
+| `TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries` | It allows `conflicting_senders` before the setting. |
+| The end of the test of translated names in `agents_test.go` | It wanted a warning for the first change of spelling at one node. That warning is gone, and the tests above take its place. |
+
+In `internal/shard`, `appendAndReadBack` stands for a leader, and now [compares old points first](../comparing-before-the-log.md), as a leader does. A retry of the first value is therefore no longer hidden by the refused one, so `conflictOracle.stored` reports a histogram by its count where it used to demand that there be none.
+
+Second reader: not yet.

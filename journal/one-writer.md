@@ -1,0 +1,40 @@
+# A series has one writer
+
+Date: 2027-01-10. Status: current.
+
+Naming a series drops things in which two streams may differ, so their counters interleaved. A true rate of 2 was 143 or 511, with 2xx and no warning: [A7](bugs/a7-with-name-translation-two-spellings-in-separate.md), [A10](bugs/a10-tenants-from-before-030-mix-scopes-and.md), [T627](bugs/t627-workers-of-one-instance-share-a-series.md), [T732](bugs/t732-older-tenants-keep-their-otlp-labels.md), [Y640](bugs/y640-two-versions-of-one-library.md) and [U300](bugs/u300-two-names-of-one-series.md).
+[Splitting such series](senders-that-take-turns.md) doubled sums wherever both streams reported one thing.
+
+**The rule:** refuse, and never split. Refusing one of two reporters leaves the sum right. Refusing one of two things gives one true rate, a 400 and a warning.
+
+## How it works
+
+The decoders of OTLP and line protocol hash what they drop into a *variant*, which travels beside the batch and is not logged. The leader keeps 32 bits of it for each series. Only a series whose variant changes gets a *contest*, in a bounded table. A new variant takes over. The third switch in five minutes locks the series, if the last two were returns, and if for a counter one of them shows a fall. Before a point is refused, the shard is asked whether it has that very point, which makes it a retry or a mirror's.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where the last variant is kept | A bounded hash table; four bytes beside each slot of the shard | The slots. Every series of these formats has a variant, so a table smaller than the series would forget each before its next point, and any table costs a cache miss for each point. A sender's slots lie side by side. |
+| How it reaches the sorter | A field in `model.Series`; a slice beside the series; the unused ID | The ID. A field would make remote write's series 96 bytes for 88, and a slice must follow every deletion from the batch. |
+| Which switches count | All; only of points that are the series' newest; all but a predecessor's backlog | The last. All would refuse a process that keeps restarting, and an old queue that drains beside its successor. The newest alone would never notice a sender that lags. |
+| Which attributes count | `process.pid`; all that are not promoted | All for counters, and the pid for gauges. Two gateways may give one sender different attributes, and only a counter can show that it is still one thing. |
+| A scope's version | Delete the label that depends on the request; keep it for existing tenants | Keep. Deleting it would have renamed stored series at the upgrade, and refused one of two versions that had been right. New tenants have a setting. |
+
+## What the oracle found
+
+`writers_oracle_test.go` in `internal/intake` draws writers for ten kinds of difference, with lags, relays that batch, retries and a failover. Wherever the stored series passes between writers, answers must warn. Successors, rollbacks, mirrors and two reporters of one counter must get no 400. It broke the first version in five ways:
+
+- A counter that was lower *and* 40 s late always looked like an earlier reading of the other. A contest now also keeps an older point of each writer to compare with.
+- Switches that an earlier leader had let pass were not covered. The warning now begins five minutes before the contest.
+- A node that became leader again still had its old lock, and refused a mirror. A contest now belongs to one term.
+- With twelve workers, one's retry was taken for a mirror of another, and opened the lock.
+- The decoder refuses the second of two spellings in one request. A relay that changed their order mixed the series without the leader seeing both, and no answer warned. That refusal is now noted too.
+
+## What is left
+
+- The first three switches stay mixed, and three more after each failover. Two senders that stop before one is refused cannot be told from a deployment, its rollback and a second try, and get no warning.
+- Turns that are over five minutes apart are not noticed. Neither is one sender's history that arrives after all of the other's: that is one switch.
+- A sender that takes turns with a successor, and is then rolled back to within five minutes, loses two writes to the lock.
+- The refusal's text misses a difference one time in 64, and then gives general advice.
+- Datadog's formats and remote write have no variants.
