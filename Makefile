@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults ci-real-time ci-fake-time check-promises check-agents lint docs proto tools with-faults raced clean
+.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults ci-real-time ci-fake-time check-cost check-promises check-agents lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -78,6 +78,14 @@ ci-fake-time:
 
 ci-real-time:
 	$(RUN_TESTS) -omit '$(ON_FAKE_TIME)' $(POOL) race slow e2e s3 faults
+
+## check-cost: a 24th of Harborlight on the build of the commit OLD and on this one, side by side. BENCH has more flags for both.
+check-cost: build
+	@[ -n "$(OLD)" ] || { echo "give the commit to compare with, as in: make check-cost OLD=9bd76629"; exit 2; }
+	rm -rf bin/old && mkdir -p bin/old/source
+	git archive -o bin/old/source.tar $(OLD) go.mod go.sum cmd internal && tar -xf bin/old/source.tar -C bin/old/source
+	go build -C bin/old/source -trimpath -buildvcs=false -o ../tidemark ./cmd/tidemark && rm -r bin/old/source*
+	go run ./test/cost -old bin/old/tidemark -- $(BENCH)
 
 ## check-promises: the second checker, which needs root and is not part of CI. STORIES="storm five" picks some, and SEED is their seed.
 SEED ?= 1

@@ -7,20 +7,20 @@ import (
 	"github.com/google/pprof/profile"
 )
 
-const (
-	other = "other"
-	own   = "github.com/harborlight/tidemark/internal/"
-)
+// Other is the work that fits no Kind.
+const Other = "other"
 
-// A kind of work is whatever runs in, or is called by, a function whose name begins with one of its prefixes.
-type kind struct {
-	name     string
-	prefixes []string
+const own = "github.com/harborlight/tidemark/internal/"
+
+// A Kind of work is whatever runs in, or is called by, a function whose name begins with one of its prefixes.
+type Kind struct {
+	Name     string
+	Prefixes []string
 }
 
 // kinds are in order: a stack counts for the first that it fits. A test checks that each prefix still names a function.
-func kinds() []kind {
-	return []kind{
+func kinds() []Kind {
+	return []Kind{
 		{"garbage_collection", []string{"runtime.gcBgMarkWorker", "runtime.gcAssistAlloc", "runtime.bgsweep", "runtime.bgscavenge"}},
 		{"ticks", []string{own + "watermark.(*State).Apply"}},
 		{"explanations", []string{own + "ruler.(*watchdog)", own + "heartbeat.(*Watermarks).serveExplain", own + "heartbeat.(*Watermarks).explanations"}},
@@ -37,13 +37,13 @@ func kinds() []kind {
 	}
 }
 
-// sharesOf returns each kind's fraction of a profile's samples.
-func sharesOf(p *profile.Profile) map[string]float64 {
-	all := append(kinds(), kind{other, []string{""}})
+// SharesOf returns each kind's fraction of a profile's samples. A stack counts for the first kind that it fits.
+func SharesOf(p *profile.Profile, kinds []Kind) map[string]float64 {
+	all := append(slices.Clip(kinds), Kind{Other, []string{""}})
 	kindOf := make(map[*profile.Function]int, len(p.Function))
 	for _, f := range p.Function {
-		kindOf[f] = slices.IndexFunc(all, func(k kind) bool {
-			return slices.ContainsFunc(k.prefixes, func(prefix string) bool { return strings.HasPrefix(f.Name, prefix) })
+		kindOf[f] = slices.IndexFunc(all, func(k Kind) bool {
+			return slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(f.Name, prefix) })
 		})
 	}
 	shares, total := map[string]float64{}, 0.0
@@ -54,7 +54,7 @@ func sharesOf(p *profile.Profile) map[string]float64 {
 				first = min(first, kindOf[line.Function])
 			}
 		}
-		shares[all[first].name] += float64(sample.Value[0])
+		shares[all[first].Name] += float64(sample.Value[0])
 		total += float64(sample.Value[0])
 	}
 	for name := range shares {

@@ -40,9 +40,9 @@ func New(metrics prometheus.Registerer, used func() time.Duration) *Sampler {
 	s := &Sampler{used: used, profiler: make(chan struct{}, 1), seconds: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_processor_seconds_total", Help: "Processor time by kind of work, estimated from one second in twenty.",
 	}, []string{"work"})}
-	s.seconds.WithLabelValues(other)
+	s.seconds.WithLabelValues(Other)
 	for _, k := range kinds() {
-		s.seconds.WithLabelValues(k.name)
+		s.seconds.WithLabelValues(k.Name)
 	}
 	return s
 }
@@ -50,7 +50,7 @@ func New(metrics prometheus.Registerer, used func() time.Duration) *Sampler {
 // Run samples until ctx ends.
 func (s *Sampler) Run(ctx context.Context) error {
 	for counted := s.used(); clock.Sleep(ctx, meanPause/2+rand.N(meanPause)); {
-		shares := map[string]float64{other: 1}
+		shares := map[string]float64{Other: 1}
 		if s.used()-counted >= leastUsed {
 			if sampled := s.sample(ctx); len(sampled) > 0 {
 				shares = sampled
@@ -78,7 +78,7 @@ func (s *Sampler) sample(ctx context.Context) map[string]float64 {
 	if err != nil {
 		return nil
 	}
-	return sharesOf(p)
+	return SharesOf(p, kinds())
 }
 
 // Alone returns a handler that takes a profile only between two samples.

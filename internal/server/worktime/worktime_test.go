@@ -35,7 +35,7 @@ func TestAStackCountsForTheFirstKindThatItFits(t *testing.T) {
 	add(3, own+"watermark.(*State).Apply", own+"multiraft.(*pool).work")
 	add(2, own+"multiraft.(*pool).work")
 	add(1, "runtime.schedule")
-	require.Equal(t, map[string]float64{"writes": 0.4, "ticks": 0.3, "replication": 0.2, other: 0.1}, sharesOf(&p))
+	require.Equal(t, map[string]float64{"writes": 0.4, "ticks": 0.3, "replication": 0.2, Other: 0.1}, SharesOf(&p, kinds()))
 }
 
 func TestEveryPrefixNamesAFunction(t *testing.T) {
@@ -59,9 +59,9 @@ func TestEveryPrefixNamesAFunction(t *testing.T) {
 		return nil
 	}))
 	for _, k := range kinds() {
-		for _, prefix := range k.prefixes {
+		for _, prefix := range k.Prefixes {
 			found := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
-			require.True(t, found || !strings.HasPrefix(prefix, own), "%s is gone: say in kinds.go where the work of %s is now", prefix, k.name)
+			require.True(t, found || !strings.HasPrefix(prefix, own), "%s is gone: say in kinds.go where the work of %s is now", prefix, k.Name)
 		}
 	}
 }
