@@ -21,6 +21,7 @@ Each tenant in a shard has the newest time that it had at the last cut. A batch 
 That leaves a race across a cut: the first value is applied after the leader has looked, then the cut, and then the second. So from cluster version 11 a write entry names the period in which it was admitted, and does nothing in another. The intake sends it again at once. That costs the few entries that are in flight at a partition's hourly cut one more round.
 
 If the bucket cannot be read, the points behind the watermark used to be stored and answered with 503. They are now left out until a retry can compare them. The points ahead of the watermark are stored as before.
+We first did the same for a block that is known to be lost, and `TestOneLostBlockDoesNotStopARuleGroupForGood` failed: points that are sent again may be all that is left of that block. Those are still stored, and answered with 503 until the block is given up. No 400 can be given for them meanwhile.
 
 ## What it costs
 

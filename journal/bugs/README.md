@@ -812,7 +812,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1202: an apostrophe in a comment makes a block depend on spaces](t1202-an-apostrophe-in-a-comment-lifts-a-block.md)
 - [T1204: a repeated `PUT` makes a team's limits the administrator's](t1204-a-repeated-put-gives-the-teams-limits-away.md)
 - [T1390: a second `token import` brought back revoked tokens](t1390-an-import-revived-a-revoked-token.md)
-- [T1420: a drop rule that stood for seconds had old series refused for good **(open)**](t1420-a-lifted-drop-rule-loses-old-series.md)
+- [T1420: a drop rule that stood for seconds had old series refused for good](t1420-a-lifted-drop-rule-loses-old-series.md)
 - [T1424: a host's renamed series took the room of rules](t1424-renamed-series-took-the-room-of-rules.md)
 - [T1470: a closed connection kept its turn at TLS handshakes](t1470-a-closed-connection-kept-its-turn.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)

@@ -8,6 +8,7 @@ Five marked tests in `test/cluster` wanted two senders that take turns to get 2x
 | `TestTwoSpellingsInSeparateRequestsShareNoSeries` | It wanted the second point refused, which would refuse every program that renames a metric. It now wants every point of one spelling refused after the third switch, and a warning. |
 | `TestSendersInTurnsKeepTheirPointsAtTheLimitOfLabels` | Its senders report one counter, since two different ones are refused. It still wants all 20 points. |
 | `TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries` | It allows `conflicting_senders` before the setting. |
+| `TestOddHistogramsAndDeltasAreStoredOrRefusedAndCanBeRead` | It writes a few series in every format by turns, and lists the refusals that it may get. `conflicting_senders` is now among them. |
 | The end of the test of translated names in `agents_test.go` | It wanted a warning for the first change of spelling at one node. That warning is gone, and the tests above take its place. |
 
 In `internal/shard`, `appendAndReadBack` stands for a leader, and now [compares old points first](../comparing-before-the-log.md), as a leader does. A retry of the first value is therefore no longer hidden by the refused one, so `conflictOracle.stored` reports a histogram by its count where it used to demand that there be none.

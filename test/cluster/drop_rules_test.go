@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestTheHalfThatIsKeptKeepsItsExemplars(t *testing.T) {
@@ -118,8 +116,33 @@ func TestDroppedSeriesWhoseRoomNobodyNeededComeBack(t *testing.T) {
 
 func TestOnlyAsManyDroppedSeriesLoseTheirRoomAsOthersNeeded(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "T1420", "old series are refused") {
-		return
+	require.Equal(t, 75, dropByMistake(t, 25), "old series are refused")
+}
+
+// Under a cap of 100, a metric has 80 series dropped while 25 others of it are created.
+func TestOnlyAsManyDroppedSeriesOfAMetricLoseTheirRoomAsItsOthersNeeded(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	write := func(kind string, count int, at time.Time) answer {
+		series := make([]prompb.TimeSeries, count)
+		for i := range series {
+			series[i].Labels = []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "host", Value: fmt.Sprint(i)}, {Name: "kind", Value: kind}}
+			series[i].Samples = []prompb.Sample{{Timestamp: at.UnixMilli()}}
+		}
+		return postUntilFinal(t, n.URL+"/api/v1/write", remoteWrite(series...), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	}
-	require.GreaterOrEqual(t, dropByMistake(t, 25), 60, "old series are refused")
+	m := team{t, n.URL, "default"}
+	m.must("PUT", "/admin/tenants/default", `{"max_series_per_metric": 100}`)
+	require.Equal(t, http.StatusNoContent, write("old", 80, time.Now().Add(-time.Second)).status)
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": [{"action": "drop", "source_labels": ["kind"], "regex": "old"}]}`)
+	require.Equal(t, http.StatusNoContent, write("new", 25, time.Now()).status)
+	eventually(t, func(t *assert.CollectT) {
+		active := decode[struct {
+			Data struct{ HeadStats struct{ NumSeries int } }
+		}](t, call("GET", n.URL+"/api/v1/status/tsdb", ""))
+		require.Equal(t, 100, active.Data.HeadStats.NumSeries)
+	})
+	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": []}`)
+	write("old", 80, time.Now())
+	require.Equal(t, 80+75, pointsIn(t, n, m.id, `m{kind="old"}[1h]`))
 }

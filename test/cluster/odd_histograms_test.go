@@ -74,7 +74,7 @@ func (o oddTenant) write(random *rand.Rand) {
 			a := o.send(r)
 			if a.status/100 != 2 {
 				require.Equal(o.t, http.StatusBadRequest, a.status, "%s, %s: %s", o.name, format.name, a.body)
-				require.Regexp(o.t, "is invalid: |already has another", a.body, "%s, %s", o.name, format.name)
+				require.Regexp(o.t, "is invalid: |already has another|has another writer", a.body, "%s, %s", o.name, format.name)
 			} else if stored[format.name] = true; random.IntN(4) == 0 {
 				again := o.send(r)
 				require.Equal(o.t, a.status, again.status, "%s, a retry of %s: %s", o.name, format.name, again.body)

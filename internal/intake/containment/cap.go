@@ -84,6 +84,8 @@ type account struct {
 	// admitted has the series of this period and of the last, which may be in no count yet. Asking again for one is free.
 	admitted  [2]map[uint64]bool
 	rotatedAt time.Duration
+	// untrimmed has the room for dropped series of the metrics that trim has yet to see to. It is nil unless that is running.
+	untrimmed map[string]int
 }
 
 type tally struct {
@@ -123,6 +125,7 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 			}
 		}
 	}
+	s.trim(a, q)
 	return refused, nil
 }
 

@@ -3,6 +3,7 @@ package containment
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,18 @@ type censusRequest struct {
 	Rules uint64 `json:"rules"`
 	// Forget, from cluster version 10, asks the leaders to forget the dropped series, and for the number of the others.
 	Forget bool `json:"forget,omitempty"`
+	// Spares, from cluster version 11, narrows that. A partition keeps as many dropped series as Spared says, or all if
+	// that does not name it, and also answers how many it has kept. Metrics may name one, whose series alone are meant.
+	Spares bool                    `json:"spares,omitempty"`
+	Spared map[model.Partition]int `json:"spared,omitempty"`
+}
+
+// numbers is how many a partition answers.
+func (q *censusRequest) numbers() int {
+	if q.Spares {
+		return droppedLeft + 1
+	}
+	return max(1, len(q.Metrics))
 }
 
 func rulesSum(t *tenant.Tenant) uint64 {
@@ -54,12 +67,13 @@ func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
 	scatter.Gather[model.Partition, census]{
 		Replicas: s.cfg.Catalog.Replicas,
 		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (census, error) {
-			part := censusRequest{q.Tenant, asked, q.Metrics, q.Rules, q.Forget}
+			part := q
+			part.Partitions = asked
 			return rpc.CallJSON[census](ctx, s.cfg.Network, node, rpc.Write, methodCensus, part)
 		},
 		Take: func(asked []model.Partition, answer census) {
 			for _, p := range asked {
-				if len(answer[p]) == max(1, len(q.Metrics)) {
+				if len(answer[p]) == q.numbers() {
 					all[p] = answer[p]
 				}
 			}
@@ -74,6 +88,9 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
 	if !ok || rulesSum(t) != q.Rules {
 		return nil, errors.New("this node has other settings for the tenant")
+	}
+	if q.Forget && s.mayForget() {
+		return s.forgetByScans(ctx, t, q), nil
 	}
 	if len(q.Metrics) == 0 {
 		return s.countByScans(ctx, t, q), nil
@@ -100,8 +117,8 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 			answer[p] = append(answer[p], n)
 		}
 	}
-	if anyDropped && s.mayForget() {
-		go s.forgetPatiently(t)
+	if anyDropped && s.writesV10() {
+		go s.forgetPatientlyOfV10(t)
 	}
 	return answer, nil
 }
@@ -122,6 +139,7 @@ type scanKey struct {
 	accountKey
 	partition model.Partition
 	forget    bool
+	metric    string // empty for all
 }
 
 // A scan looks for the dropped series of one tenant and partition. It may outlast the census that began it.
@@ -129,57 +147,65 @@ type scan struct {
 	mu sync.Mutex
 	// running is closed when the scan that is under way ends. It is nil if none is.
 	running chan struct{}
-	// The last result, the rules that it is for, and when it was found.
-	count    int
+	// The last result, the rules that it is for, and when it was found. A count has no ids, and a list loses those that
+	// are forgotten.
+	scanResult
 	rules    relabel.Configs
 	revision uint64
 	at       time.Duration
+	// forgetting counts the calls of ForgetSeries that are under way, and foreseen is how many active series they will leave.
+	forgetting, foreseen int
+	// leaving has the series that were sent to be forgotten while a scan could still find them.
+	leaving map[model.SeriesID]bool
+}
+
+type scanResult struct {
+	count int
+	ids   []model.SeriesID
 }
 
 func (s *Service) countByScans(ctx context.Context, t *tenant.Tenant, q censusRequest) census {
 	answer := census{}
 	for _, p := range q.Partitions {
-		work := s.countDropped
-		if q.Forget {
-			if r, ok := s.cfg.Replicas.Get(p); !ok || !r.Status().Leading {
-				continue
-			}
-			work = s.forgetInPartition
-		}
-		c := s.scans.get(scanKey{accountKey{t.ID, t.Generation}, p, q.Forget})
-		// A result is renewed well before it is too old, so that a large tenant's census seldom has to wait.
-		if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife/2); !ok {
-			done := s.startScan(c, t, p, work)
-			if _, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); !ok {
-				select {
-				case <-done:
-				case <-ctx.Done():
-					return answer
-				}
-			}
-		}
-		if n, ok := c.result(t, s.cfg.Clock.Mono()-scanLife); ok {
-			if q.Forget {
-				n = s.kept(t, p, n)
-			}
-			answer[p] = []int{n}
+		c := s.scans.get(scanKey{accountKey: accountKey{t.ID, t.Generation}, partition: p})
+		if s.awaitScan(ctx, c, t, func(ctx context.Context) (found scanResult, err error) {
+			found.count, err = s.cfg.CountActive(ctx, shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}, s.isDropped(ctx, t))
+			return found, err
+		}) {
+			c.mu.Lock()
+			answer[p] = []int{c.count}
+			c.mu.Unlock()
 		}
 	}
 	return answer
 }
 
-// result reports whether there is one for the tenant's rules that was found since some time.
-func (c *scan) result(t *tenant.Tenant, since time.Duration) (count int, ok bool) {
+// awaitScan reports whether a scan has a result that can be used. That is renewed well before it is too old, so that a
+// large tenant's census seldom has to wait.
+func (s *Service) awaitScan(ctx context.Context, c *scan, t *tenant.Tenant, work scanWork) bool {
+	if !c.hasResult(t, s.cfg.Clock.Mono()-scanLife/2) && ctx.Err() == nil {
+		if done := s.startScan(c, t, work); !c.hasResult(t, s.cfg.Clock.Mono()-scanLife) {
+			select {
+			case <-done:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return c.hasResult(t, s.cfg.Clock.Mono()-scanLife)
+}
+
+// hasResult reports whether there is one for the tenant's rules that was found since some time.
+func (c *scan) hasResult(t *tenant.Tenant, since time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.count, c.rules == t.Settings.MetricRelabelConfigs && c.revision == t.Revision && c.at >= since
+	return c.rules == t.Settings.MetricRelabelConfigs && c.revision == t.Revision && c.at >= since
 }
 
 // A scanWork finds a scan's result.
-type scanWork func(context.Context, *tenant.Tenant, model.Partition) (int, error)
+type scanWork func(context.Context) (scanResult, error)
 
 // startScan starts one unless one is under way, and returns a channel that is closed at its end.
-func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition, work scanWork) <-chan struct{} {
+func (s *Service) startScan(c *scan, t *tenant.Tenant, work scanWork) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running != nil {
@@ -189,24 +215,24 @@ func (s *Service) startScan(c *scan, t *tenant.Tenant, p model.Partition, work s
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), scanLife/2)
 		defer cancel()
-		var n int
+		var found scanResult
 		err := s.cfg.Guard.Contain("count of dropped series", t.ID, func() (err error) {
-			n, err = work(ctx, t, p)
+			found, err = work(ctx)
 			return err
 		})
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err == nil {
-			c.count, c.rules, c.revision, c.at = n, t.Settings.MetricRelabelConfigs, t.Revision, s.cfg.Clock.Mono()
+			// The new list may still have the series that have left the old one since.
+			found.ids = slices.DeleteFunc(found.ids, func(id model.SeriesID) bool { return c.leaving[id] })
+			c.scanResult, c.rules, c.revision, c.at = found, t.Settings.MetricRelabelConfigs, t.Revision, s.cfg.Clock.Mono()
 		}
 		close(c.running)
-		c.running = nil
+		if c.running = nil; c.forgetting == 0 {
+			c.leaving = nil
+		}
 	}()
 	return c.running
-}
-
-func (s *Service) countDropped(ctx context.Context, t *tenant.Tenant, p model.Partition) (int, error) {
-	return s.cfg.CountActive(ctx, shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}}, s.isDropped(ctx, t))
 }
 
 // isDropped picks the series that a tenant's rules keep from being written.

@@ -5,14 +5,13 @@
 //   - A tenant that has neither setting costs a comparison, and no memory.
 //   - All that is known here is soft, and comes from counting the shards' active series. While a count fails, the last
 //     estimate stands. If there is none, series are let in, and max_series still holds.
-//   - A series that the rules drop takes up no room under either limit. Once that room is asked for, its shard
+//   - A series that the rules drop takes up no room under either limit. Once its own room is needed, its shard
 //     forgets it, so that it must ask for room again if the rule is lifted.
 package containment
 
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -63,8 +62,6 @@ type Service struct {
 	compiled recent[rulesKey, compiledRules]
 	accounts recent[accountKey, account]
 	scans    recent[scanKey, scan]
-	// forgetting counts the calls of ForgetSeries that are under way.
-	forgetting recent[scanKey, atomic.Int32]
 }
 
 // New returns a Service, which answers other nodes at once.
@@ -81,7 +78,6 @@ func (s *Service) Run(ctx context.Context) error {
 		s.compiled.sweep()
 		s.accounts.sweep()
 		s.scans.sweep()
-		s.forgetting.sweep()
 	}
 	return nil
 }

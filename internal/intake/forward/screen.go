@@ -61,7 +61,7 @@ func (h *AppendHandler) screen(ctx context.Context, replica *partition.Replica, 
 	}
 	var d dropped
 	compare := func(ctx context.Context, queue *scheduler.Queue) *Ack {
-		return h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
+		failure := h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
 			if len(t.refusals) > 0 {
 				if err := h.dropRivals(ctx, replica, &p, t.refusals, &d); err != nil {
 					return err
@@ -71,6 +71,11 @@ func (h *AppendHandler) screen(ctx context.Context, replica *partition.Replica, 
 			d.secondValues, err = replica.Shard().DropSecondValues(ctx, p.Tenant, p.Series, t.old)
 			return err
 		})
+		if failure != nil && failure.NeedsLostBlock() && len(t.refusals) == 0 {
+			// The points may be all that is left of that block. Reading back fails as well, so none of them is refused for good.
+			return nil
+		}
+		return failure
 	}
 	var failure *Ack
 	if !h.mayStayUncompared(replica, *t) {

@@ -67,7 +67,7 @@ type account struct {
 	// See freeDroppedRoom.
 	dropped  int
 	releases uint32
-	// hadRoom says that the last count had no need to look for dropped series.
+	// hadRoom says that the last count found room for its request, if need be that of dropped series.
 	hadRoom bool
 
 	// The series granted lately, which may not be in any count yet. Each has the releases at that time. Asking for one

@@ -17,8 +17,8 @@ type Containment interface {
 	OverCap(ctx context.Context, t *tenant.Tenant, limit int, owners []rpc.NodeID, fresh []model.Series) map[uint64]bool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
-	// Release has those forgotten, if the cluster version allows, and returns how many of the active ones no longer count.
-	Release(ctx context.Context, tenant string, active map[model.Partition]int) (released int, ok bool)
+	// Release has as many of those forgotten as are needed, and returns how many of the active ones no longer count.
+	Release(ctx context.Context, tenant string, active map[model.Partition]int, needed int) (released int, ok bool)
 }
 
 // freeDroppedRoom takes the series that a tenant drops off its estimate, and returns how many of the active ones they
@@ -26,11 +26,13 @@ type Containment interface {
 func (owner *QuotaOwner) freeDroppedRoom(ctx context.Context, c *quotaRequest, a *account, active int) int {
 	before := a.dropped
 	a.dropped = 0
-	a.hadRoom = owner.containment != nil && a.corrected(active)+len(c.fresh) <= c.maxSeries
+	needed := a.corrected(active) + len(c.fresh) - c.maxSeries
+	a.hadRoom = owner.containment != nil && needed <= 0
 	if owner.containment == nil || a.hadRoom {
 		return 0
 	}
-	if released, ok := owner.containment.Release(ctx, c.tenant, a.counts); ok {
+	if released, ok := owner.containment.Release(ctx, c.tenant, a.counts, needed); ok {
+		a.hadRoom = released >= needed // There may be more, so the next request that does not fit looks again.
 		if released > 0 {
 			a.estimate -= released
 			a.releases++

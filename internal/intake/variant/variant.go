@@ -84,6 +84,9 @@ func (v Variant) kind() Kind { return Kind(v & (1<<kindBits - 1)) }
 
 // Differences returns the parts in which two variants are known to differ. It misses one part in 64.
 func Differences(a, b Variant) (parts []Part) {
+	if (a.kind() == Untyped) != (b.kind() == Untyped) {
+		return []Part{Name} // They are of two formats, whose other parts cannot be compared.
+	}
 	for p := range numParts {
 		if (a^b)>>(32+hintBits*(numParts-1-p))&(1<<hintBits-1) != 0 {
 			parts = append(parts, p)
