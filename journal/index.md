@@ -69,6 +69,7 @@
 - [How can thousands of tenants be held without feeding the overload?](heartbeats-in-stages.md)
 - [Hedging on silence](hedging.md)
 - [Native histograms in columns](histograms-in-columns.md)
+- [History is not active](history-is-not-active.md)
 - [Where does history live?](history.md)
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)

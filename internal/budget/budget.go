@@ -29,7 +29,8 @@ type Budget struct {
 	// Results holds the answers that are kept for a panel's next refresh.
 	Results *Pool
 
-	limit int64
+	limit   int64
+	history historyPromise
 	// left is negative on a node that is over its limit.
 	left   func() int64
 	owed   atomic.Int64

@@ -139,6 +139,7 @@ func (s *Service) Run(ctx context.Context) error {
 	parts.Go(func() error { return s.writer.forwarder.Run(ctx) })
 	parts.Go(func() error { return s.limiter.Run(ctx) })
 	parts.Go(func() error { return s.forgetIdleSeries(ctx) })
+	parts.Go(func() error { return s.forgetHistory(ctx) })
 	return parts.Wait()
 }
 

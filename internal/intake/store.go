@@ -177,7 +177,8 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
 		j.write.source = r.source()
-		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
+		sender := in.senderTag(r, j.builder.Newest)
+		err := in.writer.write(ctx, &j.write, r.tenant, class, sender, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
 		}

@@ -184,9 +184,8 @@ const (
 // The error is errStale if the tenant has been resharded, and a *limits.Refusal if a limit or an outage was the cause.
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, sender model.SenderTag, batch []model.Series, limiter seriesLimiter) error {
 	job.sortWithVariants(model.NewHasher(w.seed, t.ID), t.Layout, batch, job.hasVariants)
-	job.sender = sender.For(job.sorted)
-	if class == forward.Backfill {
-		job.sender = model.BackfillTag
+	if job.sender = sender; class != forward.Backfill {
+		job.sender = sender.For(job.sorted)
 	}
 	if lag := w.forwarder.Lag(job.partitions); lag > 0 && class == forward.Live && job.keeper != nil {
 		if err := job.keeper.stall(lag); err != nil {

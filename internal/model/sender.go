@@ -18,6 +18,9 @@ const (
 // BackfillTag marks the points of a backfill. Those come through no intake, like the output of rules, which has no address.
 const BackfillTag SenderTag = 1 << addressShift
 
+// HistoryTag takes the place of BackfillTag from cluster version 11. The old series that such points create are not active.
+const HistoryTag SenderTag = 2 << addressShift
+
 // IsBackfill tells a backfill from the output of rules. It means nothing for points that came through an intake.
 func (t SenderTag) IsBackfill() bool { return t.Address() != 0 }
 

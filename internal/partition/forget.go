@@ -28,6 +28,16 @@ func (r *Replica) ForgetSeries(ctx context.Context, tenant string, ids []model.S
 	return nil
 }
 
+// ForgetHistory forgets the history that was last written before a time on the partition's clock, and waits until that is
+// applied. A partition has history only from cluster version 11.
+func (r *Replica) ForgetHistory(ctx context.Context, before int64) error {
+	entry, err := encodeEntry(kindForget, &partitionpb.ForgetEntry{Before: before, History: true})
+	if err == nil {
+		_, err = r.proposeAndWait(ctx, entry)
+	}
+	return err
+}
+
 func decodeForget(body []byte) (e *partitionpb.ForgetEntry, ids []model.SeriesID, _ error) {
 	e = new(partitionpb.ForgetEntry)
 	if err := codec.UnmarshalStrict(body, e); err != nil {
@@ -46,6 +56,8 @@ func (r *Replica) applyForget(body []byte) error {
 	case err != nil:
 	case e.Tenant != "":
 		r.shard.ForgetSeries(e.Tenant, ids)
+	case e.History:
+		r.shard.ForgetHistory(e.Before)
 	default:
 		r.shard.ForgetExcept(e.Before, r.watermark.Expected())
 	}

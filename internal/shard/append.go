@@ -11,8 +11,17 @@ import (
 )
 
 // Identify appends to serials the serial number of each series in batch. It also returns the positions of those that
-// are not known, with labels or without, whose numbers are 0.
+// are not known, with labels or without, whose numbers are 0. History has its number, but is listed too, since the write may make it active.
 func (sh *Shard) Identify(tenant string, batch []model.Series, serials []uint64) (_ []uint64, unknown []int) {
+	return sh.identify(tenant, batch, serials, false)
+}
+
+// IdentifyWithHistory is Identify for a batch that makes no series active.
+func (sh *Shard) IdentifyWithHistory(tenant string, batch []model.Series, serials []uint64) (_ []uint64, unknown []int) {
+	return sh.identify(tenant, batch, serials, true)
+}
+
+func (sh *Shard) identify(tenant string, batch []model.Series, serials []uint64, withHistory bool) (_ []uint64, unknown []int) {
 	for i := 0; i < len(batch); {
 		sh.reading(func() {
 			number := uint32(math.MaxUint32)
@@ -26,7 +35,11 @@ func (sh *Shard) Identify(tenant string, batch []model.Series, serials []uint64)
 				sh.table.FindAll(slots[:], number, some, guess)
 				for _, slot := range slots[:len(some)] {
 					if slot != seriestable.NoSlot {
-						serials, guess = append(serials, sh.table.Get(slot).Key.Serial()), slot+1
+						rec := sh.table.Get(slot)
+						serials, guess = append(serials, rec.Key.Serial()), slot+1
+						if rec.IsHistory() && !withHistory {
+							unknown = append(unknown, i)
+						}
 					} else {
 						serials, unknown = append(serials, 0), append(unknown, i)
 					}
@@ -131,6 +144,9 @@ func (a *appender) appendSome(t *tenant, next int) int {
 		if slot == seriestable.NoSlot {
 			slot = a.findOrAdd(s)
 		}
+		if t.history > 0 && slot != seriestable.NoSlot && !a.writesHistory(s) {
+			a.setHistory(t, slot, false)
+		}
 		if slot == seriestable.NoSlot {
 			a.unknown = append(a.unknown, next)
 		} else if a.appendSeries(slot, s) {
@@ -180,7 +196,9 @@ func (a *appender) findOrAdd(s *model.Series) (slot uint32) {
 	if len(s.Labels) == 0 || !s.Labels.Valid() {
 		return seriestable.NoSlot
 	}
-	return a.addSeries(a.tenant, s)
+	slot = a.addSeries(a.tenant, s)
+	a.setHistory(a.tenant, slot, a.writesHistory(s))
+	return slot
 }
 
 // appendSeries reports whether the series may now have two points for one time.

@@ -78,7 +78,7 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []mod
 		docs = docs[:0]
 		newDocs = newDocs[:0]
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
-			if !rec.Forgotten() {
+			if rec.IsActive() {
 				docs = append(docs, doc)
 				if rec.Key.Serial() > p.growth.older {
 					newDocs = append(newDocs, doc)

@@ -35,7 +35,7 @@ func (s *Store) eachActive(ctx context.Context, sel Selection, counts func(model
 	for i := range f.shards {
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
 			_, newest := rec.Lifetime.Bounds()
-			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; !rec.Forgotten() && !isHistory {
+			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory {
 				docs, ids = append(docs, doc), append(ids, rec.ID)
 			}
 			return true

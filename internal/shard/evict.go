@@ -28,7 +28,7 @@ func (c *snapshot) chooseEvictions() {
 	room := lingerAnyway * lingerShare
 	for i := range c.series {
 		m := &c.series[i]
-		m.evicting = m.Forgotten() && m.At < before
+		m.evicting = m.Forgotten() && (m.At < before || m.IsHistory())
 		if !m.Forgotten() {
 			room++
 		} else if !m.evicting {
@@ -88,7 +88,11 @@ func (c *snapshot) evict() {
 	for some := range slices.Chunk(slots, seriesPerLock) {
 		sh.changing(func() {
 			for _, slot := range some {
-				delete(sh.lateHalves, sh.table.Get(slot).Key.Serial())
+				rec := sh.table.Get(slot)
+				if rec.IsHistory() {
+					sh.forgottenHistory.Add(-1)
+				}
+				delete(sh.lateHalves, rec.Key.Serial())
 				sh.table.Remove(slot)
 			}
 		})

@@ -305,10 +305,13 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 		rec.ID = id
 		rec.Key = seriestable.NewKey(labels.Get(model.MetricName), serial)
 		rec.Tenant = t.number
+		if t.known++; rec.IsHistory() {
+			t.history++
+			r.knownHistory.Add(1)
+		}
 		if forgotten {
+			r.countForgotten(t, &rec)
 			rec.Forget()
-		} else {
-			t.known++
 		}
 		r.labels = append(r.labels, labels...)
 		ref := index.Ref{Key: rec.Key, Slot: r.table.Add(rec)}
@@ -340,11 +343,18 @@ func appendLastWrite(b []byte, rec, before *seriestable.Record) []byte {
 // sharedSender is the bit for Record.Shared. It lies above the sender's tag, where readers of version 9 drop it.
 const sharedSender = 1 << model.SenderTagBits
 
+// historySender is the bit for Record.IsHistory, which only entries of cluster version 11 set.
+const historySender = sharedSender << 1
+
 func packSender(rec *seriestable.Record) int {
+	packed := int(rec.Habits.Sender())
 	if rec.Shared() {
-		return int(rec.Habits.Sender()) | sharedSender
+		packed |= sharedSender
 	}
-	return int(rec.Habits.Sender())
+	if rec.IsHistory() {
+		packed |= historySender
+	}
+	return packed
 }
 
 func (r *restorer) readRecord() seriestable.Record {
@@ -367,5 +377,6 @@ func (r *restorer) readRecord() seriestable.Record {
 	if r.lastSender&sharedSender != 0 {
 		rec.Share()
 	}
+	rec.SetHistory(r.lastSender&historySender != 0)
 	return rec
 }

@@ -232,7 +232,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 			continue
 		}
 		if !rec.Forgotten() {
-			t.known--
+			sh.countForgotten(t, rec)
 		}
 		// No search finds a series without a lifetime, and the next snapshot evicts one that was never written.
 		rec = sh.table.Edit(slot)

@@ -802,7 +802,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T405: two replicas that each meet one bad page both give up their whole shard, and the partition stops](t405-two-bad-pages-stop-a-partition.md)
 - [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority](t600-a-later-tenant-reads-the-deleted-ones-points.md)
 - [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids](t606-influxdb-1-names-the-nodes.md)
-- [T641: restored or imported history takes the room of live series **(open)**](t641-restored-history-shuts-out-live-series.md)
+- [T641: restored or imported history takes the room of live series](t641-restored-history-shuts-out-live-series.md)
 - [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
 - [T880: while the bucket is down, one old point holds its tenant's alerts on live points](t880-one-old-point-holds-every-alert.md)
 - [T881: a restore over a lost block stalled, and did not say why](t881-a-restore-hangs-on-a-lost-block.md)

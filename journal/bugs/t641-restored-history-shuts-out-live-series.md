@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost pages
-
-**This bug is open.**
-
-## Known issue
-
-Restored or imported history fills `max_series` for half an hour, so under `tenant reject` a live new pod gets 400 and does not page. Without that setting, or if it is a node's memory that is full, the pod gets 503.
-
 ## How it showed
 
 An outside test of the operator's tools found it. Shown: 2 of 2 runs with `restore`, 1 of 1 with `--import`. Each control, with the same points in two series, passed 1 of 1.
@@ -39,3 +31,7 @@ The fine print warns only of `max_series`, which gives 503, and advises raising 
 ## The tests
 
 `TestRestoredHistoryLeavesRoomForAMetricsLiveSeries` in `test/cluster` restores and imports. `TestRestoredHistoryLeavesRoomForATenantsLiveSeries` is marked as expected to fail.
+
+## The fix
+
+[History is not active.](../history-is-not-active.md) A series' record now says that only backfill has written it, which the output of a rule never does. `TestRestoredHistoryLeavesRoomForATenantsLiveSeries` has lost its mark.

@@ -44,8 +44,7 @@ A restore names a change of the settings that name series if the tenant was ther
 
 It exits with 1 if the cluster or the store stops answering. A read that stalls for a minute is taken up again where it stopped.
 
-A tenant's limits do not apply to what a restore sends, and stay in force for its own senders. Every restored series counts as active for about half an hour, so a tenant
-with much churn may need a higher `max_series` for that long. History takes no room under `max_series_per_metric`. If the series fill a node's memory, the restore says so, and waits up to an hour at a time for them to leave it. Rules are loaded last and start from the present: point the agents at the new cluster first, or "no data" rules will fire, rightly.
+A tenant's limits do not apply to what a restore sends, and stay in force for its own senders. A restored series with no point in the last 20 minutes is [not active](../history-is-not-active.md), once the upgrade is finalized. If the active series fill a node's memory, the restore says so, and waits up to an hour at a time.
 
 ## From a cluster's bucket
 

@@ -71,6 +71,14 @@ func remoteWrite(series ...prompb.TimeSeries) string {
 	return string(snappy.Encode(nil, body))
 }
 
+func upAt(times ...time.Time) string {
+	s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "up"}}}
+	for _, at := range times {
+		s.Samples = append(s.Samples, prompb.Sample{Timestamp: at.UnixMilli(), Value: 1})
+	}
+	return remoteWrite(s)
+}
+
 func post(base, body string, headers ...string) answer {
 	headers = append(headers, "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	return call("POST", base+"/api/v1/write", body, headers...)

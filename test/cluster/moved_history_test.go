@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A nightly job takes each backup since the link "latest", and then moves the link.
@@ -45,10 +43,6 @@ func TestRestoredHistoryLeavesRoomForAMetricsLiveSeries(t *testing.T) {
 
 func TestRestoredHistoryLeavesRoomForATenantsLiveSeries(t *testing.T) {
 	t.Parallel()
-	// The tenant's series may not have been counted yet.
-	if knownbug.OpenByChance(t, "T641", "the only live pod is refused|rejected: .*max_series") {
-		return
-	}
 	moveDeadPods(t, `{"max_series": 100, "over_series_limit": "reject"}`)
 }
 
@@ -113,4 +107,19 @@ func TestAnExportCutsSeriesThatDifferOnlyInWhichLabelsTheyHave(t *testing.T) {
 	sh.run(t, "export blocks --tenant a", 0, "32 points")
 	sh.run(t, "import blocks --tenant b", 0)
 	require.Equal(t, 32, pointsIn(t, sh.node, "b", "m_used[2h]"))
+}
+
+func TestHistoryBecomesActiveOnlyWithinItsTenantsLimit(t *testing.T) {
+	t.Parallel()
+	m := team{t, start(t, 1).Nodes[0].URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"max_series": 10, "over_series_limit": "reject"}`)
+	lines := func(at time.Time) (all string) {
+		for pod := range 50 {
+			all += fmt.Sprintf("http,pod=%d errors=0 %d\n", pod, at.Unix())
+		}
+		return all
+	}
+	m.importLines(lines(time.Now().Add(-time.Hour)))
+	require.Equal(t, http.StatusBadRequest, m.settled("POST", "/api/v2/write?precision=s", lines(time.Now())).status)
+	require.Contains(t, m.instant("count(http_errors)"), `"10"]`)
 }

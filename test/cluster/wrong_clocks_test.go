@@ -34,14 +34,6 @@ func stepClock(t *testing.T, n *localcluster.Node, by, lasting time.Duration, he
 	require.Equal(t, 2, a.status/100, a.body)
 }
 
-func upAt(times ...time.Time) string {
-	s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "up"}}}
-	for _, at := range times {
-		s.Samples = append(s.Samples, prompb.Sample{Timestamp: at.UnixMilli(), Value: 1})
-	}
-	return remoteWrite(s)
-}
-
 // comesTrue reports whether a condition comes true in time.
 func comesTrue(d time.Duration, ok func() bool) bool {
 	for began := time.Now(); time.Since(began) < d; time.Sleep(250 * time.Millisecond) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A source issues and revokes tokens, and is backed up now and then. The target is restored from any of those backups, in any
@@ -24,7 +25,7 @@ func TestARestoredTokenHasNoMoreRightsThanAnybodyHasConfirmed(t *testing.T) {
 		for step := range 80 {
 			id := fmt.Sprint(random.IntN(step + 1))
 			_, isLive := target.Tokens[id]
-			switch random.IntN(8) {
+			switch random.IntN(9) {
 			case 0, 1:
 				require.NoError(t, source.apply(Change{Grant: &Token{ID: fmt.Sprint(step), Tenant: "a", Scopes: []string{"write", "read"}}}))
 			case 2:
@@ -52,6 +53,9 @@ func TestARestoredTokenHasNoMoreRightsThanAnybodyHasConfirmed(t *testing.T) {
 				require.NoError(t, err)
 				target, err = decodeState(text)
 				require.NoError(t, err)
+				clear(confirmed)
+			case 8: // The bucket shows that the cluster has been started from old disks.
+				require.NoError(t, target.apply(Change{OpenRecovery: &OpenRecovery{Loss: tenant.Loss{At: int64(step + 1)}}}))
 				clear(confirmed)
 			}
 			for id := range restored {

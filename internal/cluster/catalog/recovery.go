@@ -33,6 +33,9 @@ func (s Snapshot) WithRecovery(at int64) Snapshot {
 func (s *state) openRecovery(c OpenRecovery) {
 	s.retentionsVersion = s.Version
 	if len(c.Tenants) == 0 {
+		if c.At > s.RecoveredAt {
+			s.doubtTokens()
+		}
 		s.RecoveredAt = max(s.RecoveredAt, c.At)
 		for id, record := range s.Tenants {
 			s.setRecovery(id, record)

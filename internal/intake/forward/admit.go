@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,10 +40,12 @@ func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, da
 	var unknown []int
 	s.serials = s.serials[:0]
 	if !p.Empty() {
-		s.serials, unknown = replica.Shard().Identify(p.Tenant, p.Series, s.serials)
+		s.serials, unknown = identify(replica, class, p, s.serials)
 	}
 	if unlabelled := slices.DeleteFunc(slices.Clone(unknown), func(i int) bool { return p.Series[i].Labels != nil }); len(unlabelled) > 0 {
-		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unlabelled), replica.Status().FullestFollower); err != nil {
+		if err := h.mayCreate(replica, class, p, unlabelled); errors.Is(err, budget.ErrHistoryFull) {
+			return &Ack{Outcome: Throttled, Detail: err.Error()}
+		} else if err != nil {
 			return &Ack{Outcome: NoMemory, Series: unlabelled, Detail: err.Error()}
 		}
 		return &Ack{Outcome: UnknownSeries, Series: unlabelled}

@@ -164,6 +164,9 @@ func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant)
 	a.seriesUsage.add(float64(len(c.fresh)), now)
 	g.allowed = make([]byte, len(c.fresh))
 	for i, id := range c.fresh {
+		if c.maxSeries == 0 {
+			id = ^id // The series may be history, which must be granted again before it is active.
+		}
 		releases, granted := a.recent[id]
 		if !granted {
 			releases, granted = a.older[id]
@@ -177,7 +180,7 @@ func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant)
 			continue
 		default:
 			tokens.level--
-			a.estimate++
+			a.estimate += min(c.maxSeries, 1)
 			a.recent[id] = a.releases
 		}
 		g.allowed[i] = 1

@@ -100,8 +100,10 @@ type ForgetEntry struct {
 	// Series last written before this time on the partition's clock are forgotten.
 	Before int64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
 	// From cluster version 10, an entry may name a tenant instead, and the series of it to forget, by IDs of 16 bytes each.
-	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Series        []byte `protobuf:"bytes,3,opt,name=series,proto3" json:"series,omitempty"`
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Series []byte `protobuf:"bytes,3,opt,name=series,proto3" json:"series,omitempty"`
+	// From cluster version 11, only series that are history are forgotten if this is set.
+	History       bool `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *ForgetEntry) GetSeries() []byte {
 		return x.Series
 	}
 	return nil
+}
+
+func (x *ForgetEntry) GetHistory() bool {
+	if x != nil {
+		return x.History
+	}
+	return false
 }
 
 // A CutEntry ends a period: the stretch of the log whose points are sealed into blocks together.
@@ -705,11 +714,12 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
 	"shard_size\x18\x03 \x01(\rR\tshardSize\x12\x1d\n" +
 	"\n" +
-	"not_before\x18\x04 \x01(\x03R\tnotBefore\"U\n" +
+	"not_before\x18\x04 \x01(\x03R\tnotBefore\"o\n" +
 	"\vForgetEntry\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06series\x18\x03 \x01(\fR\x06series\"8\n" +
+	"\x06series\x18\x03 \x01(\fR\x06series\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\bR\ahistory\"8\n" +
 	"\bCutEntry\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\x04R\x06period\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x80\x01\n" +

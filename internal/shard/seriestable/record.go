@@ -24,6 +24,7 @@ type Record struct {
 const (
 	forgotten = 1 << iota
 	shared
+	history
 )
 
 // Forgotten reports whether the series can't be found by its ID. Queries still find it in memory until it is evicted.
@@ -38,6 +39,19 @@ func (rec *Record) Shared() bool { return rec.flags&shared != 0 }
 
 // Share makes the series Shared.
 func (rec *Record) Share() { rec.flags |= shared }
+
+// IsHistory reports whether only backfill has written the series, and only old points.
+func (rec *Record) IsHistory() bool { return rec.flags&history != 0 }
+
+// SetHistory changes that.
+func (rec *Record) SetHistory(is bool) {
+	if rec.flags &^= history; is {
+		rec.flags |= history
+	}
+}
+
+// IsActive reports whether the series counts towards its tenant's limits.
+func (rec *Record) IsActive() bool { return rec.flags&(forgotten|history) == 0 }
 
 // Ended takes the place of the intake in a series whose last point is a stale marker, since nobody need wait for it.
 const Ended = math.MaxUint32
