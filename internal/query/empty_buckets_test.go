@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -35,18 +34,18 @@ func TestEmptyBucketsAreNoChange(t *testing.T) {
 }
 
 func TestEmptyBucketsMakeNoHistogramsUnequal(t *testing.T) {
-	if knownbug.Open(t, "T924", "an empty bucket counts") {
-		return
-	}
-	assertBesideEmptyBuckets(t, map[string][]float64{"count(h offset 1s == h offset 2s)": {1}, "count(h offset 1s != h offset 2s)": nil})
+	assertBesideEmptyBuckets(t, map[string][]float64{
+		"count(h offset 1s == h offset 2s)": {1}, "count(h offset 1s != h offset 2s)": nil, "h offset 1s != bool h offset 2s": {0},
+		"histogram_count(h offset 1s == on () h offset 2s)": {3}, "count_over_time((h == h offset 1s)[5s:1s])": {4},
+	})
 }
 
-// The answers are Prometheus's.
+// The answers are Prometheus's, but that its engine takes x and y for unequal, which count the same.
 func TestAnEqualityChangesNoHistogram(t *testing.T) {
 	p := newPairedNode(t)
 	write := func(name, half string, zeros float64, buckets ...float64) {
 		h := &histogram.FloatHistogram{
-			Count: zeros + buckets[0], ZeroCount: zeros, ZeroThreshold: 0.001,
+			Count: zeros + append(buckets, 0)[0], ZeroCount: zeros, ZeroThreshold: 0.001,
 			PositiveSpans: []histogram.Span{{Length: uint32(len(buckets))}}, PositiveBuckets: buckets,
 		}
 		s := model.Series{Labels: model.FromStrings("__name__", name, model.HalfLabel, half)}
@@ -56,12 +55,14 @@ func TestAnEqualityChangesNoHistogram(t *testing.T) {
 		p.Write("t", s)
 	}
 	write("z", "", 5, 0, 0)
+	write("bare", "", 5)
 	write("x", "", 0, 3, 0)
 	write("y", "", 0, 3)
 	write("p", "a", 0, 3, 0)
 	write("p", "b", 0, 3, 0)
 	for expr, want := range map[string][]float64{
-		"count(last_over_time(p[1m]) != p)": nil, "histogram_quantile(.25, z) and y == y": {0.00025}, "count(x != y)": {1},
+		"count(last_over_time(p[1m]) != p)": nil, "histogram_quantile(.25, z) and y == y": {0.00025}, "count(x != y)": nil,
+		"histogram_quantile(.25, z == z)": {0.00025}, "histogram_quantile(.25, bare == z)": {-0.0005}, "histogram_quantile(.25, z == bare)": {0.00025},
 	} {
 		assert.Equal(t, want, p.at(expr, 9), expr)
 	}

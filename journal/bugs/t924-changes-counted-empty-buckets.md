@@ -2,14 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**This bug is open** in part.
-
-## Known issue
-
-`h == h offset 1m` and `!=` take two native histograms for unequal if only one lists an empty bucket. Prometheus takes them for equal if they share a chunk.
-
 ## How it showed
 
 An outside test of clients and connectors found it, in 2 of 2 runs. Ten equal histograms, every other with an empty last bucket, gave 9 changes. Prometheus gave 0. 0.3.0 has it too.
@@ -28,6 +20,10 @@ Commit 92b80138 also dropped them in every query with `==` or `!=`. That changed
 
 Commit 18dbba65 told it so, by wrapping both sides of each comparison. That broke `info` on plain numbers ([T1483](t1483-info-over-a-comparison-read-the-wrong-time.md)), and missed two series ([T1484](t1484-two-equal-histogram-series-differ.md)). It is undone too.
 
+The third fix gives up matching Prometheus where its own answer depends on how its chunks were cut: two histograms that count the same are equal, in one series or in two. `l == r` runs as
+`restore_sides(compact(l) == compact(r))`, which adds no selector and keeps no state. A quantile in the zero bucket depends on whether each side lists any bucket, so `compact` notes that in two spare bits of the
+counter reset hint, and `restore_sides` puts one empty bucket back. So `count(x != y)` of [T1122](t1122-an-equality-changed-other-histograms.md) is now empty, where Prometheus gives 1 for two separate series.
+
 ## The tests
 
-`TestEmptyBucketsAreNoChange`, for one sender and for a pair. `TestEmptyBucketsMakeNoHistogramsUnequal` is marked as expected to fail.
+`TestEmptyBucketsAreNoChange` and `TestEmptyBucketsMakeNoHistogramsUnequal`, for one sender and for a pair, and `TestAnEqualityChangesNoHistogram`.

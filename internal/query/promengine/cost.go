@@ -192,7 +192,7 @@ func (e *estimate) call(n *parser.Call, t times) shape {
 	if n.Func.Name == "label_join" {
 		return e.labelJoin(n, t)
 	}
-	if n.Func == reduceFloatsFunction {
+	if n.Func == reduceFloatsFunction || n.Func == compactFunction || n.Func == restoreSidesFunction {
 		return e.produce(e.expr(n.Args[0], t), t)
 	}
 	if !isLinear(n.Func.Name) {

@@ -139,6 +139,7 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 		})
 	}
 	makeExact(q.statement().Expr, plan.NewPlanner(ctx))
+	ignoreEmptyBuckets(&q.statement().Expr)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
