@@ -83,6 +83,8 @@ type Options struct {
 	Filter Filter
 	// Raw forbids reading downsampled points. Background work never reads them.
 	Raw bool
+	// Estimate allows answers that downsampled points give only roughly. The tenant's settings may allow that too.
+	Estimate bool
 	// NoCache has every step computed, and the answer not kept for the next refresh.
 	NoCache bool
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller

@@ -292,7 +292,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case scan.ExceedsSeries(r.tenant.Layout, r.stats.Series, r.moved, r.maxSeries):
 		return nil, scan.TooManySeries(r.maxSeries)
 	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
-		return nil, scan.TooManyPoints(r.maxPoints)
+		return nil, request.TooManyPoints(r.maxPoints)
 	case resharded:
 		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
@@ -446,6 +446,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		ReplicaLabel:  r.replicaLabel(),
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
+	q.Raw = q.Raw || (!r.options.Estimate && !r.tenant.Settings.EstimateLongQueries && q.Estimates())
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)
 	}

@@ -94,6 +94,8 @@ type Settings struct {
 	MaxQueryPoints       int64   `json:"max_query_points"`
 	MaxQuerySeconds      float64 `json:"max_query_seconds"`
 	MaxConcurrentQueries int     `json:"max_concurrent_queries"`
+	// EstimateLongQueries lets queries of seven days or more be estimated from downsampled points without asking.
+	EstimateLongQueries bool `json:"estimate_long_queries"`
 	// BlockedQueries are the operator's, and then the team's own.
 	BlockedQueries BlockedQueries `json:"blocked_queries"`
 

@@ -8,7 +8,7 @@ Harm: Wrong answers
 
 ## Known issue
 
-Listings may name series with no point in the range, and queries over seven days or more are estimates by default. An estimate has a warning, and `resolution=raw` gives the exact answer.
+Listings may name series with no point in the range, as in Prometheus.
 
 ## How it showed
 
@@ -20,7 +20,10 @@ The reviewer's opinion: Fixable: give a warning, or estimate only what would be 
 
 An estimate now has its entry in `warnings` too, which is what programs read. It stays in `infos` for those that follow the manual of 0.3.0. `TestAnEstimateThatMissesAnOutageDoesNotPassForExact` shows that.
 
-That makes no answer exact. [Exact answers by default](q18-long-dashboards-were-refused.md) were tried, and refused dashboards of a month. An exact listing must read a point of each series that it names, which has not been tried.
+Answers are now exact unless the request has `resolution=estimate` or the tenant `estimate_long_queries`. A week's peak had been 0.99 for 2.5. That default [was tried before](q18-long-dashboards-were-refused.md), and undone because it
+refused dashboards of a month with no way out for a stock client. The tenant's setting is that way out, and the 422 names it. The coordinator simply forbids downsampled points to a scan that would estimate, so nodes of 0.4.0 need no new field.
+
+An exact listing must read a point of each series that it names, which has not been tried.
 
 ## The test
 

@@ -40,6 +40,7 @@ func (p *past) ask(ctx context.Context, q longQuery) (time.Duration, error) {
 	}
 	rates := panel.RatesByRegion(p.counters, longMetric, window)
 	params := url.Values{"query": {rates.Query()}, "start": {unixSeconds(steps.Start)}, "end": {unixSeconds(end)}, "step": {unixSeconds(step)}}
+	params.Set("resolution", "estimate")
 	began := time.Now()
 	body, err := p.system.call(ctx, http.MethodGet, p.system.nextURL()+"/api/v1/query_range?"+params.Encode(), p.counters.ID, "")
 	took := time.Since(began)

@@ -54,7 +54,12 @@ func TestAnEstimateSaysSoToWhoeverReadsIt(t *testing.T) {
 	ask := func(expr, more string) string {
 		return call("GET", n.URL+"/api/v1/query?query="+url.QueryEscape(expr)+more, "").body
 	}
-	require.Contains(t, ask(expr, ""), `"infos":["estimate: `)
+	require.Contains(t, ask(expr, "&resolution=estimate"), `"infos":["estimate: `)
+	require.Zero(t, instantValue(t, n.URL, expr), "nobody has asked for an estimate")
+	require.NotContains(t, ask(expr, ""), "estimate")
+	shell{node: n}.run(t, "tenant set default max_query_points=1000", 0)
+	require.Contains(t, ask(expr, ""), "ask for an estimate, by resolution=estimate")
+	shell{node: n}.run(t, "tenant set default estimate_long_queries=true max_query_points=1000000", 0)
 	shell{node: n}.run(t, "query "+expr, 0, "estimate: ")
 
 	require.Zero(t, instantValue(t, n.URL, expr, "resolution=raw"))
@@ -86,7 +91,7 @@ func TestAnEstimateDoesNotInventAReset(t *testing.T) {
 	awaitSealed(t, n)
 	const expr = "increase(x[8d:21m])"
 	at := fmt.Sprint("time=", end.Unix())
-	raw, estimate := instantValue(t, n.URL, expr, at, "resolution=raw"), instantValue(t, n.URL, expr, at)
+	raw, estimate := instantValue(t, n.URL, expr, at, "resolution=raw"), instantValue(t, n.URL, expr, at, "resolution=estimate")
 	require.InEpsilon(t, raw, estimate, 0.02, "%s is %v, and its estimate %v", expr, raw, estimate)
 }
 

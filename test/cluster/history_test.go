@@ -301,7 +301,7 @@ func TestLongRangesAreAnsweredFromDownsampledPoints(t *testing.T) {
 		return data
 	}
 	for range 3 {
-		require.Contains(t, panel("auto"), `"values"`)
+		require.Contains(t, panel("estimate"), `"values"`)
 	}
 	require.Equal(t, panel("raw", "Cache-Control", "no-store"), panel("raw"))
 }

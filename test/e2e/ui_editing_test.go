@@ -208,6 +208,7 @@ func TestAnEstimateSaysSoOnThePages(t *testing.T) {
 		fmt.Fprintf(&lines, "cpu load=1 %d\n", at.Unix())
 	}
 	callAs(t, "default", "POST", node+"/api/v2/write?precision=s", lines.String())
+	callAs(t, "default", "PUT", node+"/admin/tenants/default", `{"estimate_long_queries": true}`)
 	const expr = "min_over_time(cpu_load[8d:20m])"
 	await(t, "downsampled points", func() bool {
 		return strings.Contains(callAs(t, "default", "GET", node+"/api/v1/query?query="+expr, ""), `"resolution"`)

@@ -91,7 +91,7 @@ def downsampled(run):
     shop = Tenant(c, "shop", partitions=2)
     start, end = backfill(c, shop, 9)
     ranged = lambda n, expr, step, shift=0, **more: ask(shop, n, "query_range", query=expr, start=start / 1000 + shift, end=end / 1000, step=step, **more)
-    estimate = lambda n, **more: ranged(n, "rate(old_total[5m])", 1700, 13, **more)
+    estimate = lambda n, resolution="estimate": ranged(n, "rate(old_total[5m])", 1700, 13, resolution=resolution)
     assert until(lambda: estimate(c.nodes[0])["tidemark"].get("resolution") == "1h" or time.sleep(5), 300), "nothing was downsampled"
     for kind in ("kill-all", "reshard", "wipe"):
         if kind == "reshard":
@@ -102,6 +102,7 @@ def downsampled(run):
         for n in c.nodes:
             guess, raw = estimate(n), estimate(n, resolution="raw")
             run.claim("Q9", guess["data"] == raw["data"] or guess["tidemark"].get("resolution") == "1h", "an estimate says that it is one")
+            run.claim("Q9", estimate(n, resolution="auto")["data"] == raw["data"], "nothing is estimated unasked")
             run.claim("Q9", raw["tidemark"].get("resolution") != "1h", "resolution=raw reads raw points")
             for expr in ("old_total", "increase(old_total[1h])", "sum(rate(old_total[5m]))", "max_over_time(old_total[1d])"):
                 run.claim("Q9", ranged(n, expr, 3600)["data"] == ranged(n, expr, 3600, resolution="raw")["data"], f"{expr} on the hour has the same bits from either")
@@ -144,7 +145,7 @@ def downsampled_apart(run):
             run.claim("O7 Q4", ranged(moved, n, expr, 3600, resolution="raw")["data"] == truth, f"{expr} from raw points is as without a resharding")
             run.claim("O7 Q9", ranged(moved, n, expr, 3600)["data"] == truth, f"{expr} on the hour is as from raw points without a resharding")
         totals = lambda **more: [sum(float(v) for _, v in r["values"]) for r in ranged(moved, n, "increase(old_total[1700s])", 1700, 13, **more)["data"]["result"]]
-        guesses, truths = totals(), totals(resolution="raw")
+        guesses, truths = totals(resolution="estimate"), totals(resolution="raw")
         near = len(guesses) == len(truths) == len(turns) and all(abs(g / t - 1) < 0.01 for g, t in zip(guesses, truths))
         run.claim("O7 Q9", near, "an estimate loses no increase and counts none twice" + f": {guesses}, not {truths}" * (not near))
     moved.read(c.nodes[0], "points", {}, start, end)

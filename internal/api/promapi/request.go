@@ -139,13 +139,14 @@ func (q *request) duration(name string) time.Duration {
 
 func (q *request) options() query.Options {
 	resolution := q.Form.Get("resolution")
-	if resolution != "" && resolution != "auto" && resolution != "raw" {
-		q.fail("resolution", "%q is not a resolution; give auto or raw", resolution)
+	if !slices.Contains([]string{"", "auto", "raw", "estimate"}, resolution) {
+		q.fail("resolution", "%q is not a resolution; give auto, raw or estimate", resolution)
 	}
 	return query.Options{
 		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true, Filter: q.filter,
 		RecordInterval: q.duration("record_interval"),
-		Raw:            resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
+		Raw:            resolution == "raw", Estimate: resolution == "estimate",
+		NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
 	}
 }
 

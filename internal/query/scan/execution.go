@@ -87,8 +87,12 @@ func TooManySeries(limit int64) error {
 }
 
 // TooManyPoints is the error of a query that reads more than limit.
-func TooManyPoints(limit int64) error {
-	return budget.Exceeded("max_query_points", "it reads more than %d points; add matchers, use a shorter range, or raise the tenant's limit", limit)
+func (q Request) TooManyPoints(limit int64) error {
+	advice, wasRaw := "add matchers, use a shorter range, or raise the tenant's limit", q.Raw
+	if q.Raw = false; wasRaw && q.Estimates() {
+		advice = "ask for an estimate, by resolution=estimate or the tenant's estimate_long_queries, or " + advice
+	}
+	return budget.Exceeded("max_query_points", "it reads more than %d points; %s", limit, advice)
 }
 
 // TooLong is the error of a query that works for longer than limit.
@@ -339,7 +343,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 		}
 	}
 	if w.points.Add(int64(c.read)) > w.MaxPoints && w.MaxPoints > 0 {
-		return TooManyPoints(w.MaxPoints)
+		return w.TooManyPoints(w.MaxPoints)
 	}
 	return nil
 }
