@@ -939,7 +939,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T832: a burst falls between two anchored windows at a takeover](t832-a-burst-falls-between-anchored-windows.md)
 - [T833: while releases are mixed, a matcher on the replica label selects only some of its series](t833-a-mixed-cluster-answers-for-some-of-a-half.md)
 - [T923: one odd series in Datadog's JSON lost the whole request](t923-one-odd-series-loses-its-request.md)
-- [T924: `changes` counted a native histogram's empty buckets **(open)**](t924-changes-counted-empty-buckets.md)
+- [T924: `changes` counted a native histogram's empty buckets](t924-changes-counted-empty-buckets.md)
 - [T925: a stale marker does not give way to a later value](t925-a-stale-marker-stays.md)
 - [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
 - [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)

@@ -70,6 +70,8 @@ type bug struct {
 	harm string
 	// untested says that the page admits that no test shows the bug.
 	untested bool
+	// isLimit says that no fix is possible. The page has the line "Fix: none", and the two histories that show it.
+	isLimit bool
 }
 
 func (b bug) id() string { return fmt.Sprint(b.letters, b.number) }
@@ -86,6 +88,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 		_, section, _ := strings.Cut(p.text, "\n## Known issue\n")
 		section, _, _ = strings.Cut(section, "\n#")
 		b := bug{page: p, letters: match[1], number: number, area: match[3], knownIssue: strings.Join(strings.Fields(section), " ")}
+		b.isLimit = strings.Contains(p.text, "\nFix: none\n")
 		b.untested = strings.HasSuffix(b.knownIssue, untestedNote)
 		if _, rest, found := strings.Cut(p.text, "\nHarm: "); found {
 			b.harm, _, _ = strings.Cut(rest, "\n")
@@ -112,6 +115,21 @@ func listByArea(bugs []bug, item func(bug) string) (list string) {
 		if items[area] != "" {
 			list += fmt.Sprintf("\n## %s\n\n%s", area, items[area])
 		}
+	}
+	return list
+}
+
+// listKnownIssues puts the limits after the bugs that can be fixed.
+func listKnownIssues(open []bug) string {
+	var limits string
+	for _, b := range open {
+		if b.isLimit {
+			limits += knownIssueItem(b)
+		}
+	}
+	list := listByArea(slices.DeleteFunc(open, func(b bug) bool { return b.isLimit }), knownIssueItem)
+	if limits != "" {
+		list += "\n## Limits that have no fix\n\nIn each, two histories that need different answers leave the same evidence, or the behaviour is Prometheus's own.\n\n" + limits
 	}
 	return list
 }
@@ -161,7 +179,7 @@ func TestTheGeneratedListsAreCurrent(t *testing.T) {
 	const marker = "<!-- `make docs` writes the rest from the journal's pages. -->\n"
 	for file, list := range map[string]string{
 		"README.md":                       listByHarm(openBugs(t)),
-		"docs/known-issues.md":            listByArea(openBugs(t), knownIssueItem),
+		"docs/known-issues.md":            listKnownIssues(openBugs(t)),
 		"journal/bugs/README.md":          listByArea(readBugs(t), bugItem),
 		"journal/changed-tests/README.md": listPages(pagesIn(t, "journal/changed-tests")),
 		"journal/index.md":                listPages(pagesIn(t, "journal")),
