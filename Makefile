@@ -93,7 +93,7 @@ check-promises: build
 	test/promises/check.py --seed $(SEED) $(STORIES)
 
 ## check-agents: real agents write while nodes are killed. It needs HAProxy and Python, and is not part of CI, since it downloads much.
-TELEGRAF_PLUGINS := inputs.statsd,inputs.socket_listener,inputs.system,parsers.graphite,processors.override,outputs.influxdb_v2
+TELEGRAF_PLUGINS := inputs.socket_listener,inputs.system,parsers.graphite,outputs.influxdb_v2
 check-agents: with-faults
 	cd tools/agents && go vet -tags zlib,zstd ./... && go build -tags zlib,zstd -o ../../bin/agents/ ./...
 	GOBIN=$(CURDIR)/bin/agents go install -tags custom,$(TELEGRAF_PLUGINS) github.com/influxdata/telegraf/cmd/telegraf@v1.38.4

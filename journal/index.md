@@ -71,6 +71,7 @@
 - [Native histograms in columns](histograms-in-columns.md)
 - [History is not active](history-is-not-active.md)
 - [Where does history live?](history.md)
+- [Host tags are a join](host-tags-are-a-join.md)
 - [Weigh a request before parsing it](hostile-requests.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)

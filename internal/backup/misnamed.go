@@ -14,7 +14,7 @@ import (
 
 // namesSeries reports whether a setting decides under which labels a sender's series are stored.
 func namesSeries(name string) bool {
-	return strings.HasPrefix(name, "otlp_") || name == "ha_replica_label" || name == "influx_bucket_label" || name == "datadog_host_tags"
+	return strings.HasPrefix(name, "otlp_") || name == "ha_replica_label" || name == "influx_bucket_label" || strings.HasPrefix(name, "datadog_")
 }
 
 // noteNaming takes the settings that the restore has left a tenant, and tells if its series were named by others (bug T231).

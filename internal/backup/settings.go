@@ -209,6 +209,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant
 	keep("otlp_scope_version_label", here.OTLPScopeVersionLabel, t.Settings.OTLPScopeVersionLabel)
 	keep("influx_bucket_label", here.InfluxBucketLabel, t.Settings.InfluxBucketLabel)
 	keep("datadog_host_tags", here.DatadogHostTags, t.Settings.DatadogHostTags)
+	keep("datadog_normalize_names", here.DatadogNormalizeNames, t.Settings.DatadogNormalizeNames)
 	keep("otlp_exact_labels", here.OTLPExactLabels, t.Settings.OTLPExactLabels)
 	r.note(func() { r.configured[t.ID] = true })
 	now, err := r.change(ctx, t.ID, o)

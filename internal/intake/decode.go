@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -94,7 +95,7 @@ func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int)
 	if err != nil {
 		return decode.Invalid(err)
 	}
-	r.warning = j.builder.Warning()
+	r.warning = cmp.Or(j.builder.Warning(), j.builder.Unnormalized)
 	r.MayDrop = r.MayDrop || (r.Anonymous && j.builder.NamesSDK)
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata += in.metadata.Note(r.tenant, metadata)
@@ -140,7 +141,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
-		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned,
+		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, NormalizeDatadog: s.DatadogNormalizeNames, TagKeys: r.tenant.TagKeys,
 		Reserve: reserve, Verbatim: r.Verbatim,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),

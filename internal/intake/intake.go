@@ -57,7 +57,7 @@ type Request struct {
 	Pace tenant.Pace
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
-	// Datadog says that it is in one of Datadog's formats, whose series get their hosts' tags.
+	// Datadog says that it is in one of Datadog's formats.
 	Datadog bool
 	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
 	Verbatim bool
@@ -146,6 +146,7 @@ type Intake struct {
 	jobs          pools[job]
 	workspaces    pools[workspace]
 
+	tags         TagCatalog
 	learner      learner
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
@@ -244,13 +245,16 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	in.refreshHostTags(ctx, r)
 	j, err := in.admitAndDecode(ctx, r)
-	if err == nil && len(j.builder.ToLearn) > 0 {
-		announced := j.builder.ToLearn
+	if err == nil && j.builder.Announced != nil {
+		announced := j.builder.Announced
 		in.release(j)
-		return Written{}, in.learn(ctx, announced, r)
+		return Written{}, in.announce(ctx, announced, r)
 	}
 	if j != nil {
 		defer in.release(j)
+	}
+	if err == nil && len(j.builder.RepeatedKeys) > 0 {
+		err = in.noteRepeated(ctx, j.builder.RepeatedKeys, r)
 	}
 	if err != nil {
 		return Written{}, err

@@ -65,8 +65,8 @@ type Config struct {
 	Catalog Catalog
 	// NoteRejected, if set, must succeed before a sender is told to drop new series.
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
-	// Learn, if set, is catalog.Catalog.Learn.
-	Learn func(context.Context, *tenant.Tenant, tenant.LearnedLabels, int64) error
+	// Tags is needed only for Datadog's formats.
+	Tags TagCatalog
 	// AllowFor is catalog.Catalog.AllowFor.
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
@@ -127,7 +127,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler),
 		containment:  s.cfg.Containment,
 		noteRejected: s.cfg.NoteRejected,
-		learner:      learner{apply: s.cfg.Learn},
+		tags:         s.cfg.Tags,
 		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // maxBatchPoints bounds what a batch reads, and so what is wasted if it fails.
@@ -37,14 +39,21 @@ type batched struct {
 //
 // It returns a complete answer or nil for each request. Whatever went wrong, a query that is then evaluated
 // by itself will find out whether it is to blame.
-func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Request, o Options) []*Answer {
+func (e *Engine) EvaluateBatch(ctx context.Context, id string, requests []Request, o Options) []*Answer {
 	none := make([]*Answer, len(requests))
-	queries, tasks := chooseBatch(requests)
+	var keys tenant.TagKeys
+	if t, ok := e.cfg.Catalog.Tenant(id); ok {
+		keys = t.TagKeys
+	}
+	queries, tasks := chooseBatch(requests, keys)
 	if len(queries) == 0 {
 		return none
 	}
 	var answers []*Answer
-	coverage, _, err := e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+	coverage, _, err := e.run(ctx, id, o, func(ctx context.Context, r *read) error {
+		if r.tagKeys(ctx).Len() > keys.Len() {
+			return errors.New("the tenant has new keys of tags")
+		}
 		r.maxPoints = min(maxBatchPoints, cmp.Or(r.maxPoints, maxBatchPoints))
 		r.laggingByTask = o.Outlook != nil
 		results, lagging, err := r.fetchWithLagging(ctx, tasks)
@@ -67,13 +76,13 @@ func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Re
 }
 
 // chooseBatch returns the requests that are expected to fit in a batch, and all their scans in order.
-func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
+func chooseBatch(requests []Request, keys tenant.TagKeys) (queries []batched, tasks []scan.Task) {
 	room := int64(maxBatchPoints / 2)
 	for i, q := range requests {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()
 		steps := int64(grid.Count)
-		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && points < room/steps {
+		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && !q.Expr.namesAny(keys) && points < room/steps {
 			room -= points * steps
 			searches := q.Expr.recording.searches(s)
 			queries = append(queries, batched{expr: q.Expr, span: s, place: i, searches: len(searches)})

@@ -136,6 +136,9 @@ func (f Filter) fetch(
 	for i := range narrowed {
 		narrowed[i] = tasks[i/len(f.parts)]
 		narrowed[i].Matchers = selectors[i]
+		if tags := narrowed[i].Tags; tags != nil {
+			narrowed[i].Tags = tags.With(f.parts[i%len(f.parts)])
+		}
 	}
 	ofParts, err := fetch(narrowed)
 	var results [][][]byte

@@ -27,7 +27,7 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer)
 		return r.runPlan(ctx, variant, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
 	}
 	// Whoever gives an outlook must hear of every lagging series that the expression's own selectors match.
-	if narrowed := p.plan.Narrowed(r.replicaLabel()); narrowed == nil || r.options.Outlook != nil {
+	if narrowed := p.plan.Narrowed(r.replicaLabel()); narrowed == nil || r.options.Outlook != nil || r.joinsTags {
 		err = evaluate(p.plan.PushedDown())
 	} else if err = evaluate(narrowed); errors.Is(err, plan.ErrKeysRepeat) || isOverCount(err) {
 		r.stats.Series, r.stats.Points, r.moved = 0, 0, 0

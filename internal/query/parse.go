@@ -241,6 +241,8 @@ type Prepared struct {
 	passesOnPoints bool
 	// isAtStartOrEnd says that it can be planned only once the query's times are known.
 	isAtStartOrEnd bool
+	// named has its namedLabels, once a tenant with tags has evaluated it.
+	named atomic.Pointer[[]string]
 	// points is how many it read when it was last evaluated by itself.
 	points atomic.Int64
 	// wasQuick says that its last evaluation succeeded within scan.FastLaneLimit.

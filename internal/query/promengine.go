@@ -57,11 +57,17 @@ func (r *read) fallBack(ctx context.Context, text string, s span) (value parser.
 		r.stats.Series = 0
 		r.stats.Points = 0
 		value, warnings, err = r.evaluateWithEngine(ctx, text, s, pushDown)
-		if !errors.Is(err, kernel.ErrNeedsEngine) {
+		if !r.needsEngine(err) {
 			break
 		}
 	}
 	return value, warnings, err
+}
+
+// needsEngine reports whether a plan has failed on data that Prometheus's engine may take. Two series may differ only in
+// whether a tag is their own or their host's, which only the engine's input shows.
+func (r *read) needsEngine(err error) bool {
+	return errors.Is(err, kernel.ErrNeedsEngine) || (r.joinsTags && errors.Is(err, plan.ErrSameLabels))
 }
 
 // evaluateWithEngine answers a query with Prometheus's engine. The parts that are pushed down

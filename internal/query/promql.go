@@ -113,6 +113,9 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 			hold = r.finalHold()
 			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
+		if err := r.noteNames(ctx, p); err != nil {
+			return err
+		}
 		if err := r.refuseRatesOfSamples(ctx, p, s); err != nil {
 			return err
 		}
@@ -145,7 +148,7 @@ func (r *read) evaluatePrepared(ctx context.Context, p *Prepared, s span, a *Ans
 	} else {
 		a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
 	}
-	if errors.Is(err, kernel.ErrNeedsEngine) {
+	if r.needsEngine(err) {
 		a.Value, a.Warnings, err = r.fallBack(ctx, p.text, s)
 	}
 	return err

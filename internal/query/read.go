@@ -85,6 +85,11 @@ type read struct {
 	// refines says that the answer may get a later watermark than the tenant's, and hold is what the nodes have said of that.
 	refines bool
 	hold    scan.Hold
+	// named are the labels that its expression names, if some tenant of it has tags, and joinsTags says that a key is
+	// among those. keys is nil until tagKeys has been called.
+	named     []string
+	joinsTags bool
+	keys      *tenant.TagKeys
 	// laggingByTask has the nodes keep the lagging series of each task apart.
 	laggingByTask bool
 	// changes is what the nodes have said of the time since changesSince, unless that is 0.
@@ -185,6 +190,10 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	if r.tenant == nil && tenant.IsSeveral(r.id) {
 		return r.fetchAcrossTenants(ctx, tasks)
 	}
+	tasks, err := r.joinTags(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
 	return r.options.Filter.fetch(tasks, r.replicaLabel(), func(tasks []scan.Task) ([][][]byte, error) {
 		results, lagging, err := r.fetchWithLagging(ctx, tasks)
 		if err != nil {
@@ -220,6 +229,9 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	// The result is a copy, which matters: calls that lost a race on an earlier attempt may still be reading the tasks.
 	all, places := scan.Distinct(tasks)
 	results, err := r.scanAcrossReshardings(ctx, all)
+	if err == nil {
+		err = r.unmarkInherited(ctx, all, results)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

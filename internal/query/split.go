@@ -77,6 +77,9 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, poi
 	}
 	expected := float64(points)*share + r.pointsInHistory(tasks, series)
 	evaluated, err := r.inSlices(ctx, tasks, expected, func(n int, points [][]byte) ([]byte, error) {
+		if err := r.unmarkInherited(ctx, tasks[n:n+1], [][][]byte{points}); err != nil {
+			return nil, err
+		}
 		return r.server.EvaluateSplit(ctx, r.request(nil), r.lease, split[n].Task, points)
 	})
 	for n := range evaluated {

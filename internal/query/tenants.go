@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -86,7 +85,7 @@ func (r *read) fetchAcrossTenants(ctx context.Context, tasks []scan.Task) ([][][
 		o := Options{Filter: r.options.Filter, Raw: true, View: view}
 		coverage, stats, err := r.run(ctx, id, o, func(ctx context.Context, part *read) (err error) {
 			exists = part.tenant != nil
-			part.refines, part.hold = r.refines, scan.NoHold()
+			part.refines, part.hold, part.named = r.refines, scan.NoHold(), r.named
 			own, err = part.fetchLabelled(ctx, tasks, r.lease.Grow)
 			if len(part.selectors) > 0 {
 				hold = part.finalHold()
@@ -183,15 +182,8 @@ func labelResult(ctx context.Context, t *scan.Task, result []byte, id string, gr
 		return shown, cmp.Or(grow(int64(len(shown)-len(series))), ctx.Err())
 	}
 	switch t.Kind {
-	case scan.Points, scan.Instants, scan.Windows:
-		return raw.Relabel(result, label)
-	case scan.Series:
-		err := scan.DecodeLists([][]byte{result}, func(series []byte) error {
-			ls, err := label(series)
-			list = codec.AppendBytes(list, ls)
-			return err
-		})
-		return list, err
+	case scan.Points, scan.Instants, scan.Windows, scan.Series:
+		return relabelResult(t.Kind, result, label)
 	case scan.LabelNames:
 		err := scan.DecodeLists([][]byte{result}, func(name []byte) error {
 			list = codec.AppendString(list, shownName(string(name)))

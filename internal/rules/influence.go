@@ -95,13 +95,23 @@ type influence struct {
 func (in influence) isHarmless() bool { return in.exposure != unexposed && in.survives.has(appears) }
 
 func (in influence) selects(ls model.Labels) bool {
-	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return string(ls.Get(m.Name)) != m.Value })
+	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return !mayEqual(ls.Get(m.Name), m.Value) })
+}
+
+// mayEqual reports whether a matcher of equality may accept a label's value, which can list several values of a Datadog tag.
+func mayEqual(value []byte, wanted string) bool {
+	for item := range bytes.SplitSeq(value, []byte{','}) {
+		if string(item) == wanted {
+			return true
+		}
+	}
+	return string(value) == wanted
 }
 
 // couldReach reports whether a series that has never been seen, and has the labels of a pattern and any others, could change an output.
 func (in influence) couldReach(pattern, output model.Labels) bool {
 	for name, value := range pattern.All() {
-		excludes := func(m *labels.Matcher) bool { return m.Name == string(name) && m.Value != string(value) }
+		excludes := func(m *labels.Matcher) bool { return m.Name == string(name) && !mayEqual(value, m.Value) }
 		if slices.ContainsFunc(in.equal, excludes) || (in.kept.has(string(name)) && !bytes.Equal(output.Get(string(name)), value)) {
 			return false
 		}
@@ -158,7 +168,7 @@ func (a *analysis) keepsSeriesApart() bool {
 // replacedLabels are the labels on which a rule's output may differ from the series that it was made from, whatever the
 // expression. The rule sets its own labels and name, and most of PromQL drops a metric's type and unit along with its name.
 func (r *Rule) replacedLabels() []string {
-	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel}
+	replaced := []string{prommodel.MetricNameLabel, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel, prommodel.AlertNameLabel, model.InheritedLabel}
 	r.Labels.Range(func(l labels.Label) {
 		if !r.external.Has(l.Name) || r.external.Get(l.Name) != l.Value { // The series have an external label already.
 			replaced = append(replaced, l.Name)

@@ -62,7 +62,8 @@ func (r *Rule) MayBeSeenBy(read Read) bool {
 		return false
 	}
 	return !r.Recording || !slices.ContainsFunc(read.Matchers, func(m *labels.Matcher) bool {
-		mayVary := slices.Contains(r.recordedLabels, anyLabel) || slices.Contains(r.recordedLabels, m.Name)
+		// A series that names a host may get any of that host's tags.
+		mayVary := slices.ContainsFunc(r.recordedLabels, func(name string) bool { return name == anyLabel || name == m.Name || name == "host" })
 		return m.Name != model.MetricNameLabel && (r.Labels.Has(m.Name) || !mayVary) && !m.Matches(r.Labels.Get(m.Name))
 	})
 }

@@ -27,7 +27,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes, Prompt: n.cfg.PromptWrites,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: noteRejected,
-		AllowFor: n.catalog.AllowFor, Learn: n.catalog.Learn,
+		AllowFor: n.catalog.AllowFor, Tags: n.catalog,
 		Containment: containment, Guard: n.guard,
 	})
 	n.tasks = append(n.tasks, service.Run)

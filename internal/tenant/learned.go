@@ -8,9 +8,12 @@ import (
 // ErrLearnedFull says that a tenant has no room for more learned labels.
 var ErrLearnedFull = errors.New("the tenant has no room left in the catalog for its senders' labels")
 
-// LearnedLabels are those that a series gets because of an earlier request than its own: the tags of a Datadog host.
-// The key names who gets them. The map is never changed in place.
+// LearnedLabels are the tags of those Datadog hosts whose series are stored with them. Other hosts' tags are joined
+// as they are read. The map is never changed in place.
 type LearnedLabels map[string]Learned
+
+// LearnedKey returns a host's key in LearnedLabels.
+func LearnedKey(host string) string { return "host/" + host }
 
 // Learned is what one host gets.
 type Learned struct {
@@ -40,6 +43,13 @@ func (l Learned) Announce(tags []string, at int64) Learned {
 		former = append(former, FormerTags{Tags: l.Tags, Until: TagsApplyFrom(at)})
 	}
 	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):]}
+}
+
+// ResumedAt returns the entry of a backup that was taken at one time, for a tenant in which the host may have been writing
+// without its tags since then.
+func (l Learned) ResumedAt(taken, now int64) Learned {
+	former := append(slices.Clone(l.Former), FormerTags{Tags: l.Tags, Until: TagsApplyFrom(min(taken, now))})
+	return Learned{Tags: l.Tags, UsedAt: now, Former: append(former, FormerTags{Until: TagsApplyFrom(now)})}
 }
 
 // PeriodOf numbers the tags of a point's time. Period 0 has the oldest that are kept, and len(l.Former) the latest.

@@ -19,6 +19,7 @@ type Naming struct {
 	OTLPTranslationStrategy       string   `json:"otlp_translation_strategy"`
 	OTLPPromoteResourceAttributes []string `json:"otlp_promote_resource_attributes"`
 	DatadogHostTags               bool     `json:"datadog_host_tags"`
+	DatadogNormalizeNames         bool     `json:"datadog_normalize_names,omitempty"`
 	// OTLPScopeVersionLabel is empty for ScopeVersionIfSeveral, which is all that cluster version 10 has.
 	OTLPScopeVersionLabel string `json:"otlp_scope_version_label,omitempty"`
 }
@@ -42,7 +43,7 @@ func (s *Settings) Naming() Naming {
 	}
 	return Naming{
 		s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes,
-		s.DatadogHostTags, versions,
+		s.DatadogHostTags, s.DatadogNormalizeNames, versions,
 	}
 }
 
@@ -51,7 +52,7 @@ func (t Tenant) WithNaming(n Naming) *Tenant {
 	s := &t.Settings
 	s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel = n.HAReplicaLabel, n.OTLPScopeLabels, n.InfluxBucketLabel
 	s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes = n.OTLPExactLabels, n.OTLPTranslationStrategy, n.OTLPPromoteResourceAttributes
-	s.DatadogHostTags = n.DatadogHostTags
+	s.DatadogHostTags, s.DatadogNormalizeNames = n.DatadogHostTags, n.DatadogNormalizeNames
 	s.OTLPScopeVersionLabel = cmp.Or(n.OTLPScopeVersionLabel, ScopeVersionIfSeveral)
 	return &t
 }

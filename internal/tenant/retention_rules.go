@@ -23,9 +23,14 @@ type RetentionRule struct {
 // Retention is how long the rule's points are kept.
 func (r RetentionRule) Retention() time.Duration { return seconds(r.Hours * 60 * 60) }
 
+// ParseSelector parses a selector in which names may have dots.
+func ParseSelector(text string) ([]*labels.Matcher, error) {
+	return parser.NewParser(parser.Options{EnableUnquotedUTF8Names: true}).ParseMetricSelector(text)
+}
+
 // Selector parses Match.
 func (r RetentionRule) Selector() ([]*labels.Matcher, error) {
-	matchers, err := parser.NewParser(parser.Options{EnableUnquotedUTF8Names: true}).ParseMetricSelector(r.Match)
+	matchers, err := ParseSelector(r.Match)
 	if err != nil {
 		return nil, err
 	}

@@ -65,8 +65,10 @@ type Settings struct {
 	// OTLPExactLabels keeps both values of a name that a point shares with its resource, and follows Prometheus's names
 	// to the letter where the tenant has those. Without it, series have the labels that release 0.3.0 gave them.
 	OTLPExactLabels bool `json:"otlp_exact_labels"`
-	// DatadogHostTags gives a host's series the tags that its Agent has announced.
+	// DatadogHostTags lets a host's series be stored with its tags where they have been so far, or where a rule or a token needs that.
 	DatadogHostTags bool `json:"datadog_host_tags"`
+	// DatadogNormalizeNames spells names and tags as Datadog does. Without it they are stored as they are sent.
+	DatadogNormalizeNames bool `json:"datadog_normalize_names"`
 	// OTLPTranslationStrategy says how OTLP's names become Prometheus's.
 	OTLPTranslationStrategy string `json:"otlp_translation_strategy"`
 	// OTLPPromoteResourceAttributes names the attributes that label each series of their resource, or has AllAttributes.
@@ -142,6 +144,7 @@ func Defaults() Settings {
 		InfluxBucketLabel:     true,
 		OTLPExactLabels:       true,
 		DatadogHostTags:       true,
+		DatadogNormalizeNames: true,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		PatienceSeconds:       7200,

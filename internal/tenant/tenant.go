@@ -41,6 +41,7 @@ type Tenant struct {
 	Rejections Rejections
 	Samplings  Samplings
 	Learned    LearnedLabels
+	TagKeys    TagKeys
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming
 	FormerRules FormerRules

@@ -665,7 +665,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1303: a copy at another address replaces the heads of its stopped original **(open)**](t1303-a-copy-replaces-a-stopped-originals-heads.md)
 - [T1344: one team's dead rule stopped the migration from b60e70b for all](t1344-one-dead-rule-stopped-the-migration.md)
 - [T1345: a restore dropped the warning of a retention rule](t1345-a-restore-dropped-a-retention-rules-warning.md)
-- [T1421: a restore into an existing tenant dates its hosts' tags from now **(open)**](t1421-a-restore-dates-host-tags-from-now.md)
+- [T1421: a restore into an existing tenant dates its hosts' tags from now](t1421-a-restore-dates-host-tags-from-now.md)
 - [T1422: a restore forgot that points had expired](t1422-a-restore-forgot-that-points-had-expired.md)
 - [T1426: a restore through a node of 1a1dfa2e loaded nothing if a tenant had a warning](t1426-a-restore-stopped-at-an-older-node.md)
 - [T1431: a second restore from the bucket took the first one's deletion for a team's](t1431-a-restore-repeated-its-own-deletion.md)
@@ -849,7 +849,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 - [A2: current points get 400 while most nodes' clocks are slow **(open)**](a2-current-points-get-400-while-most-nodes.md)
 - [A3: in its first second a node acknowledges points that have expired](a3-in-its-first-second-a-node-acknowledges.md)
-- [A5: invalid exemplars, strings and service checks get 2xx and are dropped **(open)**](a5-invalid-exemplars-strings-and-service-checks-get.md)
+- [A5: invalid exemplars, strings and service checks get 2xx and are dropped](a5-invalid-exemplars-strings-and-service-checks-get.md)
 - [A7: with name translation, two spellings in separate requests become one series](a7-with-name-translation-two-spellings-in-separate.md)
 - [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
 - [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
@@ -894,7 +894,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [S15: an estimate did not say so to anyone who read it](s15-estimate-does-not-say-so.md)
 - [T102: a resource whose attributes were all promoted had no `target_info`](t102-no-target-info.md)
 - [T103: some translated names and values were not Prometheus's](t103-names-that-differ-from-prometheuss.md)
-- [T104: The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing **(open)**](t104-datadog-host-tags-are-discarded.md)
+- [T104: The tags in a Datadog Agent's configuration get 202 and are discarded, so selectors on them match nothing](t104-datadog-host-tags-are-discarded.md)
 - [T161: an alert on one half of a pair fires falsely, while its replay says that it would not](t161-replay-reads-halves.md)
 - [T201: when a label changed, a healthy pair showed the old series beside the new](t201-a-pair-shows-both-labels.md)
 - [T263: for ten seconds after a link is mended, one paused node marks every answer](t263-a-mended-link-is-not-used.md)
@@ -942,7 +942,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T924: `changes` counted a native histogram's empty buckets](t924-changes-counted-empty-buckets.md)
 - [T925: a stale marker does not give way to a later value](t925-a-stale-marker-stays.md)
 - [T926: a Datadog rate's interval was cut to whole seconds](t926-a-rates-interval-is-cut.md)
-- [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges **(open)**](t927-the-relay-miscounts.md)
+- [T927: the shipped relay miscounts sampled and fractional counters, and relative gauges](t927-the-relay-miscounts.md)
 - [T944: once a retention is lengthened, answers over the points that it deleted no longer warn](t944-a-longer-retention-ends-the-warning.md)
 - [T1040: a `keep` rule on `__meta_tenant_id` dropped every write](t1040-a-keep-rule-on-mimirs-tenant-label.md)
 - [T1041: the order of an OTLP map's keys split a series](t1041-the-order-of-a-maps-keys.md)
@@ -952,18 +952,18 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1181: a mirrored Influx bucket was stored twice behind a balancer](t1181-a-mirrored-bucket-was-stored-twice.md)
 - [T1182: a draining process doubled a sum, and paged](t1182-a-draining-process-doubled-a-sum.md)
 - [T1183: a request that could never fit held other senders' alerts](t1183-a-request-that-never-fits-held-alerts.md)
-- [T1184: a change of a Datadog host's tags doubled its sums **(open)**](t1184-a-change-of-host-tags-doubled-sums.md)
+- [T1184: a change of a Datadog host's tags doubled its sums](t1184-a-change-of-host-tags-doubled-sums.md)
 - [T1185: a Datadog count that was retried across an announcement counted twice](t1185-a-count-retried-across-an-announcement.md)
 - [T1186: the sender's label took a valid series over its limit](t1186-the-senders-label-broke-a-limit.md)
 - [T1187: a sender without a scope took its neighbour's version](t1187-a-missing-scope-inherited-a-version.md)
 - [T1188: a host's joined tags got all of its points rejected](t1188-joined-host-tags-rejected-points.md)
 - [T1189: another program's announcement wiped a host's tags](t1189-another-announcement-wiped-host-tags.md)
-- [T1323: a Datadog host's tag merges two of its series **(open)**](t1323-host-tags-merge-two-series.md)
+- [T1323: a Datadog host's tag merges two of its series](t1323-host-tags-merge-two-series.md)
 - [T1346: a Datadog Agent's first write overwrote an acknowledged lateness](t1346-an-agents-first-write-overwrote-a-setting.md)
 - [T1423: a change of a host's tags that met a limit doubled part of a sum](t1423-a-second-change-of-tags-doubled-a-sum.md)
 - [T1425: a request of middling oversize still got 503 without end](t1425-an-oversize-request-still-held-alerts.md)
 - [T1427: the batched retry of a process without `host.name` counted twice](t1427-a-pid-with-a-host-id-counted-twice.md)
-- [T1480: the end of an Agent's `expected_tags_duration` doubled a sum](t1480-the-end-of-expected-tags-doubled-a-sum.md)
+- [T1480: the end of an Agent's `expected_tags_duration` doubled a sum **(open)**](t1480-the-end-of-expected-tags-doubled-a-sum.md)
 - [T1481: a ratio of one Datadog host's series never paged](t1481-a-ratio-of-one-host-never-paged.md)
 - [T1482: a list of a host's keys pushed its tags out](t1482-a-list-of-keys-pushed-tags-out.md)
 - [T1483: `info` over a comparison read the wrong time](t1483-info-over-a-comparison-read-the-wrong-time.md)
@@ -980,6 +980,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U14: a stray brace or curly quotes made a silence mute every alert](u14-stray-brace-in-a-silence.md)
 - [U300: two different metrics became one series under default settings](u300-two-names-of-one-series.md)
 - [U301: two equal Datadog counts of one second counted once, and nobody was told](u301-equal-datadog-counts-gave-no-warning.md)
+- [U400: a host whose series are stored with its tags keeps the faults of that **(open)**](u400-tags-that-are-stored-in-series.md)
+- [U401: a matcher missed a Datadog tag that has several values](u401-a-tag-with-several-values.md)
+- [U402: two releases of Datadog's Agent got a bare 404](u402-datadogs-version-3-got-a-bare-404.md)
+- [U403: Datadog's tags kept their case](u403-datadogs-tags-kept-their-case.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)

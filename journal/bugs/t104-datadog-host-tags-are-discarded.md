@@ -2,14 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**A part of this bug is open.**
-
-## Known issue
-
-A tenant from before 0.4.0 lacks its Datadog hosts' tags until it sets `datadog_host_tags=true`. Points from before an announcement was taken lack its tags for good. A point that is retried across a change of tags is stored twice if it was dated ahead of the cluster's clock, or first went to a node that could not reach the catalog.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 3 of 3 runs on a real node, with requests made by hand and no real Agent; the control without the trigger passed 3 of 3.
@@ -42,4 +34,8 @@ The first version of this fix had four faults: [T1184](t1184-a-change-of-host-ta
 ## The tests
 
 `TestTheHostTagsOfADatadogAgentBecomeLabels` in `test/cluster`, and `TestAHostsTagsCostItsSeriesNothing` in `intake/decode`. `TestARestoredTenantKnowsItsHostsTags` has the restore.
-`TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce` is marked as expected to fail.
+`TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce` shows the rest.
+
+## What ended it
+
+[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. Older tenants get the tags without a renaming, an announcement covers the points before it, and a retry is stored as its first attempt was. Hosts whose series are still stored with their tags are [U400](u400-tags-that-are-stored-in-series.md).

@@ -2,13 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
-
-**A part of this bug is open.** An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
-
-## Known issue
-
-If a new Datadog series' points from before a change of its host's tags arrive after later ones, a sum counts it twice until its next point. That takes a failed first flush as an Agent starts. A change of tags also needs room under the limits on series for both sets of the host's series, or its points are refused for about 20 minutes. Those of a rejected metric get 400. `datadog_host_tags=false` avoids both.
+An outside test of the fixes to the intake found it. No release before 0.4.0 had it.
 
 ## How it showed
 
@@ -35,4 +29,8 @@ We kept the tags all the same, since without them every alert that selects on on
 
 ## The tests
 
-`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` and `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` are marked as expected to fail.
+`TestAChangeOfAHostsTagsNeitherDoublesNorInterruptsASum` and `TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum` in `test/cluster`. `TestAFirstFlushThatComesAfterTheSecondDoublesNoSum` and `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` show the rest.
+
+## What ended it
+
+[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. A change of tags renames nothing, so it needs no marker and no room. Hosts whose series are still stored with their tags are [U400](u400-tags-that-are-stored-in-series.md).

@@ -21,7 +21,7 @@ The same test saw nodes store points without acknowledged tags just after all ha
 ## What it costs
 
 Points from before an announcement never get its tags. A request waits up to 3 s as the catalog goes down, and is then stored by the tags that its node has.
-A retry can still be named differently if the first attempt was dated ahead of the cluster's clock, or went to a node that could not reach the catalog. Both are in the known issue of [T104](t104-datadog-host-tags-are-discarded.md).
+A retry can still be named differently if the first attempt was dated ahead of the cluster's clock, or went to a node that could not reach the catalog. Since 0.5.0 that is so only for the hosts of [U400](u400-tags-that-are-stored-in-series.md).
 
 ## The tests
 

@@ -2,13 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Lost data
-
-**Most of this bug is open.** An outside test of senders found it. No release before 0.4.0 had it.
-
-## Known issue
-
-Two Datadog series that differ only in a tag which their host also has become one, so one of their gauges gets 400. For ten minutes after that tag of the host changes, the renamed one also ends the other, unless they share a request. Give each program a tag of its own, or set `datadog_host_tags=false`.
+An outside test of senders found it. No release before 0.4.0 had it.
 
 ## How it showed
 
@@ -29,4 +23,8 @@ A request no longer ends a series that it also writes under the same labels as b
 
 ## The tests
 
-`TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith` in `test/cluster`. `TestAHostsTagMergesNoneOfItsSeries` is marked as expected to fail.
+`TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith` in `test/cluster`. `TestAHostsTagMergesNoneOfItsSeries` shows the rest.
+
+## What ended it
+
+[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. The two series are stored as they were sent, and the test checks their sum again. Hosts whose series are still stored with their tags are [U400](u400-tags-that-are-stored-in-series.md).

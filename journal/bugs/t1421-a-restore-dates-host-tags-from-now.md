@@ -2,13 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.** An outside test of the fixes to the intake found it.
-
-## Known issue
-
-After a restore into a tenant that exists, Datadog points from before the restore lack their hosts' tags, so a retried count is stored twice. Let the restore create the tenant.
+An outside test of the fixes to the intake found it.
 
 ## How it showed
 
@@ -24,4 +18,8 @@ None has been tried. The backup's tags could hold for the points up to its time,
 
 ## The tests
 
-`TestACountThatIsRetriedAfterARestoreIntoAnExistingTenantCountsOnce` in `test/cluster` is marked as expected to fail.
+`TestACountThatIsRetriedAfterARestoreIntoAnExistingTenantCountsOnce` in `test/cluster` shows the rest.
+
+## What ended it
+
+[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. A restore changes no label. For a host whose series are stored with its tags, the backup's tags now hold for the points up to the backup's time.

@@ -12,4 +12,4 @@ Only the other side had the label `__host_tags__`.
 
 ## The fix
 
-That fix is undone. `TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` guards against its return.
+That fix is undone. `TestTheSidesOfARatioMatchWhetherASeriesOrItsHostHasATag` guards against its return.

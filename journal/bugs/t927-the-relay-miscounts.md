@@ -2,13 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**This bug is open.** An outside test of clients and connectors found it.
-
-## Known issue
-
-Telegraf's relay of StatsD cuts each count to a whole number, forgets a gauge before a later `+1`, and drops distributions. Send whole counts at sample rates of 1/n, absolute gauges, and timings.
+An outside test of clients and connectors found it.
 
 ## How it showed
 
@@ -26,4 +20,8 @@ The numbers are wrong before they reach Tidemark, so we read Telegraf's plugin f
 
 ## The test
 
-`TestTheRelayCountsSampledLinesExactly` in `test/agents` is marked as expected to fail.
+`TestTheRelayCountsSampledLinesExactly` in `test/agents` showed it.
+
+## What ended it
+
+The relay no longer takes StatsD, so that test is gone. The manual points to the Collector. Reading the source of its receiver, version 0.165.0, showed that it cuts counts in the same way unless `counter_type` is `float`, so the manual sets that. It forgets gauges after each interval too, which the manual says. We did not run it.

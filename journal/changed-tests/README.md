@@ -28,6 +28,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of an SDK's gap](held-and-not-excused.md)
+- [Three tests that went by host tags in stored labels](host-tags-as-a-join.md)
 - [The tests of a verdict for each sender](judging-the-date.md)
 - [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
 - [Listed containers, and dark ways to a node](listed-containers-and-dark-ways.md)

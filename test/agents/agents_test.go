@@ -4,7 +4,6 @@ package agents
 
 import (
 	"fmt"
-	"net"
 	"path/filepath"
 	"testing"
 	"time"
@@ -46,10 +45,8 @@ func senders() map[string]sender {
 			`{"cpu.load", host="a", region="eu", service="shop"}`:          0.7,
 		}},
 		"telegraf": {startRelay, "absent_over_time(system_load1[15s])", map[string]float64{
-			`increase({"shop.orders_value", region="eu"}[1h])`: 4 * 60,
-			`sum_over_time({"shop.wait_count"}[1h])`:           4 * 60,
-			`count_over_time({"servers.a.load_value"}[1h])`:    60,
-			`sum_over_time({"servers.a.load_value"}[1h])`:      59 * 60 / 2,
+			`count_over_time({"servers.a.load_value"}[1h])`: 60,
+			`sum_over_time({"servers.a.load_value"}[1h])`:   59 * 60 / 2,
 		}},
 	}
 }
@@ -74,25 +71,16 @@ func startForwarders(r *rig, token string) {
 	}
 }
 
-// startRelay adds inputs.system to the relay, for its string. Its four clients of StatsD send equal counts.
+// startRelay adds inputs.system to the relay, for its string.
 func startRelay(r *rig, token string) {
-	statsd, graphite := r.freeUDPAddress(), localcluster.FreeAddress()
-	r.run([]string{"TIDEMARK_URL=http://" + r.http, "TIDEMARK_TOKEN=" + token, "STATSD_ADDRESS=" + statsd, "GRAPHITE_ADDRESS=" + graphite},
+	graphite := localcluster.FreeAddress()
+	r.run([]string{"TIDEMARK_URL=http://" + r.http, "TIDEMARK_TOKEN=" + token, "GRAPHITE_ADDRESS=" + graphite},
 		filepath.Join(programs, "telegraf"), "--config", "../../deploy/telegraf-relay.conf", "--config", r.file("[[inputs.system]]"))
 	lines := r.dial(graphite)
-	var clients []net.Conn
-	for range 4 {
-		c, err := net.Dial("udp", statsd)
-		require.NoError(r.t, err)
-		clients = append(clients, c)
-	}
 	go func() {
 		for i := range 60 {
 			time.Sleep(time.Second)
 			fmt.Fprintln(lines, "servers.a.load", i, time.Now().Unix())
-			for _, c := range clients {
-				fmt.Fprint(c, "shop.orders:1|c|#region:eu\nshop.wait:5|ms")
-			}
 		}
 	}()
 }

@@ -112,13 +112,6 @@ func (r *rig) dial(address string) (c net.Conn) {
 	return c
 }
 
-func (r *rig) freeUDPAddress() string {
-	c, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(r.t, err)
-	defer c.Close()
-	return c.LocalAddr().String()
-}
-
 func (r *rig) call(t require.TestingT, tenant, method, path, body string, answer any) {
 	req, err := http.NewRequest(method, r.asked.URL+path, strings.NewReader(body))
 	require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -70,9 +69,6 @@ func TestAnotherProgramsAnnouncementLeavesTheAgentsTags(t *testing.T) {
 
 func TestAFirstFlushThatComesAfterTheSecondDoublesNoSum(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T1184", "both series count") {
-		return
-	}
 	n, first := start(t, 1).Nodes[0], time.Now().Unix()
 	second := announceTags(t, n, "system", "version:1")
 	flushOfHost(t, n, second)
@@ -102,9 +98,6 @@ func TestAChangeOfTagsThatMeetsMaxSeriesDoublesNoSum(t *testing.T) {
 
 func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T1184", "the renamed series are refused") {
-		return
-	}
 	for _, limit := range []string{"max_series", "max_series_per_metric"} {
 		t.Run(limit, func(t *testing.T) {
 			n := start(t, 1).Nodes[0]
@@ -128,10 +121,11 @@ func TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames(t *testing.T) {
 			require.NotContains(t, said, limit+":", "the renamed series are refused")
 			require.Equal(t, 70.0, instantValue(t, n.URL, "count(m)"))
 			eventually(t, func(t *assert.CollectT) {
-				a := call("POST", n.URL+"/datadog/api/v1/series", flush(80, changed), "Content-Type", "application/json")
+				a := call("POST", n.URL+"/datadog/api/v1/series", flush(120, changed), "Content-Type", "application/json")
 				require.Contains(t, a.body, limit+":", "series that replace none still need room")
 			})
-			require.Equal(t, 70.0, instantValue(t, n.URL, `count(m{version="2"})`))
+			require.Equal(t, 70.0, instantValue(t, n.URL, `count(m{version="2", i=~"[1-6]?[0-9]"})`))
+			require.LessOrEqual(t, instantValue(t, n.URL, "count(m)"), 100.0)
 		})
 	}
 }
@@ -153,20 +147,18 @@ func TestAChangeOfTagsEndsNoSeriesThatItsRequestGoesOnWith(t *testing.T) {
 
 func TestAHostsTagMergesNoneOfItsSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T1323", "conflicting_values") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	at := announceTags(t, n, "system", "env:prod")
 	a := postUntilFinal(t, n.URL+"/datadog/api/v1/series", queuesOfTwoPrograms(at, at), "Content-Type", "application/json")
 	require.Equal(t, http.StatusAccepted, a.status, a.body)
+	for _, expr := range []string{"sum(queue)", "sum by (env) (queue)", `sum(queue{env="prod"})`} {
+		require.Equal(t, 901.0, instantValue(t, n.URL, expr), expr)
+	}
+	require.Equal(t, 2, pointsIn(t, n, "default", `queue{env="prod"}[1h]`))
 }
 
 func TestACountOfAFastClockThatIsRetriedAcrossAnAnnouncementCountsOnce(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T104", "the retry counts too") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	ahead := time.Now().Add(8 * time.Minute).Unix()
 	flushOfHost(t, n, ahead)
@@ -196,9 +188,6 @@ func TestChangesOfTagsStayWithinMaxSeriesAndDoubleNoPartOfAMetric(t *testing.T) 
 
 func TestACountThatIsRetriedAfterARestoreIntoAnExistingTenantCountsOnce(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T1421", "the retry counts too") {
-		return
-	}
 	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
 	at := announceTags(t, from, "system", "env:prod")
 	flushOfHost(t, from, at)

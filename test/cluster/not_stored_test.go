@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAnExportIsToldOfTheExemplarsThatAreLeftOut(t *testing.T) {
@@ -31,15 +29,12 @@ func TestAnExportIsToldOfTheExemplarsThatAreLeftOut(t *testing.T) {
 
 func TestAServiceCheckThatIsAcknowledgedIsStored(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A5", "the service check is not stored") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	a := postUntilFinal(t, n.URL+"/datadog/api/v1/check_run",
 		fmt.Sprintf(`[{"check": "db.up", "host_name": "a", "status": 2, "timestamp": %d}]`, time.Now().Unix()), "Content-Type", "application/json")
 	require.Equal(t, http.StatusAccepted, a.status, a.body)
-	require.Contains(t, a.body, "warnings")
 	require.Equal(t, 1, pointsIn(t, n, "default", `{host="a"}[1h]`), "the service check is not stored")
+	require.Equal(t, 2.0, instantValue(t, n.URL, `db.up{host="a"}`))
 }
 
 // The sender's operator has forgotten to replace its token, and will do so within the hour.

@@ -199,7 +199,7 @@ const unusualSettings = `{
 	"max_points_per_second": 9000, "max_labels_per_series": 30, "max_label_bytes": 300, "max_series_per_metric": 400,
 	"metric_relabel_configs": [{"action": "drop", "source_labels": ["job"], "regex": "x"}], "ha_replica_label": "half",
 	"otlp_scope_labels": false, "influx_bucket_label": false, "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes",
-	"otlp_exact_labels": false, "datadog_host_tags": false,
+	"otlp_exact_labels": false, "datadog_host_tags": false, "datadog_normalize_names": false, "estimate_long_queries": true,
 		"otlp_scope_version_label": "always",
 	"otlp_promote_resource_attributes": ["host"], "lateness_seconds": 40, "retry_horizon_seconds": 200, "patience_seconds": 60,
 	"retention_days": 40, "retention_rules": [{"match": "debug", "hours": 2}], "max_stored_bytes": 1000000000, "exemplar_bytes": 1000,

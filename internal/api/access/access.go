@@ -58,6 +58,7 @@ type Catalog interface {
 	tenant.Judge
 	Sync(ctx context.Context) error
 	Apply(ctx context.Context, change catalog.Change) error
+	CheckSelector(token catalog.Token) error
 	CheckTokenLease() error
 	BindRevocations(ctx context.Context) error
 }

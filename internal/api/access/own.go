@@ -30,7 +30,7 @@ func (a *Authorizer) issueOwn(w http.ResponseWriter, r *http.Request, owner stri
 		rest.Fail(w, http.StatusForbidden, "%v", err)
 		return
 	}
-	err := grant.check()
+	err := a.checkNew(grant)
 	if len(grant.Name) > maxOwnNameBytes {
 		err = fmt.Errorf("name may have %d bytes at most", maxOwnNameBytes)
 	}
@@ -80,6 +80,17 @@ func (g Grant) checkSelector() error {
 	}
 	if _, err := query.ParseSelectors([]string{g.Selector}); err != nil {
 		return fmt.Errorf(`selector must be like {namespace="shop"}: %w`, err)
+	}
+	return nil
+}
+
+// checkNew checks a grant for which a token is about to be made.
+func (a *Authorizer) checkNew(g Grant) error {
+	if err := g.check(); err != nil || g.Selector == "" {
+		return err
+	}
+	if err := a.catalog.CheckSelector(catalog.Token{Tenant: g.Tenant, Selector: g.Selector}); err != nil {
+		return fmt.Errorf("selector: %w", err)
 	}
 	return nil
 }

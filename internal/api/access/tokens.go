@@ -84,7 +84,7 @@ func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 			`the body must be like {"name": "agents", "tenant": "team-a", "scopes": ["write"]}: %v`, err)
 		return
 	}
-	if err := grant.check(); err != nil {
+	if err := a.checkNew(grant); err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}

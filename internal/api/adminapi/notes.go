@@ -24,8 +24,9 @@ func (s server) adoptNotes(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", r.PathValue("id"))
 		return
 	}
-	switch err := s.catalog.RestoreNotes(r.Context(), t, notes, s.date.Now().UnixMilli()); {
-	case errors.Is(err, tenant.ErrLearnedFull):
+	err := s.catalog.RestoreNotes(r.Context(), t, notes, s.date.Now().UnixMilli())
+	switch _, isInvalid := errors.AsType[*catalog.Invalid](err); {
+	case isInvalid, errors.Is(err, tenant.ErrLearnedFull), errors.Is(err, tenant.ErrTooManyTagKeys):
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // Deleter deletes series. *deletion.Service is one.
@@ -40,6 +41,15 @@ func (a api) deleteMatching(q *request) error {
 		return err
 	}
 	if search.Selectors, err = q.filter.Narrow(search.Selectors); err != nil {
+		return err
+	}
+	if !rest.IsVerbatim(q.Request) {
+		err = a.Engine.CheckStored(q.ctx, q.tenant, search.Selectors)
+	}
+	if _, ok := errors.AsType[*tenant.TagKeyError](err); ok {
+		q.fail("match[]", "%v", err)
+	}
+	if err != nil {
 		return err
 	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/api/remoteread"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -35,6 +37,7 @@ type Engine interface {
 	Exemplars(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Exemplar], error)
 	Points(ctx context.Context, tenant string, s []query.Selection, o query.Options, consume query.PointsConsumer) (query.Coverage, error)
 	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
+	CheckStored(ctx context.Context, tenant string, selectors [][]*labels.Matcher) error
 	Admit(ctx context.Context, tenant string, o query.Options, bytes int64, f func(context.Context)) error
 }
 

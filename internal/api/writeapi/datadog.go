@@ -65,10 +65,21 @@ func DatadogHandshake() []rest.Route {
 		rest.JSON(w, http.StatusOK, object{"valid": true})
 	}
 	routes := []rest.Route{{Pattern: "GET /datadog/api/v1/validate", Scope: rest.Write, Serve: validate}}
-	for _, path := range []string{"api/v1/check_run", "api/v1/metadata", "api/v2/host_metadata"} {
+	for _, path := range []string{"api/v1/metadata", "api/v2/host_metadata"} {
 		routes = append(routes, rest.Route{Pattern: "POST /datadog/" + path, Scope: rest.Write, Serve: discard})
 	}
-	return routes
+	return append(routes, rest.Route{Pattern: "POST /datadog/", Scope: rest.Write, Serve: explainUnserved})
+}
+
+// explainUnserved answers 404, on which an Agent keeps what it could not send.
+func explainUnserved(w http.ResponseWriter, r *http.Request, _ string) {
+	conntrack.MarkSeen(r.Context())
+	advice := "Tidemark takes metrics at /datadog/api/v1/series, /datadog/api/v2/series and /datadog/api/beta/sketches, " +
+		"and service checks at /datadog/api/v1/check_run; turn off the Agent's other products, or give them another address"
+	if strings.Contains(r.URL.Path, "/metrics/v3") {
+		advice = `version 3 of Datadog's metrics is not served; set use_v3_api.series.enabled: "false" in datadog.yaml, and restart the Agent`
+	}
+	rest.JSON(w, http.StatusNotFound, object{"errors": []string{advice}})
 }
 
 func discard(w http.ResponseWriter, r *http.Request, _ string) {

@@ -59,6 +59,7 @@ func Routes(in Intake) []rest.Route {
 		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogJSON)},
 		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogSeries)},
 		{Pattern: "POST /datadog/api/beta/sketches", Scope: rest.Write, Serve: h.datadog(decode.DatadogSketches, decode.DatadogSketches)},
+		{Pattern: "POST /datadog/api/v1/check_run", Scope: rest.Write, Serve: h.datadog(decode.DatadogChecks, decode.DatadogChecks)},
 		{Pattern: "POST " + datadogHostPath, Scope: rest.Write, Serve: h.datadog(decode.DatadogHost, decode.DatadogHost)},
 
 		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.

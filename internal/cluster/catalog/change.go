@@ -163,6 +163,8 @@ type Change struct {
 	NoteBlockGivenUp int64        `json:"note_block_given_up,omitempty"`
 	// LearnLabels is made from cluster version 10.
 	LearnLabels *LearnLabels `json:"learn_labels,omitempty"`
+	// NoteTagKeys is made from cluster version 11.
+	NoteTagKeys *NoteTagKeys `json:"note_tag_keys,omitempty"`
 	// So are AllowFor, AdoptNotes and NoteExpiry.
 	AllowFor   *AllowFor   `json:"allow_for,omitempty"`
 	AdoptNotes *AdoptNotes `json:"adopt_notes,omitempty"`
@@ -266,6 +268,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.adoptNotes(*c.AdoptNotes)
 	case c.NoteExpiry != nil:
 		s.noteExpiry(*c.NoteExpiry)
+	case c.NoteTagKeys != nil:
+		err = s.noteTagKeys(*c.NoteTagKeys)
 	case c.LearnLabels != nil:
 		err = s.learnLabels(*c.LearnLabels)
 	case c.Reshard != nil:

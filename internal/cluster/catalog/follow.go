@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -127,7 +128,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)
 		}
-		if err := read(c, func(s *state) error { return s.checkReplicaLabel(change.Configure) }); err != nil {
+		if err := read(c, func(s *state) error {
+			return cmp.Or(s.checkReplicaLabel(change.Configure), s.checkTagKeys(change.Configure))
+		}); err != nil {
 			return err
 		}
 	}
@@ -325,7 +328,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
 		if reason == err.Error() {
 			return err
 		}

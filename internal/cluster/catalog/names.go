@@ -13,8 +13,9 @@ type KeptNames struct {
 	// KeepsSeriesNames is for cluster version 9, and KeepsOTLPLabels for version 10.
 	KeepsSeriesNames bool `json:"keeps_series_names,omitempty"`
 	KeepsOTLPLabels  bool `json:"keeps_otlp_labels,omitempty"`
-	// KeepsScopeVersions is for version 11.
+	// KeepsScopeVersions and KeepsDatadogNames are for version 11.
 	KeepsScopeVersions bool `json:"keeps_scope_versions,omitempty"`
+	KeepsDatadogNames  bool `json:"keeps_datadog_names,omitempty"`
 }
 
 // defaults returns what applies to a tenant where neither it nor the template names a setting.
@@ -29,6 +30,9 @@ func (s *state) defaults(r TenantRecord) tenant.Settings {
 	if r.KeepsScopeVersions || s.Versions.Current < release.V11 {
 		settings.OTLPScopeVersionLabel = tenant.ScopeVersionIfSeveral
 	}
+	if r.KeepsDatadogNames || s.Versions.Current < release.V11 {
+		settings.DatadogNormalizeNames = false
+	}
 	return settings
 }
 
@@ -39,6 +43,7 @@ func (s *state) keepSeriesNames() {
 		record.KeepsSeriesNames = record.KeepsSeriesNames || reaches(release.V9)
 		record.KeepsOTLPLabels = record.KeepsOTLPLabels || reaches(release.V10)
 		record.KeepsScopeVersions = record.KeepsScopeVersions || reaches(release.V11)
+		record.KeepsDatadogNames = record.KeepsDatadogNames || reaches(release.V11)
 		s.Tenants[id] = record
 	}
 }

@@ -12,17 +12,20 @@ type Notes struct {
 	Rejections  tenant.Rejections    `json:"rejections,omitempty"`
 	FormerRules tenant.FormerRules   `json:"former_rules,omitempty"`
 	Learned     tenant.LearnedLabels `json:"learned,omitempty"`
+	TagKeys     tenant.TagKeys       `json:"tag_keys,omitzero"`
 	// Samplings have all ended, since a restored group gets a new ID.
 	Samplings tenant.Samplings `json:"samplings,omitempty"`
 	// Expiring says that points have been dropped for their age.
 	Expiring bool `json:"expiring,omitempty"`
 	// Running says that the hosts may have been writing here without their tags, so that those are a change.
-	Running bool `json:"running,omitempty"`
+	// TakenAt is the time of the backup, up to which the tags hold all the same.
+	Running bool  `json:"running,omitempty"`
+	TakenAt int64 `json:"taken_at,omitempty"`
 }
 
 // IsEmpty reports whether there is nothing to adopt.
 func (n Notes) IsEmpty() bool {
-	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned) == 0 && !n.Expiring
+	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned)+n.TagKeys.Len() == 0 && !n.Expiring
 }
 
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
@@ -69,7 +72,21 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 	if c.Versions().Current.WritesV10() {
 		notes.Samplings = nil
 	}
-	if notes.Rejections = nil; !notes.IsEmpty() {
+	if notes.TagKeys.Len() > 0 {
+		if c.Versions().Current.WritesV10() {
+			return invalid("the tags of Datadog's hosts cannot be joined until the upgrade is finalized; run `tidemark upgrade finalize`")
+		}
+		if err := c.Apply(ctx, Change{NoteTagKeys: &NoteTagKeys{t.ID, t.Generation, notes.TagKeys}}); err != nil {
+			return err
+		}
+	}
+	if notes.Running && notes.TakenAt != 0 {
+		notes.Learned, notes.Running = maps.Clone(notes.Learned), false
+		for key, learned := range notes.Learned {
+			notes.Learned[key] = learned.ResumedAt(notes.TakenAt, at)
+		}
+	}
+	if notes.Rejections, notes.TagKeys, notes.TakenAt = nil, (tenant.TagKeys{}), 0; !notes.IsEmpty() {
 		if err := c.Apply(ctx, Change{AdoptNotes: &AdoptNotes{t.ID, t.Generation, at, notes}}); err != nil {
 			return err
 		}

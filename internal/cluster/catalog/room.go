@@ -50,7 +50,7 @@ func (p *Pager) jsonBytes() int {
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
-	bytes += s.Tenants[id].Samplings.Bytes()
+	bytes += s.Tenants[id].Samplings.Bytes() + s.Tenants[id].TagKeys.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
 	}
@@ -99,6 +99,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.AdoptNotes.Tenant, 0
 	case c.NoteSamplings != nil:
 		return c.NoteSamplings.Tenant, 0
+	case c.NoteTagKeys != nil:
+		return c.NoteTagKeys.Tenant, 0 // They are bounded, and points wait for them.
 	case c.LearnLabels != nil:
 		return c.LearnLabels.Tenant, 0
 	case c.NoteRejection != nil:

@@ -80,6 +80,8 @@ type TenantRecord struct {
 	Rejections tenant.Rejections `json:"rejections,omitempty"`
 	// Learned is kept from cluster version 10.
 	Learned tenant.LearnedLabels `json:"learned,omitempty"`
+	// TagKeys are kept from cluster version 11.
+	TagKeys tenant.TagKeys `json:"tag_keys,omitzero"`
 	// TokensMade counts the tokens that the team has made itself.
 	TokensMade int `json:"tokens_made,omitempty"`
 	KeptNames
@@ -288,7 +290,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		Samplings: r.Samplings, Awaiting: r.Awaiting,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
-		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, Deletions: r.Deletions,
+		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, TagKeys: r.TagKeys, Deletions: r.Deletions,
 		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough,
 	}
 	return nil

@@ -63,9 +63,13 @@ type Rules struct {
 	ScopeLabels, BucketLabel bool
 	// ScopeVersions says when ScopeLabels includes the version. It is a tenant's otlp_scope_version_label.
 	ScopeVersions string
-	// HostTags adds the tags of Datadog's hosts, which are among Learned.
+	// HostTags adds the tags of those Datadog hosts that are among Learned.
 	HostTags bool
 	Learned  tenant.LearnedLabels
+	// NormalizeDatadog spells names and tags as Datadog does.
+	NormalizeDatadog bool
+	// TagKeys are those that the tenant has already.
+	TagKeys tenant.TagKeys
 	// Translation is for OTLP.
 	Translation Translation
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
@@ -149,8 +153,12 @@ type findings struct {
 	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
 	NamesSDK bool
 
-	// ToLearn is what the request adds to Rules.Learned.
-	ToLearn tenant.LearnedLabels
+	// Announced is set if the request has a Datadog host's tags.
+	Announced *Announcement
+	// RepeatedKeys are the keys of Datadog's tags that have had several values, and that Rules.TagKeys lacks.
+	RepeatedKeys []string
+	// Unnormalized, unless empty, warns of a name or a tag that Datadog would spell in another way.
+	Unnormalized string
 	// Retagged says that a point closely follows a change of its host's tags. See EndingsOf.
 	Retagged bool
 

@@ -51,8 +51,16 @@ func (s *datadogSeries) addLabel(name, value []byte) {
 }
 
 func (s *datadogSeries) addTag(tag []byte) {
-	p := splitTag(tag)
+	p := splitTag(s.b.spell(tag, normalizeTag))
 	s.addLabel(p.name, p.value)
+}
+
+// addResource takes a series' host, its device or the like. A host's name keeps its case, as it does in Datadog.
+func (s *datadogSeries) addResource(kind, name []byte) {
+	if !bytes.Equal(kind, hostLabel) {
+		name = s.b.spell(name, normalizeTag)
+	}
+	s.addLabel(kind, name)
 }
 
 func splitTag(tag []byte) pair {
@@ -69,8 +77,12 @@ func (s *datadogSeries) isDelta() bool {
 
 // describe must come between a series' tags and its points.
 func (s *datadogSeries) describe(kind model.MetricType) {
+	s.metric = s.b.spell(s.metric, normalizeName)
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
-	s.tags = joinTags(s.tags)
+	sent := len(s.tags)
+	if s.tags = joinTags(s.tags); len(s.tags) < sent {
+		s.b.noteRepeated(s.tags)
+	}
 	s.findHost()
 }
 
@@ -183,7 +195,7 @@ func (s *datadogSeries) read(message []byte) error {
 		switch f.tag {
 		case 1<<3 | wireBytes:
 			kind, name, err := splitKeyValue(f.bytes)
-			s.addLabel(kind, name)
+			s.addResource(kind, name)
 			f.check(err)
 		case 2<<3 | wireBytes:
 			s.metric = f.bytes

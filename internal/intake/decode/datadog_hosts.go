@@ -2,33 +2,33 @@ package decode
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/mailru/easyjson/jlexer"
-	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// An Agent does not put the tags of its configuration on its series. It announces them as it starts, and now and then
-// afterwards, and expects the server to add them by the host's name.
+// These are above what Datadog allows.
+const maxHostTags, maxHostTagBytes = 256, 512
 
-const (
-	hostKeyPrefix = "host/"
-	// These are above what Datadog allows.
-	maxHostTags, maxHostTagBytes = 256, 512
-)
+// An Announcement has the tags of an Agent's configuration. The Agent does not put them on its series. It announces them
+// as it starts, and now and then afterwards, and expects the server to add them by the host's name.
+type Announcement struct {
+	Host string
+	// Tags are as they were sent, but sorted.
+	Tags []string
+	// Info is the series of model.HostInfoMetric that stands for them, and Keys are what a query must know to use it.
+	Info model.Labels
+	Keys tenant.TagKeys
+}
 
 // DatadogHost is the Decoder of what an Agent sends to /intake/. It gives no series, and passes over all but a host's tags.
 func DatadogHost(body []byte, b *Builder) error {
-	if !b.rules.HostTags {
-		return nil
-	}
-	var host string
-	var tags []string
+	var a Announcement
 	announced := false
 	in := jsonReader{Lexer: jlexer.Lexer{Data: bytes.TrimPrefix(body, byteOrderMark)}}
 	readTags := func(source string) {
@@ -38,146 +38,71 @@ func DatadogHost(body []byte, b *Builder) error {
 		}
 		announced = true
 		in.list(func() {
-			if tag := in.UnsafeBytes(); len(tags) < maxHostTags && len(tag) <= maxHostTagBytes && utf8.Valid(tag) {
-				tags = append(tags, string(tag))
+			if tag := in.UnsafeBytes(); len(a.Tags) < maxHostTags && len(tag) <= maxHostTagBytes && utf8.Valid(tag) {
+				a.Tags = append(a.Tags, string(tag))
 			}
 		})
 	}
 	in.object(func(key string) {
 		switch key {
 		case "internalHostname":
-			host = in.String()
+			a.Host = in.String()
 		case "host-tags":
 			in.object(readTags)
 		default:
 			in.SkipRecursive()
 		}
 	})
-	if in.Error() != nil || in.mistyped || !announced || host == "" || len(host) > maxHostTagBytes || !utf8.ValidString(host) {
+	if in.Error() != nil || in.mistyped || !announced || a.Host == "" || len(a.Host) > maxHostTagBytes || !utf8.ValidString(a.Host) {
 		return nil
 	}
-	slices.Sort(tags)
-	tags = slices.Compact(tags)
-	key := hostKeyPrefix + host
-	if known, ok := b.rules.Learned[key]; !slices.Equal(known.Tags, tags) || (ok && known.NeedsRenewal(b.rules.Now)) {
-		b.ToLearn = tenant.LearnedLabels{key: {Tags: tags, UsedAt: b.rules.Now}}
-	}
+	slices.Sort(a.Tags)
+	a.Tags = slices.Compact(a.Tags)
+	a.describe(&b.rules)
+	b.Announced = &a
 	return nil
 }
 
-// hostLabels are those of the tags of the last host that a request has named.
-type hostLabels struct {
-	host []byte
-	tenant.Learned
-	// byPeriod has the labels that have been asked for.
-	byPeriod map[int][]pair
+// describe sets Info and Keys.
+func (a *Announcement) describe(rules *Rules) {
+	tags := splitHostTags(a.Tags, rules)
+	for _, p := range tags {
+		if slices.ContainsFunc(tags, func(o pair) bool { return bytes.Equal(o.name, p.name) && !bytes.Equal(o.value, p.value) }) {
+			a.Keys.Repeated = append(a.Keys.Repeated, string(p.name))
+		}
+	}
+	info := []string{model.MetricName, model.HostInfoMetric, model.HostInfoLabel, a.Host}
+	for _, p := range joinTags(tags) {
+		a.Keys.OfHosts = append(a.Keys.OfHosts, string(p.name))
+		info = append(info, model.HostTagPrefix+string(p.name), string(p.value))
+	}
+	a.Info = model.FromStrings(info...)
 }
 
-// of leaves out the labels that would make a series invalid, or give it another meaning.
-func (h *hostLabels) of(period int, rules *Rules) []pair {
-	pairs, ok := h.byPeriod[period]
-	if ok || len(h.TagsOf(period)) == 0 {
-		return pairs
-	}
-	for _, tag := range h.TagsOf(period) {
-		if p := splitTag([]byte(tag)); tag != "" && !strings.HasPrefix(tag, "__") && string(p.name) != rules.ReplicaLabel {
+// splitHostTags leaves out the tags that would give a series another meaning.
+func splitHostTags(tags []string, rules *Rules) (pairs []pair) {
+	for _, tag := range tags {
+		spelt := []byte(tag)
+		if rules.NormalizeDatadog {
+			spelt = normalizeTag(spelt)
+		}
+		p := splitTag(spelt)
+		if name := string(p.name); name != "" && !strings.HasPrefix(name, "__") && name != rules.ReplicaLabel && name != model.HostLabel {
 			pairs = append(pairs, p)
 		}
 	}
-	isTooLong := func(p pair) bool {
-		return rules.MaxLabelBytes > 0 && max(len(p.name), len(p.value)) > rules.MaxLabelBytes
-	}
-	pairs = slices.DeleteFunc(joinTags(pairs), isTooLong)
-	if h.byPeriod == nil {
-		h.byPeriod = map[int][]pair{}
-	}
-	h.byPeriod[period] = pairs
 	return pairs
 }
 
-// findHost sets s.ofHost, and gives the series its host's latest tags.
-func (s *datadogSeries) findHost() {
-	var host []byte
-	if i := s.find(hostLabel); i >= 0 && s.b.rules.HostTags {
-		host = s.tags[i].value
-	}
-	if !bytes.Equal(host, s.ofHost.host) && len(s.b.rules.Learned) > 0 {
-		s.ofHost = hostLabels{host: host, Learned: s.b.rules.Learned[hostKeyPrefix+string(host)]}
-	}
-	s.period = len(s.ofHost.Former)
-	s.hostTags = s.appendHostTags(s.hostTags[:0], s.period)
-}
-
-func (s *datadogSeries) find(name []byte) int {
-	return slices.IndexFunc(s.tags, func(p pair) bool { return bytes.Equal(p.name, name) })
-}
-
-// appendHostTags fills an empty list with those whose keys the series lacks, as far as it has room. They must not cost
-// it its points.
-func (s *datadogSeries) appendHostTags(to []pair, period int) []pair {
-	const nameAndTemporality = 2
-	for _, p := range s.ofHost.of(period, &s.b.rules) {
-		if len(s.tags)+len(to)+nameAndTemporality < s.b.mostLabels() && s.find(p.name) < 0 {
-			to = append(to, p)
-		}
-	}
-	return to
-}
-
-// tagAsOf gives the series the tags that its host had at a point's time. No series may be open.
-func (s *datadogSeries) tagAsOf(t int64) {
-	if period := s.ofHost.PeriodOf(t); period != s.period {
-		s.period, s.hostTags = period, s.appendHostTags(s.hostTags[:0], period)
-	}
-}
-
-// noteFormer must follow tagAsOf. It finds the series that would count beside a point under its host's earlier tags.
-func (s *datadogSeries) noteFormer(t int64, delta bool) {
-	for period, former := range s.ofHost.Former[:s.period] {
-		if t-former.Until >= tenant.RenamingLasts.Milliseconds() {
+// noteRepeated takes a series' tags once their values have been joined.
+func (b *Builder) noteRepeated(tags []pair) {
+	for _, p := range tags {
+		if bytes.IndexByte(p.value, ',') < 0 || len(p.name) > maxHostTagBytes || len(b.RepeatedKeys) > tenant.MaxTagKeys {
 			continue
 		}
-		s.b.Retagged = true
-		if s.b.rules.endings == nil {
-			return
+		key := string(p.name)
+		if !b.rules.TagKeys.IsRepeated(key) && !slices.Contains(b.RepeatedKeys, key) && utf8.Valid(p.name) && !strings.HasPrefix(key, "__") {
+			b.RepeatedKeys = append(b.RepeatedKeys, string(p.name))
 		}
-		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
-		current := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
-		switch {
-		case ended.b.Size() >= 2*s.b.rules.PartBytes:
-		case !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag):
-			current.only(t, Successor, delta)
-			ended.only(t, math.Float64frombits(value.StaleNaN), delta)
-		case !slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)):
-			current.only(t, Unrenamed, delta)
-		}
-	}
-}
-
-// only adds the series with one point.
-func (s *datadogSeries) only(t int64, v float64, delta bool) {
-	s.open(delta)
-	s.b.Point(t, v)
-	s.b.End()
-}
-
-// These are the values that EndingsOf gives besides stale markers.
-const (
-	// Successor is that of the series which replaces the next marker's.
-	Successor = iota
-	// Unrenamed is that of a series whose own tags hide the change. It goes on, even if another had its labels.
-	Unrenamed
-)
-
-// EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
-// series. The marker is in the former series, at the point's time. Before each comes its Successor.
-// It gives about partBytes of markers at most.
-func EndingsOf(decode Decoder, partBytes int) Decoder {
-	return func(body []byte, endings *Builder) error {
-		var points Builder
-		rules := endings.rules
-		rules.endings, rules.PartBytes, rules.PartSize = endings, partBytes, partBytes
-		points.Reset(rules)
-		return decode(body, &points)
 	}
 }

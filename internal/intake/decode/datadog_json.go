@@ -93,7 +93,7 @@ func (s *datadogJSON) readField(key string) {
 	case "host":
 		s.addLabel(hostLabel, in.text())
 	case "device":
-		s.addLabel(deviceLabel, in.text())
+		s.addResource(deviceLabel, in.text())
 	case "resources":
 		in.list(s.readResource)
 	case "tags":
@@ -133,7 +133,7 @@ func (s *datadogJSON) readResource() {
 			s.in.SkipRecursive()
 		}
 	})
-	s.addLabel(kind, name)
+	s.addResource(kind, name)
 }
 
 func (s *datadogJSON) readPoint() {

@@ -13,7 +13,7 @@ import (
 )
 
 func datadogDecoders() map[string]Decoder {
-	return map[string]Decoder{"json": DatadogJSON, "series": DatadogSeries, "sketches": DatadogSketches}
+	return map[string]Decoder{"json": DatadogJSON, "series": DatadogSeries, "sketches": DatadogSketches, "checks": DatadogChecks}
 }
 
 // recorded returns a request that one of the clients of test/agents has sent. The file's extension is its Content-Encoding.
@@ -57,6 +57,21 @@ func TestARateGivesBackItsWholeCount(t *testing.T) {
 			require.Equal(t, count, countOf(count/interval, interval))
 		}
 	}
+}
+
+func TestNamesAndTagsAreSpeltAsInDatadog(t *testing.T) {
+	const body = `{"series": [{"metric": "Web-shop.Orders", "host": "Web-1", "device": "C:", "points": [[1, 1]], "tags": ["Env:Prod",
+		"env:prod", "Team:Pay & Ship!", "city:Zürich", "a_b:c__d_", "url:http://x-1.y", "__replica__:A", "role:db", "Role:Web"]}]}`
+	var b Builder
+	require.NoError(t, b.Decode(DatadogJSON, []byte(body), Rules{MaxT: 9000, NormalizeDatadog: true}))
+	require.Equal(t, `{__name__="Web_shop.Orders", __replica__="A", a_b="c_d", city="zürich", device="c:", env="prod", host="Web-1", `+
+		`role="db,web", team="pay_ship", url="http://x-1.y"}`, b.Series[0].Labels.String())
+	require.Equal(t, []string{"role"}, b.RepeatedKeys)
+	require.Empty(t, b.Unnormalized)
+
+	require.NoError(t, b.Decode(DatadogJSON, []byte(body), Rules{MaxT: 9000}))
+	require.Contains(t, b.Series[0].Labels.String(), `Env="Prod"`)
+	require.Contains(t, b.Unnormalized, "datadog_normalize_names")
 }
 
 func FuzzDatadog(f *testing.F) {

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +23,9 @@ func TestAHostsTagsCostItsSeriesNothing(t *testing.T) {
 		var b Builder
 		require.NoError(t, b.Decode(d, []byte(body), p.rules))
 		require.NoError(t, b.Invalid())
-		maps.Copy(p.rules.Learned, b.ToLearn)
+		if a := b.Announced; a != nil {
+			p.rules.Learned[tenant.LearnedKey(a.Host)] = tenant.Learned{Tags: a.Tags}
+		}
 		return &b
 	}
 	labels := func(host, tags string) string {
@@ -33,10 +34,12 @@ func TestAHostsTagsCostItsSeriesNothing(t *testing.T) {
 	}
 	const announcement = `{"internalHostname": "a", "host-tags": {"google cloud platform": ["id:1"],
 		"system": ["team:y", "team:x", "env:prod", "host:b", "__name__:n", "replica:1", "long:0123456789abcdefg", ""]}}`
-	decode(DatadogHost, announcement)
-	require.Empty(t, decode(DatadogHost, announcement).ToLearn)
+	a := decode(DatadogHost, announcement).Announced
+	require.Equal(t, `{__name__="datadog_host_info", hostname="a", tag_env="prod", tag_long="0123456789abcdefg", tag_team="x,y"}`, a.Info.String())
+	require.Equal(t, []string{"env", "long", "team"}, a.Keys.OfHosts)
+	require.Contains(t, a.Keys.Repeated, "team")
 	for _, other := range []string{`{"internalHostname": "a", "events": {}}`, `{"internalHostname": "a", "host-tags": {`, ``} {
-		require.Empty(t, decode(DatadogHost, other).ToLearn, other)
+		require.Nil(t, decode(DatadogHost, other).Announced, other)
 	}
 	require.Equal(t, `{__name__="m", env="prod", host="a", team="x,y"}`, labels("a", ""))
 	require.Equal(t, `{__name__="m", env="test", host="a", team="x,y"}`, labels("a", `"env:test"`))

@@ -113,7 +113,7 @@ func (cfg Config) enforceRule(ctx context.Context, t *tenant.Tenant, rule tenant
 	if err != nil {
 		return err
 	}
-	d := shard.Deletion{Tenant: t.ID, Selectors: [][]*labels.Matcher{selector}, MinT: math.MinInt64, MaxT: cfg.Clock.Ago(rule.Retention())}
+	d := shard.Deletion{Tenant: t.ID, Selectors: t.TagKeys.SparingHosts(selector), MinT: math.MinInt64, MaxT: cfg.Clock.Ago(rule.Retention())}
 	slack := max(rule.Retention()/slackParts, leastSlack)
 	// Most looks end here, without a word to the catalog or the rule groups.
 	if due, err := cfg.isDue(ctx, d, slack); !due {
@@ -135,7 +135,7 @@ func (cfg Config) enforceRule(ctx context.Context, t *tenant.Tenant, rule tenant
 	}
 	// Changed settings get a look of their own. And a recovery may have brought back a rule that had been removed.
 	latest, ok := cfg.Catalog.Tenant(t.ID)
-	if !ok || latest.Revision != t.Revision || cfg.Catalog.UnconfirmedRetentions() {
+	if !ok || latest.Revision != t.Revision || latest.TagKeys.Len() != t.TagKeys.Len() || cfg.Catalog.UnconfirmedRetentions() {
 		return nil
 	}
 	return cfg.Delete(ctx, d)

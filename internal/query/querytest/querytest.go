@@ -157,6 +157,14 @@ func (c *Cluster) AddTenant(id string, adjust func(*tenant.Settings)) *tenant.Te
 	return t
 }
 
+// SetTagKeys gives a tenant the keys of Datadog's tags.
+func (c *Cluster) SetTagKeys(id string, keys tenant.TagKeys) {
+	c.change(func() {
+		c.tenants[id] = new(*c.tenants[id])
+		c.tenants[id].TagKeys = keys
+	})
+}
+
 // Fence makes the tenant's partitions turn back reads that know nothing of a wider span.
 func (c *Cluster) Fence(id string, s tenant.Span) { c.change(func() { c.fences[id] = s }) }
 

@@ -21,13 +21,21 @@ func RegexTooLarge() error {
 }
 
 // compile makes a task's matchers usable. The task is a copy, so that they are garbage once it is done.
-func (x *execution) compile(ctx context.Context, t *Task) error {
-	isRegex := func(m *labels.Matcher) bool { return m.Type >= labels.MatchRegexp }
-	if !slices.ContainsFunc(t.Matchers, isRegex) {
-		return nil
+func (x *execution) compile(ctx context.Context, t *Task) (err error) {
+	if t.Matchers, err = x.compiled(ctx, t.Matchers); err == nil && t.Tags != nil {
+		t.Tags = new(*t.Tags)
+		t.Tags.Matchers, err = x.compiled(ctx, t.Tags.Matchers)
 	}
-	compiled := slices.Clone(t.Matchers)
-	for i, m := range t.Matchers {
+	return err
+}
+
+func (x *execution) compiled(ctx context.Context, matchers []*labels.Matcher) ([]*labels.Matcher, error) {
+	isRegex := func(m *labels.Matcher) bool { return m.Type >= labels.MatchRegexp }
+	if !slices.ContainsFunc(matchers, isRegex) {
+		return matchers, nil
+	}
+	compiled := slices.Clone(matchers)
+	for i, m := range matchers {
 		if !isRegex(m) {
 			continue
 		}
@@ -45,11 +53,10 @@ func (x *execution) compile(ctx context.Context, t *Task) error {
 			err = x.compileLarge(ctx, m.Value, build)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	t.Matchers = compiled
-	return nil
+	return compiled, nil
 }
 
 // compileLarge runs build once the node has the memory for the pattern, and a core that no small query needs.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -110,7 +111,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Reserve:      func(bytes int) error { return x.lease.Grow(int64(bytes)) },
-		Latest:       t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		Latest:       (t.Kind == Series && (t.Tags == nil || !t.Tags.Hosts.HasChanges())) || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
 		ReplicaLabel: x.ReplicaLabel,
 		MayRecur:     true,
 		ForRule:      x.Background,
@@ -133,18 +134,28 @@ type cursor struct {
 	read    int // points, in this turn
 	buffer  model.Labels
 	samples shard.Samples
+	omitted *omission
+	// version, if set, stands for the series. listing says that it needs no stale marker at its end.
+	version *hosttags.Version
+	listing bool
 }
 
 var cursors = sync.Pool{New: func() any { return &cursor{} }}
 
 // labels and points give the current series. What they return lasts until they are next called.
 func (c *cursor) labels() model.Labels {
+	if c.version != nil {
+		return c.version.Labels
+	}
 	c.buffer = c.set.Labels(c.index, c.buffer)
 	return c.buffer
 }
 
 // neededLabels is labels, but may lack those that the task's pipeline does not look at.
 func (c *cursor) neededLabels() model.Labels {
+	if c.version != nil {
+		return c.version.Labels
+	}
 	c.buffer = c.set.NeededLabels(c.index, c.buffer)
 	return c.buffer
 }
@@ -152,6 +163,7 @@ func (c *cursor) neededLabels() model.Labels {
 func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
 	err := c.set.Read(ctx, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
+	c.keepVersion()
 	return &c.samples, err
 }
 
@@ -250,7 +262,7 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	if len(x.layout.Spans) > 0 {
 		selection.TenantPartitions = x.layout.Partitions()
 	}
-	if t.Kind == Pipeline {
+	if t.Kind == Pipeline && t.Tags == nil {
 		selection.NeededLabels = t.Pipeline.NeededLabels()
 	} else {
 		selection.NeededLabels = t.KeysOn
@@ -302,10 +314,10 @@ func (w *worker) run(ctx context.Context) (err error) {
 // work visits series until it has spent so much effort.
 func (w *worker) work(ctx context.Context, allowed int) error {
 	c := cursors.Get().(*cursor)
-	c.set, c.read = w.set, 0
+	c.set, c.read, c.omitted = w.set, 0, &w.omitted
 	c.samples.Room = w.buffer.room
 	defer func() {
-		c.set = nil
+		c.set, c.omitted = nil, nil
 		c.samples.Trim()
 		cursors.Put(c)
 	}()
@@ -324,7 +336,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			w.set.Prefetch(w.at)
 			w.prefetched = w.at + shard.PrefetchBatch
 		}
-		if w.omitted.has(c) {
+		if _, joins := w.visitor.(*joiningVisitor); !joins && w.omitted.has(c) {
 			effort += seriesEffort
 			continue
 		}

@@ -76,7 +76,7 @@ func (x *execution) runWithLagging(ctx context.Context) ([]pieces, error) {
 	checks := make([]check, len(x.Tasks))
 	for i, t := range x.Tasks {
 		c := &checks[i]
-		c.task = Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
+		c.task = Task{Kind: Points, Matchers: t.Matchers, Tags: t.Tags, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
 		if err := x.compile(ctx, &c.task); err != nil {
 			return nil, err
 		}

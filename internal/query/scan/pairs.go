@@ -60,7 +60,7 @@ func (t *Task) ReadsPoints() bool { return t.Kind == Points || t.Kind == Instant
 
 // AsHalves returns the task whose results ChooseHalves needs for one that ReadsPoints.
 func (t *Task) AsHalves() Task {
-	return Task{Kind: Halves, Matchers: t.Matchers, MinT: pair.Before(t.MinT, t.History()), MaxT: t.MaxT}
+	return Task{Kind: Halves, Matchers: t.Matchers, Tags: t.Tags, MinT: pair.Before(t.MinT, t.History()), MaxT: t.MaxT}
 }
 
 // halvesLister takes every series, since one without a replica label may be part of a pair in another partition.
@@ -72,7 +72,8 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 				return dst, err
 			}
 			c.read += len(c.samples.T) + len(c.samples.Histograms)
-			dst = raw.AppendHalf(dst, c.labels(), halves.ID(half).Rank(), halves.Late(half), &c.samples)
+			c.keepVersion()
+			dst = raw.AppendHalf(dst, c.markedLabels(), halves.ID(half).Rank(), halves.Late(half), &c.samples)
 		}
 		return dst, nil
 	}

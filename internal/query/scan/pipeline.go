@@ -30,11 +30,11 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	if t.Split != (SplitSteps{}) {
 		run.Mask = t.Split.clear
 	}
-	err = x.visitSeries(ctx, set, func() (visitor, error) {
+	err = x.visitSeries(ctx, set, joining(t, func() (visitor, error) {
 		w, err := run.NewWorker()
 		_, estimator := x.need(t)
 		return &pipelineVisitor{Worker: w, estimator: estimator, task: t, x: x}, err
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}

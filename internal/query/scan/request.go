@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -112,6 +113,8 @@ type Task struct {
 	Label      string   // for LabelValues
 	Limit      int      // of a list's length; 0 is none
 	KeysOn     []string // the labels of Keys
+	// Tags, if set, gives the series their hosts' tags, and picks among them. A task of the kind Keys has none.
+	Tags *hosttags.Join
 
 	// For a Pipeline:
 	Pipeline *pipeline.Pipeline
@@ -226,31 +229,37 @@ func Distinct(tasks []Task) (distinct []Task, places []int) {
 
 // appendTask encodes a task by hand, because every evaluation of every rule sends one to several nodes.
 func appendTask(b []byte, t Task) []byte {
-	b = codec.AppendVarints(append(b, byte(t.Kind)), t.MinT, t.MaxT)
-	b = codec.AppendCount(codec.AppendString(b, t.Label), t.Limit)
-	b = codec.AppendCount(b, len(t.Matchers))
-	for _, m := range t.Matchers {
-		b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
+	kind := byte(t.Kind)
+	if t.Tags != nil {
+		kind |= hasTags
 	}
+	b = codec.AppendVarints(append(b, kind), t.MinT, t.MaxT)
+	b = codec.AppendCount(codec.AppendString(b, t.Label), t.Limit)
+	b = appendMatchers(b, t.Matchers)
 	if t.Kind == Keys {
 		b = codec.AppendList(b, t.KeysOn, codec.AppendString)
 	}
 	if t.Kind == Pipeline {
 		b = codec.AppendUvarints(pipeline.Append(b, t.Pipeline), uint64(t.Split.From), uint64(t.Split.To), uint64(t.DeferAbove))
 	}
+	if t.Tags != nil {
+		b = appendTags(b, t.Tags)
+	}
 	return b
 }
 
-func readTask(r *codec.Reader) Task {
-	t := Task{
-		Kind: Kind(r.Byte()), MinT: r.Varint(), MaxT: r.Varint(), Label: r.Text(), Limit: int(natural(r)),
-		Matchers: make([]*labels.Matcher, r.Count(3)),
+func appendMatchers(b []byte, matchers []*labels.Matcher) []byte {
+	b = codec.AppendCount(b, len(matchers))
+	for _, m := range matchers {
+		b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 	}
-	if t.Kind >= kinds {
-		r.Fail("task of kind %d", t.Kind)
-	}
-	matchers := make([]labels.Matcher, len(t.Matchers))
-	for i := range t.Matchers {
+	return b
+}
+
+func readMatchers(r *codec.Reader) []*labels.Matcher {
+	all := make([]*labels.Matcher, r.Count(3))
+	matchers := make([]labels.Matcher, len(all))
+	for i := range all {
 		kind := labels.MatchType(r.Byte())
 		name := r.Text()
 		value := r.Text()
@@ -258,7 +267,19 @@ func readTask(r *codec.Reader) Task {
 			r.Fail("matcher of kind %d", kind)
 		}
 		matchers[i] = labels.Matcher{Type: kind, Name: name, Value: value}
-		t.Matchers[i] = &matchers[i]
+		all[i] = &matchers[i]
+	}
+	return all
+}
+
+func readTask(r *codec.Reader) Task {
+	kind := r.Byte()
+	t := Task{
+		Kind: Kind(kind &^ hasTags), MinT: r.Varint(), MaxT: r.Varint(), Label: r.Text(), Limit: int(natural(r)),
+		Matchers: readMatchers(r),
+	}
+	if t.Kind >= kinds {
+		r.Fail("task of kind %d", t.Kind)
 	}
 	if t.Kind == Keys {
 		t.KeysOn = codec.ReadList(r, (*codec.Reader).Text)
@@ -270,6 +291,9 @@ func readTask(r *codec.Reader) Task {
 		if t.Split.From > t.Split.To || t.Split.To > t.Pipeline.Grid.Count {
 			r.Fail("split steps outside their pipeline")
 		}
+	}
+	if kind&hasTags != 0 {
+		t.Tags = readTags(r)
 	}
 	return t
 }

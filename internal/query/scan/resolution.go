@@ -17,7 +17,7 @@ const (
 // need says what a task needs of downsampled points. Unless they give exactly the result that raw
 // points would, it also returns the Estimator that they must pass through.
 func (q *Request) need(t *Task) (downsample.Need, *downsample.Estimator) {
-	if q.Raw || q.Background || t.Kind != Pipeline {
+	if q.Raw || q.Background || t.Kind != Pipeline || t.Tags != nil {
 		return downsample.Raw, nil
 	}
 	grid, _ := t.Pipeline.InputGrid()

@@ -35,7 +35,7 @@ func (t *Task) SplitAtResharding(l tenant.Layout, hasPairs bool) (points Task, o
 		return Task{}, false
 	}
 	g := t.Pipeline.Grid
-	points = Task{Kind: Windows, Matchers: t.Matchers}
+	points = Task{Kind: Windows, Matchers: t.Matchers, Tags: t.Tags}
 	if t.Pipeline.Window.LooksBack() {
 		points.Kind = Instants
 	}

@@ -71,11 +71,11 @@ func (x *execution) collect(ctx context.Context, t *Task, f func(context.Context
 	}
 	defer set.Close()
 	var collectors []*collector
-	err = x.visitSeries(ctx, set, func() (visitor, error) {
+	err = x.visitSeries(ctx, set, joining(t, func() (visitor, error) {
 		v := &collector{x: x, append: f}
 		collectors = append(collectors, v)
 		return v, nil
-	})
+	}))
 	for _, v := range collectors {
 		result = v.AppendTo(result)
 	}
@@ -105,7 +105,7 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 		case floatsOnly && len(s.Histograms) > 0:
 			return dst, errHistograms
 		}
-		return raw.Append(dst, c.labels(), s.Samples), nil
+		return raw.Append(dst, c.markedLabels(), s.Samples), nil
 	}
 	result, err := x.collect(ctx, &t, appendPoints)
 	if err != errHistograms {
@@ -124,27 +124,42 @@ func seriesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 		if t.Limit > 0 && listed.Load() >= int64(t.Limit) {
 			return dst, nil
 		}
-		if t.MinT > math.MinInt64 || t.MaxT < math.MaxInt64 {
-			samples, err := c.points(ctx)
-			if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
-				return dst, err
-			}
+		if hasPoints, err := c.hasPoints(ctx, t); !hasPoints {
+			return dst, err
 		}
 		listed.Add(1)
-		return codec.AppendBytes(dst, c.labels()), nil
+		return codec.AppendBytes(dst, c.markedLabels()), nil
 	}
+}
+
+// hasPoints reports whether the current series has any in the task's range.
+func (c *cursor) hasPoints(ctx context.Context, t *Task) (bool, error) {
+	if t.MinT == math.MinInt64 && t.MaxT == math.MaxInt64 && (c.version == nil || c.version.IsWhole()) {
+		return true, nil
+	}
+	samples, err := c.points(ctx)
+	return err == nil && len(samples.T)+len(samples.Histograms) > 0, err
+}
+
+// listStored returns the names or the values that the index has for a task.
+func (x *execution) listStored(ctx context.Context, t *Task) ([]string, error) {
+	const bytesPerMatched = 16
+	selection := x.selection(t)
+	selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
+	if t.Kind == LabelNames {
+		return x.cfg.Store.LabelNames(ctx, selection)
+	}
+	return x.cfg.Store.LabelValues(ctx, selection, t.Label)
 }
 
 // fromIndex runs a task that reads no points.
 func (x *execution) fromIndex(ctx context.Context, t *Task) (_ pieces, err error) {
-	const bytesPerMatched, itemsAtOnce = 16, 64
+	const itemsAtOnce = 64
 	var list []string
-	selection := x.selection(t)
-	selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
-	if t.Kind == LabelNames {
-		list, err = x.cfg.Store.LabelNames(ctx, selection)
+	if t.Tags == nil {
+		list, err = x.listStored(ctx, t)
 	} else {
-		list, err = x.cfg.Store.LabelValues(ctx, selection, t.Label)
+		list, err = x.listJoined(ctx, t)
 	}
 	if err != nil {
 		return nil, err

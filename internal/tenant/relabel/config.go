@@ -85,6 +85,17 @@ func (c Configs) CheckLabels() error {
 	return err
 }
 
+// Labels lists the labels that the rules read.
+func (c Configs) Labels() (names []string) {
+	configs, _ := parse([]byte(cmp.Or(c, "[]"))) // They parsed when they were set.
+	for _, rule := range configs {
+		if names = append(names, rule.SourceLabels...); rule.comparesLabels() {
+			names = append(names, rule.TargetLabel)
+		}
+	}
+	return names
+}
+
 func parse(data []byte) ([]config, error) {
 	var list []json.RawMessage
 	if json.Unmarshal(data, &list) != nil || len(list) > maxRules {

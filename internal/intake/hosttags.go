@@ -1,0 +1,121 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// TagCatalog is what the intake needs of a *catalog.Catalog for Datadog's tags.
+type TagCatalog interface {
+	Learn(ctx context.Context, t *tenant.Tenant, stamps tenant.LearnedLabels, at int64) error
+	NoteTagKeys(ctx context.Context, t *tenant.Tenant, keys tenant.TagKeys) error
+	SelectsByStored(t *tenant.Tenant, names []string) bool
+}
+
+// announce stores a host's tags as a point, which queries join to the host's series. See package query/hosttags.
+// A host loses its stamps only after that, so that no point of it has neither.
+func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *request) error {
+	// Calls follow that block, so the request is no part of a convoy.
+	r.Task.StepAside()
+	r.Task = nil
+	t, key := r.tenant, tenant.LearnedKey(a.Host)
+	stamps := in.stampsFor(t, a)
+	stamped := len(stamps) > 0
+	if keys := a.Keys; !in.version().WritesV10() {
+		if stamped {
+			keys.OfHosts = nil
+		}
+		if err := in.noteKeys(ctx, t, keys); err != nil {
+			return unstoredTags(err)
+		}
+	}
+	// Once any host's tags are joined, each announcement is stored, since it may have to end an earlier one.
+	joins := !in.version().WritesV10() && (len(t.TagKeys.OfHosts) > 0 || (!stamped && len(a.Keys.OfHosts) > 0))
+	if joins {
+		if err := in.storeAnnouncement(ctx, t, a); err != nil {
+			return err
+		}
+	}
+	known := t.Learned[key]
+	restamps := t.Settings.DatadogHostTags && (!slices.Equal(known.Tags, stamps) || (stamped && known.NeedsRenewal(in.now().UnixMilli())))
+	if restamps {
+		err := in.learner.learn(ctx, t, func(ctx context.Context) error {
+			now := in.now().UnixMilli()
+			return in.tags.Learn(ctx, t, tenant.LearnedLabels{key: {Tags: stamps, UsedAt: now}}, now)
+		})
+		if err != nil {
+			return unstoredTags(err)
+		}
+	}
+	if now := in.now(); joins || restamps {
+		// The answer waits, so that a point that is measured after it has the tags.
+		clock.Sleep(ctx, time.UnixMilli(tenant.TagsApplyFrom(now.UnixMilli())).Sub(now)+learnPause)
+	}
+	return nil
+}
+
+// stampsFor returns the tags that a host's series are to be stored with after an announcement. That is none, unless:
+//   - The cluster is not finalized, so that other nodes cannot join.
+//   - The host has these stamps already. Its series keep their labels until its tags change, which renames them anyway.
+//   - A drop rule, a retention rule or a token names one of the keys, and would pick other series without them.
+func (in *Intake) stampsFor(t *tenant.Tenant, a *decode.Announcement) []string {
+	if t.Settings.DatadogHostTags &&
+		(in.version().WritesV10() || slices.Equal(t.Learned[tenant.LearnedKey(a.Host)].Tags, a.Tags) || in.tags.SelectsByStored(t, a.Keys.OfHosts)) {
+		return a.Tags
+	}
+	return nil
+}
+
+// storeAnnouncement may go a little beyond max_series, or a full tenant's hosts would lose their tags.
+func (in *Intake) storeAnnouncement(ctx context.Context, t *tenant.Tenant, a *decode.Announcement) error {
+	const shareOfMaxSeries = 100
+	info := model.Series{Labels: a.Info, Points: []model.Point{{T: tenant.TagsApplyFrom(in.now().UnixMilli()), V: 1}}}
+	leftOut, err := in.writer.Write(ctx, t, []model.Series{info}, func(model.Labels) int { return 1 + t.Settings.MaxSeries/shareOfMaxSeries })
+	if err == nil && len(leftOut) > 0 {
+		err = errors.New("the tenant is over max_series")
+	}
+	return unstoredTags(err)
+}
+
+// noteKeys returns once queries know of some keys.
+func (in *Intake) noteKeys(ctx context.Context, t *tenant.Tenant, keys tenant.TagKeys) error {
+	if all, err := t.TagKeys.With(keys); err != nil || all.Len() == t.TagKeys.Len() {
+		return err
+	}
+	return in.learner.learn(ctx, t, func(ctx context.Context) error { return in.tags.NoteTagKeys(ctx, t, keys) })
+}
+
+// noteRepeated must precede the storing of series that have several values for some keys, or a matcher would miss them.
+func (in *Intake) noteRepeated(ctx context.Context, keys []string, r *request) error {
+	if in.version().WritesV10() {
+		return nil
+	}
+	r.Task.StepAside()
+	r.Task = nil
+	err := in.noteKeys(ctx, r.tenant, tenant.TagKeys{Repeated: keys})
+	if errors.Is(err, tenant.ErrTooManyTagKeys) {
+		r.warning = fmt.Sprintf("a matcher on %q must name all of a series' values, with commas: %v", keys[0], err)
+		return nil
+	}
+	return unstoredTags(err)
+}
+
+// unstoredTags returns what to tell the sender of an error, which may be nil.
+func unstoredTags(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, tenant.ErrLearnedFull), errors.Is(err, tenant.ErrTooManyTagKeys):
+		return decode.Invalid(fmt.Errorf("the host's tags are not stored: %w; have the Agent send them with its series, by expected_tags_duration", err))
+	}
+	return limits.Refuse(limits.Unavailable, pauseAfterFailure, "the request's tags cannot be stored just now: %v", err)
+}
