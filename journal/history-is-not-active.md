@@ -12,7 +12,7 @@ A series that backfill creates with no point in the last 20 minutes is *history*
 
 - History does not count towards `max_series`. The leader takes it for unknown if a write would make it active, so that write passes the limits of a new series. Without that, a tenant could backfill any number of series and then write to them.
 - It has an eighth of a node's memory, at 1,000 bytes a series. A backfill waits while that is full.
-- The leader logs a forget entry for all history once half of that share is used, and otherwise for history that nothing has written for 30 s. Forgotten history counts as unsaved memory, which brings on the snapshot that evicts it.
+- The leader logs a forget entry for all history once half of that share is used, and otherwise, once a shard has had no new history for 30 s, for what nothing has written in that time. Forgotten history counts as unsaved memory, which brings on the snapshot that evicts it.
 
 A write in health pays one test of a flag in a record that it reads anyway, and one comparison with zero for each series.
 
@@ -29,6 +29,8 @@ A write in health pays one test of a flag in a record that it reads anyway, and 
 The first version had the share of memory, and also asked the usual question for new series. In the test with a node of 128 MiB, the tenant's live sender then got 503 at 84 MiB: "tenant shop is creating the most series". The history had made its tenant the culprit. It is now judged only against its own share.
 
 Waiting whenever memory was tight and any history was left could have waited for ever, since a little forgotten history is not worth a snapshot. We saw that by reading. The wait now needs a third of the share.
+
+Idle history was first forgotten every 10 s. A profile showed that each time, the next batch lists the IDs of all the tenant's forgotten series again, to rule out an earlier value. For a tenant with millions in a partition that would have left the restore no time, so only a quiet shard or a lack of room now brings a forget entry.
 
 ## The numbers
 

@@ -36,8 +36,10 @@ The new cluster has never heard the tenant's sources, so none of its records of 
 | Only hold the watermark | When the wait ends, the rules go through its windows. A sender that kept nothing has no points there, and pages |
 | **Hold the rules' watermark, and start no alert for lack of points in those windows** | Chosen |
 
-The catalog has three times for the tenant: the restore, the first live write, and a release. The ruler lowers the outlook by those as it reads it, so no partition has state for this, and the notice, the early passes and the patience are those of any silent source.
+The catalog has four times for the tenant: the backup, the restore, the first live write, and a release. The ruler lowers the outlook by those as it reads it, so no partition has state for this, and the notice, the early passes and the patience are those of any silent source.
 `TestAfterARestoreOnlyTheHostsThatStayAwayPage` draws 20 histories. No host that returns pages, the dead one does, and a host's own breach pages without waiting for the others.
+
+After the wait, an alert whose range still reaches into the missing time is held, as after a recovery. The first version held every such alert, so a true one over `[1d]` waited for two hours after a gap of seconds, which `TestEachToolCarriesEveryKindOfDataAndEverySetting` showed. A range of over twenty times the gap is no longer held.
 
 A write costs one more look-up of its tenant. If 30,000 tenants return at once, each intake makes one change of the catalog a second.
 

@@ -3,12 +3,10 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
@@ -35,7 +33,7 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	}
 	var changes []catalog.AdoptSenders
 	for some := range slices.Chunk(awaited, sendersAtOnce) {
-		changes = append(changes, catalog.AdoptSenders{Await: some})
+		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})
@@ -98,18 +96,4 @@ func setOf(ids []string) map[string]bool {
 		set[id] = true
 	}
 	return set
-}
-
-// Check returns an error unless the store has a backup whose settings can be loaded.
-func Check(ctx context.Context, from Store) error {
-	if _, err := loadManifest(ctx, from); !errors.Is(err, errLaterRunUnknown) {
-		return err
-	}
-	return nil
-}
-
-// CheckBucket is Check for a cluster's bucket.
-func CheckBucket(ctx context.Context, from bucket.Bucket, o BucketOptions) error {
-	_, err := findCatalog(ctx, watchedBucket{from}, o.Cluster)
-	return err
 }

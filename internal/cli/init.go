@@ -20,6 +20,7 @@ import (
 type initOptions struct {
 	nodes    int
 	beside   bool
+	grow     bool
 	wait     time.Duration
 	certFile string
 	// from is the backup, or with fromBucket the bucket, whose settings are loaded before any write is taken.
@@ -44,12 +45,14 @@ Exits with 3 if there is a cluster.`
 	c.bind(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.nodes, "nodes", 0, "wait for at least this many nodes, if --join does not name them all")
-	f.BoolVar(&o.beside, "beside", false, "go on though a running cluster has members at these nodes' addresses")
+	f.BoolVar(&o.beside, "beside", false, "go on though another cluster has members at these nodes' addresses, or uses their bucket")
+	f.BoolVar(&o.grow, "grow", false, "found nothing, but tell a single node that waits that its cluster has never had another member")
 	f.StringVar(&o.from, "from", "", "take no write until the tenants' settings and tokens are loaded from this `backup`")
 	f.BoolVar(&o.fromBucket, "from-bucket", false, "--from is no backup, but the --bucket of a cluster that has been lost")
 	f.StringVar(&o.source.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to load")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to wait for the nodes")
 	f.StringVar(&o.certFile, "tls-cert", "", "trust only a node with the certificate in this PEM `file`, by any name")
+	cmd.MarkFlagsMutuallyExclusive("grow", "from")
 	return cmd
 }
 
@@ -65,7 +68,7 @@ func (c *invocation) found(o initOptions) (err error) {
 	if err := c.checkSource(o); err != nil {
 		return err
 	}
-	path := fmt.Sprintf("/admin/init?nodes=%d&beside=%t&for_restore=%t", o.nodes, o.beside, o.from != "")
+	path := fmt.Sprintf("/admin/init?nodes=%d&beside=%t&for_restore=%t&grow=%t", o.nodes, o.beside, o.from != "", o.grow)
 	var founded adminapi.Founded
 	waiting := func(reason error) { fmt.Fprintln(c.log, "Waiting:", reason) }
 	err = client.Retry(c.ctx, o.wait, waiting, func() (err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/backupapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
@@ -30,11 +31,13 @@ type status struct {
 	Upgrade    adminapi.Upgrade     `json:"upgrade,omitzero"`
 	Tenant     watermarkapi.Status  `json:"tenant,omitzero"`
 	Problems   []string             `json:"problems"`
+	// Warnings do not change the exit status.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func statusCommand(c *invocation) *cobra.Command {
 	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, c.status)
-	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down or must go through another, a partition lags, or the tenant's watermark is held."
+	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down or must go through another, a partition lags, the bucket has never worked, or the tenant's watermark is held."
 	cmd.Example = "  tidemark status --tenant team-a"
 	return cmd
 }
@@ -83,6 +86,12 @@ func (c *invocation) status([]string) (err error) {
 	if lacking >= 0 {
 		s.Problems = append(s.Problems, s.Nodes[lacking].URL+" "+bootstrap.NoExternalURL)
 	}
+	if s.Nodes != nil {
+		s.Warnings = zoneWarnings(s.Nodes)
+		if bucket, err := get[backupapi.BucketCheck](c, "/admin/bucket/check"); err == nil && bucket.Error != "" {
+			s.Problems = append(s.Problems, "the --bucket has not worked since this node started: "+bucket.Error)
+		}
+	}
 	lagging := laggards(s.Partitions)
 	if len(lagging) > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d partitions lag or have no leader", len(lagging), len(s.Partitions)))
@@ -97,6 +106,19 @@ func (c *invocation) status([]string) (err error) {
 		return err
 	}
 	return attention("%s", strings.Join(s.Problems, "; "))
+}
+
+// zoneWarnings says so if the nodes' replicas could share a zone without anybody knowing.
+func zoneWarnings(nodes []adminapi.Node) []string {
+	named := len(slices.DeleteFunc(slices.Clone(nodes), func(n adminapi.Node) bool { return n.Zone == "" }))
+	const consequence = "so the loss of one zone may take most replicas of a partition"
+	switch {
+	case len(nodes) == 1 || named == len(nodes):
+		return nil
+	case named == 0:
+		return []string{"no node names a zone with --zone, " + consequence}
+	}
+	return []string{fmt.Sprintf("only %d of %d nodes name a zone with --zone, %s", named, len(nodes), consequence)}
 }
 
 // laggards returns the partitions in trouble, the worst first.
@@ -115,6 +137,9 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 		t.row()
 		for _, line := range describeLoad(s.Nodes) {
 			t.row(line)
+		}
+		for _, warning := range s.Warnings {
+			t.printf("Warning: %s.", warning)
 		}
 		t.row(describeUpgrade(s.Upgrade))
 		t.printf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions))

@@ -12,8 +12,8 @@ import (
 
 const (
 	historyCheckEvery = 250 * time.Millisecond
-	// historyIdle is how long history stays after its last write, while the node has room. A backfill that goes through
-	// time would otherwise have to create its series again and again.
+	// historyIdle is how long history stays after its last write, and after the shard's last new one, while the node has
+	// room. Forgetting costs a backfill that goes on a search of its tenant's earlier series.
 	historyIdle = 30 * time.Second
 )
 
@@ -32,30 +32,44 @@ func (in *Intake) senderTag(r *request, newest int64) model.SenderTag {
 	return model.HistoryTag
 }
 
+// A historyCount is how much history a shard has known since some time.
+type historyCount struct {
+	series int
+	since  time.Duration
+}
+
 // forgetHistory has the partitions that this node leads forget their idle history, and all of it once the node is
-// short of room. Errors are ignored, because the next round tries again.
+// short of room. Errors are ignored, because a later round tries again.
 func (s *Service) forgetHistory(ctx context.Context) error {
-	for round := 0; clock.Poll(ctx, historyCheckEvery); round++ {
+	var last map[model.Partition]historyCount
+	for clock.Poll(ctx, historyCheckEvery) {
 		var proposals sync.WaitGroup
 		bounded, cancel := context.WithTimeout(ctx, time.Second)
-		onNode := -1
+		counts, now, onNode := map[model.Partition]historyCount{}, s.cfg.Clock.Mono(), 0
 		for _, r := range s.cfg.Replicas.All() {
-			if r.Shard().KnownHistory() == 0 || !r.Status().Leading {
+			known := r.Shard().KnownHistory()
+			if known == 0 || !r.Status().Leading {
 				continue
 			}
-			if onNode < 0 {
+			if onNode == 0 {
 				onNode = r.Shard().HistoryOnNode()
 			}
-			before := r.Watermark().Clock() - historyIdle.Milliseconds()
-			if s.cfg.Memory.MustShedHistory(onNode, r.Status().FullestFollower) {
+			before, count := r.Watermark().Clock()-historyIdle.Milliseconds(), last[r.ID()]
+			switch {
+			case s.cfg.Memory.MustShedHistory(onNode, r.Status().FullestFollower):
 				before += 2 * historyIdle.Milliseconds()
-			} else if round%int(historyIdle/historyCheckEvery/3) != 0 {
+			case count.series != known:
+				counts[r.ID()] = historyCount{known, now}
+				continue
+			case now-count.since < historyIdle:
+				counts[r.ID()] = count
 				continue
 			}
 			proposals.Go(func() { _ = r.ForgetHistory(bounded, before) })
 		}
 		proposals.Wait()
 		cancel()
+		last = counts
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *step) holes() rules.Holes {
 	}
 	return rules.Holes{
 		Outages: s.outages.with(s.owner.Rules().Outages(s.tenantID)), Dependences: s.work.dependences,
-		SendersBackBy: s.sendersBackBy(),
+		Restored: s.restoredGap(),
 		LostUntil: func() int64 {
 			if until := max(s.doubtedUntil(), state.DoubtedUntil); !s.hasWrongDate(until - longestDoubt.Milliseconds()) {
 				return until

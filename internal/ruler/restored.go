@@ -36,11 +36,10 @@ func (m awaitingRestored) Explain(ctx context.Context, t *tenant.Tenant) (int64,
 	return min(mark, c.Ceiling), append([]heartbeat.Cause{{Cause: c, Partition: t.Layout.First()}}, causes...)
 }
 
-// sendersBackBy returns the time by which a restored tenant's senders have all had a try, or 0. It is 0 too if they were
-// given up, since their absence is then to page.
-func (s *step) sendersBackBy() int64 {
+// restoredGap is for rules.Holes. It is zero if the senders were given up, since their absence is then to page.
+func (s *step) restoredGap() watermark.Span {
 	if until, areBack := s.tenant.AwaitedUntil(); areBack {
-		return until
+		return watermark.Span{From: s.tenant.Awaiting.MissingFrom, To: until}
 	}
-	return 0
+	return watermark.Span{}
 }

@@ -32,7 +32,7 @@ func newRestoredWorld(t *testing.T, rules ...string) *restoredWorld {
 	w := &restoredWorld{world: newWorld(t, "http://a")}
 	w.fail("short silences", true) // Otherwise the world explains any delay by a refusal.
 	w.restored.Store(w.tenant)
-	w.note(func(a *tenant.Awaiting, now int64) { a.Since = now })
+	w.note(func(a *tenant.Awaiting, now int64) { a.MissingFrom, a.Since = now-60_000, now })
 	for i, n := range w.nodes {
 		n.catalog = w
 		w.restart(i)
@@ -92,4 +92,16 @@ func TestARestoredTenantsAbsencesPageOnceItsSendersAreGivenUp(t *testing.T) {
 			assert.Contains(t, w.runTo(end+35), ": Gone{} fires")
 		})
 	}
+}
+
+func TestOnlyARangeThatARestoreLeavesShortIsHeld(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newRestoredWorld(t, `{alert: Sparse, expr: 'count_over_time(up[5m]) < 250'}`, `{alert: Rare, expr: 'count_over_time(up[1d]) < 9999'}`)
+		w.send("up 10-900=1")
+		w.runTo(10)
+		w.note(func(a *tenant.Awaiting, now int64) { a.Back = now })
+		heard := w.runTo(150)
+		assert.Contains(t, heard, "Rare{} fires")
+		assert.NotContains(t, heard+w.runTo(800), "Sparse{} fires")
+	})
 }

@@ -42,9 +42,9 @@ type Holes struct {
 	// LostUntil returns the time up to which a recovery may have lost points, or 0. It heeds the answers so far.
 	LostUntil   func() int64
 	Dependences *Dependences
-	// SendersBackBy, unless it is 0, is when a restored tenant's senders had all had a try. Not all keep what they could not
-	// send, so until then no alert starts that lacking points could start. Afterwards that time is a hole.
-	SendersBackBy int64
+	// Restored, unless it is zero, runs from a restored tenant's backup until its senders had all had a try. Not all keep
+	// what they could not send, so no alert starts in it that lacking points could start. Afterwards it is a hole.
+	Restored watermark.Span
 }
 
 // areKept is false while the cluster writes version 8, whose log has no place for a hole.
@@ -117,7 +117,7 @@ func (j *holeJudge) judge(
 	if !j.areKept() {
 		return breaches, nil
 	}
-	if window <= j.SendersBackBy && len(j.Dependences.of(j.rule, present)) > 0 {
+	if window <= j.Restored.To && len(j.Dependences.of(j.rule, present)) > 0 {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
 	}
 	// due says that an alert would page in this window.
@@ -170,7 +170,7 @@ func (j *holeJudge) judge(
 
 // holeThatStarts returns the hole that may be why an alert is in breach, or none.
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
-	if lost := max(j.LostUntil(), j.SendersBackBy); lost != 0 {
+	if lost := j.LostUntil(); lost != 0 {
 		for _, d := range j.Dependences.of(j.rule, present) {
 			until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld)
 			if window <= until && d.against == nil {
@@ -178,10 +178,30 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 			}
 		}
 	}
+	if until := j.readsRestoredUntil(window); until > h.Until {
+		h = rulestate.Hole{Until: until, Cause: rulestate.Lost}
+	}
 	if h.Until == 0 && len(j.Outages) > 0 {
 		h.Until, err = j.readsGapUntil(ctx, window, alert, present, heededAfter)
 	}
 	return h, err
+}
+
+// readsRestoredUntil returns the last window in which the time that a restored tenant lacks may start the rule's alerts,
+// or 0 if that has passed. A range that is many times as long has nearly all its points.
+func (j *holeJudge) readsRestoredUntil(window int64) (until int64) {
+	gap := j.Restored
+	if gap.To == 0 || window > gap.To+mostHeld {
+		return 0
+	}
+	for _, d := range j.Dependences.of(j.rule, present) {
+		offset, length := d.offset.Milliseconds(), d.length.Milliseconds()
+		last := gap.To + min(offset+length, mostHeld)
+		if d.against == nil && length < gapLengthsHeld*(gap.To-gap.From) && gap.From+offset <= window && window <= last {
+			until = max(until, last)
+		}
+	}
+	return until
 }
 
 // readsGapUntil returns the last window in which an SDK's gap may have the effect that it may have on an alert now, or

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -50,7 +51,12 @@ func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 		}
 	}
 	discarded := n.dir.HasDiscarded()
+	var clustersInBucket func(context.Context) ([]string, error)
+	if n.bucket != nil {
+		clustersInBucket = func(ctx context.Context) ([]string, error) { return backup.ClustersIn(ctx, n.bucket) }
+	}
 	return bootstrap.Config{
+		MayHaveGrown: n.mayHaveGrown(saved), ClustersInBucket: clustersInBucket,
 		FoundsItself: saved == nil && !discarded && n.cfg.foundsItself(n.self.Peer),
 		Network:      n.network, Self: n.self, Flags: flags, ClusterID: n.cfg.ClusterID,
 		ExpectsNobody: n.cfg.Expect == 1, ProofOfGrowth: n.proofOfGrowth(saved),
@@ -82,7 +88,7 @@ func (n *node) checkFolder(ctx context.Context, saved catalog.Snapshot) error {
 		return fmt.Errorf("%s is a copy of the folder of node %s, which runs at %s; "+
 			"to run a copy of a cluster, give all its nodes another --cluster-secret", n.cfg.Data, was.ID, was.Peer)
 	}
-	return nil
+	return n.checkMembersFlags(saved)
 }
 
 // serveClients opens the node to clients, until ctx ends or its disk turns out to be from before the cluster grew.

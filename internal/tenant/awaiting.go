@@ -3,6 +3,8 @@ package tenant
 // Awaiting follows the senders of a tenant that has been restored into another cluster. That cluster has never heard
 // them, so it cannot tell those that have yet to find it from those that are dead. The times are zero until they happen.
 type Awaiting struct {
+	// MissingFrom is when the backup began, after which the tenant lacks points.
+	MissingFrom int64 `json:"missing_from,omitempty"`
 	// Since is when the restore gave the tenant its settings.
 	Since int64 `json:"since"`
 	// Back is when its first live write was stored.

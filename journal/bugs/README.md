@@ -6,7 +6,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 ## Joining, replacing and recovering
 
-- [D562: `tidemark init` founded a second cluster while the first ran **(open)**](d562-init-beside-a-running-cluster.md)
+- [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -85,7 +85,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
 - [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
 - [L374: a long range over the points that a recovery had lost still paged](l374-a-long-range-over-lost-points.md)
-- [L380: a disk from before its cluster grew was served, and grew a second time **(open)**](l380-an-old-disk-grows-a-second-time.md)
+- [L380: a disk from before its cluster grew was served, and grew a second time](l380-an-old-disk-grows-a-second-time.md)
 - [L1020: a follower that was never quiet was never told to fetch a snapshot](l1020-a-follower-that-was-never-quiet.md)
 - [L1021: a node whose log was full of uncommitted entries never caught up](l1021-a-log-full-of-uncommitted-entries.md)
 - [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)

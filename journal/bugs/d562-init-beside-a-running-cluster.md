@@ -2,14 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-`tidemark init`, as Argo CD or `helm rollback` can run it again, founds a second database on an empty member that has no `--join` or `--cluster-id`.
-
 ## How it showed
 
 Every node of `--join` had lost its disk and lacked `--cluster-id`, and the other members ran. `init` succeeded. The new cluster answered as complete without the old points, and took writes that the first never saw. No partition need have lost its majority for that.
@@ -29,3 +21,9 @@ K8 forbids following such a caller, but not asking the operator. `init` now wait
 ## The marked test
 
 `TestInitFoundsNoSecondClusterWhileTheFirstIsDown` in `internal/cluster/bootstrap` shows what is left: empty nodes that nobody calls look just like new ones. With a bucket, `init` could look there, which has not been tried.
+
+## The second fix
+
+*Only a person founds a cluster.* The chart has no job for it any more, so neither Argo CD nor `helm rollback` can run `init`. And `init` looks into the nodes' bucket, and refuses one that has a catalog, or that it cannot list, unless it is given `--beside`. Whoever then runs it on empty nodes has asked for a new database.
+
+`TestInitFoundsNoSecondClusterWhileTheFirstIsDown` now has a bucket, and has lost its mark. `TestABucketThatHasNeverWorkedFailsInitAndStatus` has real processes, and `TestTheChartFoundsNoCluster` the chart.

@@ -8,7 +8,7 @@ Harm: Lost data
 
 ## Known issue
 
-A volume that is rolled back with no progress file, as in every pod of the chart, loses acknowledged writes if the third node is down. Answers are "complete".
+A machine that is rolled back together with its progress file loses acknowledged writes if the third node is down. Answers are "complete".
 
 ## As it was closed
 
@@ -81,3 +81,7 @@ Nodes 1 and 2 have the same bytes in both, and node 3 is silent in both. That ho
 ## The second reader's verdict
 
 The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for a machine that is put back whole while the third node is silent, if no bucket has anything later, which the section should say. It does not cover the known issue's main case, a pod whose data volume alone is rolled back: a progress file on a second volume would tell that from a power cut.
+
+## The chart's second volume
+
+Each pod of the chart now has a claim `state`, which `XDG_STATE_HOME` names, so a data volume that is rolled back alone is noticed there too. `TestTheProgressFileHasAVolumeOfItsOwn` checks the rendered chart. What is left is the whole machine, whose two histories are above.

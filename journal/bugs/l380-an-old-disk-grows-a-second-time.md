@@ -2,14 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-A member with an empty or old disk and no `--join` or `--cluster-id` becomes a second database, and answers short as complete. Argo CD or `helm rollback` can run `init` again.
-
 ## How it showed
 
 A single node had grown to three, and its `--join` named only the second. All stopped. The first returned with a copy of its disk from when it was alone, and the second with an empty one.
@@ -47,3 +39,14 @@ Both nodes have the same disks and flags in both, and no other answers. With a b
 ## The second reader's verdict
 
 The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for an old lone disk on a new machine whose `--join` names an empty node, with no bucket and all others silent. It covers neither case that the known issue names: a member with no `--join` needs histories of its own (on the same machine the progress file differs), and a repeated `init` by Argo CD or Helm could be told by a record of the cluster's ID kept in Kubernetes.
+
+## The second fix
+
+*A member's flags name its cluster, and a single node's disk that meets such flags is not believed on its own word.*
+
+- A member that began alone, or whose empty disk would found a cluster, refuses to start without `--join` or `--cluster-id`. Other members may lack both: their empty disk waits for `init`, and they have never had a disk that says that they are alone.
+- A disk that has never had another member, with either flag, waits for a member or for `tidemark init --grow`.
+
+Asking for `--grow` at every first growth would have broken the documented steps. So a single node leaves a note in its folder for state, and removes it once it has a peer. With the note it grows as before. A folder of the last release that is no copy needs none, so that its upgrade does not stop. If the flags go back with the disk and that folder, it is [L60](l60-an-only-replica-on-a-machine-rolled-back.md).
+
+`TestAnOldDiskOnANewMachineGivesNoShortAnswer` has lost its mark. The test of the limit is now `TestASingleNodesDiskOnANewMachineGrowsOnlyOnTheOperatorsWord`, and `TestAMemberDoesNotStartWithFlagsThatWouldMakeItASecondDatabase` has the refusal.

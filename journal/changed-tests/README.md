@@ -25,6 +25,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of a pair's rates across a takeover](edges-of-a-pair.md)
 - [The tests of expressions that got plans](expressions-that-got-plans.md)
 - [The first runs of the stories with real senders](first-runs-with-real-senders.md)
+- [Tests of founding, of expired tokens and of restored ones](founding-and-restored-tokens.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
 - [The tests of recorders' gaps, and of revisions that were not kept](gaps-of-recorders.md)
 - [The tests of an SDK's gap](held-and-not-excused.md)

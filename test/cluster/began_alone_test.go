@@ -5,6 +5,7 @@ package cluster
 import (
 	"context"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -142,6 +143,7 @@ func TestAnOldDiskDoesNotGrowASecondTimeOnTheSameMachine(t *testing.T) {
 	require.NoError(t, c.others[0].Start())
 	c.startFirstAlone(t)
 	awaitLog(t, c.first, "from before its cluster grew")
+	shell{node: c.first}.run(t, "init --grow", 3, "has grown since")
 
 	require.NoError(t, c.others[1].Start())
 	awaitLog(t, c.first, "kept/1")
@@ -162,8 +164,8 @@ func TestAnOldDiskWithoutJoinIsServedOnlyOnceItsProgressFileIsDeleted(t *testing
 	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first)
 }
 
-// This is a limit. Without the progress file, the two have the same disks and flags as when the cluster first grew.
-func TestAnOldDiskOnANewMachineGrowsASecondTime(t *testing.T) {
+// The two have the same disks and flags as when the cluster first grew, so only the operator can tell.
+func TestASingleNodesDiskOnANewMachineGrowsOnlyOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)
 	c.Kill()
@@ -171,7 +173,10 @@ func TestAnOldDiskOnANewMachineGrowsASecondTime(t *testing.T) {
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
 	require.NoError(t, c.others[0].Wipe())
 	require.NoError(t, c.others[0].Start())
-	require.NoError(t, c.first.Restart(patiently(t)))
+	c.startFirstAlone(t)
+	awaitLog(t, c.first, "tidemark init --grow")
+	shell{node: c.others[0]}.run(t, "init --grow", 1, "has an empty disk")
+	shell{node: c.first}.run(t, "init --grow", 0)
 	require.NoError(t, c.others[0].WaitReady(patiently(t)))
 	(&feed{tenant: c.feed.tenant, acked: c.feed.acked[:1]}).check(t, c.first, c.others[0])
 }
@@ -211,4 +216,19 @@ func forgetfulDisks() map[string]func(grownCluster) error {
 		"wiped":    func(c grownCluster) error { return c.first.Wipe() },
 		"old disk": func(c grownCluster) error { return c.first.RestoreDisk(c.oldDisk) },
 	}
+}
+
+func TestAMemberDoesNotStartWithFlagsThatWouldMakeItASecondDatabase(t *testing.T) {
+	t.Parallel()
+	c := start(t, 2)
+	n := c.Nodes[0]
+	n.Stop()
+	dropFlags(n, "--join")
+	serve := exec.CommandContext(patiently(t), n.Command[0], n.Command[1:]...)
+	serve.Env = []string{"XDG_STATE_HOME=" + t.TempDir()}
+	said, err := serve.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(said), "start it with --cluster-id "+c.ID)
+	n.Command = append(n.Command, "--cluster-id", c.ID)
+	require.NoError(t, n.Restart(patiently(t)))
 }

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,9 +44,6 @@ func TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer(t *testing.T) 
 
 func TestAnOldDiskOnANewMachineGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "L380", "a complete answer is short") {
-		return
-	}
 	c := growFromOne(t)
 	c.Kill()
 	loseMachines(t, c.Cluster)
@@ -53,7 +51,10 @@ func TestAnOldDiskOnANewMachineGivesNoShortAnswer(t *testing.T) {
 	require.NoError(t, c.others[0].Wipe())
 	require.NoError(t, c.others[0].Start())
 	require.NoError(t, c.first.Start())
-	requireWholeOrMarked(t, c.feed, c.first)
+	awaitLog(t, c.first, "tidemark init --grow")
+	require.Equal(t, http.StatusServiceUnavailable, c.feed.ask(c.first.URL, "").status)
+	require.NoError(t, c.others[1].Start())
+	awaitLog(t, c.first, "kept/1")
 }
 
 func TestADeletionThatOnlyLostNodesKnewOfHolds(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	apps "k8s.io/api/apps/v1"
-	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -69,10 +68,10 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 		report, err := helm(values, "lint", "--strict")
 		require.NoError(t, err, report)
 		objects := render(t, values)
-		require.Len(t, objects, 6)
+		require.Len(t, objects, 5)
 		set := objects[4].(*apps.StatefulSet).Spec
 		require.True(t, labels.SelectorFromSet(set.Selector.MatchLabels).Matches(labels.Set(set.Template.Labels)))
-		volumes := []string{set.VolumeClaimTemplates[0].Name}
+		volumes := []string{set.VolumeClaimTemplates[0].Name, set.VolumeClaimTemplates[1].Name}
 		for _, volume := range set.Template.Spec.Volumes {
 			volumes = append(volumes, volume.Name)
 		}
@@ -85,22 +84,6 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 func TestGrowingRestartsNoPod(t *testing.T) {
 	pod := func(values string) any { return render(t, values)[4].(*apps.StatefulSet).Spec.Template }
 	require.Equal(t, pod("nodes: 3"), pod("{nodes: 9, clusterID: 00000000000000a1}"))
-}
-
-func TestOnlyAnInstallationWithoutAnIDFoundsACluster(t *testing.T) {
-	for values, args := range map[string][]string{
-		"":         {"init", "--nodes=$(NODES)", "--url=http://metrics-0.metrics-peers:9400"},
-		everything: {"init", "--url=https://metrics-0.metrics-peers:9400", "--tls-cert=/tls/tls.crt"},
-	} {
-		pod := render(t, values)[5].(*batch.Job).Spec.Template
-		require.Subset(t, pod.Spec.Containers[0].Args, args)
-		require.Len(t, pod.Spec.Containers[0].VolumeMounts, len(pod.Spec.Volumes))
-		require.Empty(t, pod.Labels, "the services would take the job's pod for a node")
-	}
-	require.Len(t, render(t, "", "--is-upgrade"), 5)
-	withID := render(t, "clusterID: 00000000000000a1")
-	require.Len(t, withID, 5)
-	require.Equal(t, "00000000000000a1", withID[1].(*core.ConfigMap).Data["cluster-id"])
 }
 
 func TestEveryNodeHasAnExternalURL(t *testing.T) {
@@ -117,10 +100,48 @@ func TestEveryNodeHasAnExternalURL(t *testing.T) {
 func TestMistakesInValuesAreNamed(t *testing.T) {
 	for values, named := range map[string]string{
 		"nodes: 2": "nodes", "replicas: 5": "replicas", "bucket: history": "bucket",
+		"zones: [a, b]": "zones", "zones: [a, b, c, d]": "zones",
 		"clusterID: mine": "clusterID", "tlsSecret: certificate": "externalURL",
 	} {
 		report, err := helm(values, "template", "metrics")
 		require.Error(t, err)
 		require.Contains(t, report, named)
+	}
+}
+
+// A tool that applies the chart again would run such a job again.
+func TestTheChartFoundsNoCluster(t *testing.T) {
+	text, err := helm("", "template", "metrics")
+	require.NoError(t, err)
+	require.NotContains(t, text, "kind: Job")
+	notes, err := helm(everything, "install", "--dry-run=client", "metrics")
+	require.NoError(t, err, notes)
+	require.Contains(t, notes, "exec metrics-0 -- /tidemark init --nodes 12")
+	require.Equal(t, "00000000000000a1", render(t, "clusterID: 00000000000000a1")[1].(*core.ConfigMap).Data["cluster-id"])
+}
+
+func TestTheProgressFileHasAVolumeOfItsOwn(t *testing.T) {
+	set := render(t, "")[4].(*apps.StatefulSet).Spec
+	node := set.Template.Spec.Containers[0]
+	require.Contains(t, node.Env, core.EnvVar{Name: "XDG_STATE_HOME", Value: "/state"})
+	require.Contains(t, node.VolumeMounts, core.VolumeMount{Name: "state", MountPath: "/state"})
+	require.Equal(t, "state", set.VolumeClaimTemplates[1].Name)
+	require.Contains(t, node.Args, "--join=metrics-0.metrics-peers:9500,metrics-1.metrics-peers:9500,metrics-2.metrics-peers:9500")
+}
+
+func TestEachZoneHasItsShareOfTheNodes(t *testing.T) {
+	objects := render(t, "{nodes: 7, zones: [a, b, c], nodeSelector: {pool: metrics}}")
+	require.Len(t, objects, 7)
+	for i, zone := range []string{"a", "b", "c"} {
+		set := objects[4+i].(*apps.StatefulSet)
+		pod := set.Spec.Template
+		require.Equal(t, "metrics-"+zone, set.Name)
+		require.EqualValues(t, []int{3, 2, 2}[i], *set.Spec.Replicas)
+		require.Equal(t, apps.OnDeleteStatefulSetStrategyType, set.Spec.UpdateStrategy.Type)
+		require.Equal(t, map[string]string{"pool": "metrics", "topology.kubernetes.io/zone": zone}, pod.Spec.NodeSelector)
+		require.Contains(t, pod.Spec.Containers[0].Env, core.EnvVar{Name: "TIDEMARK_ZONE", Value: zone})
+		require.Contains(t, pod.Spec.Containers[0].Args, "--join=metrics-a-0.metrics-peers:9500,metrics-b-0.metrics-peers:9500,metrics-c-0.metrics-peers:9500")
+		require.Equal(t, zone, set.Spec.Selector.MatchLabels["tidemark/zone"])
+		require.True(t, labels.SelectorFromSet(objects[2].(*core.Service).Spec.Selector).Matches(labels.Set(pod.Labels)))
 	}
 }

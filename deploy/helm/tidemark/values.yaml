@@ -5,8 +5,12 @@ imagePullSecrets: []
 # To grow, raise this. To shrink, first see docs/kubernetes.md.
 nodes: 3
 
-# The ID that the installation's job has printed: kubectl logs job/NAME-init. Set it once you have over three nodes, so
-# that the first three find the rest again if they lose their volumes together. With it, an installation founds nothing.
+# Three or more values of topology.kubernetes.io/zone. The nodes are dealt out to them, and no partition then has two
+# replicas in one. Without this the loss of a zone can stop partitions. Set it at the installation, and never change it.
+zones: []
+
+# The ID that tidemark init has printed. Set it once you have over three nodes, so that the first three find the rest
+# again if they lose their volumes together.
 clusterID: ""
 
 # The name of a Secret that you have made, with the keys admin-token and cluster-secret.
@@ -38,6 +42,8 @@ resources:
 storage:
   size: 100Gi
   className: ""
+  # A second volume, by which a node notices that the first has been rolled back. Never restore it.
+  stateSize: 1Gi
 
 service:
   type: ClusterIP

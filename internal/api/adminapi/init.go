@@ -30,7 +30,12 @@ func InitRoute(b *bootstrap.Bootstrapper) rest.Route {
 			return
 		}
 		isSet := func(name string) bool { return r.URL.Query().Get(name) == "true" }
-		outcome := b.Found(r.Context(), bootstrap.Wish{Nodes: nodes, Beside: isSet("beside"), ForRestore: isSet("for_restore")})
+		var outcome bootstrap.Outcome
+		if isSet("grow") {
+			outcome = b.Grow()
+		} else {
+			outcome = b.Found(r.Context(), bootstrap.Wish{Nodes: nodes, Beside: isSet("beside"), ForRestore: isSet("for_restore")})
+		}
 		if refusal := outcome.Refusal; refusal != nil {
 			rest.Fail(w, cmp.Or(statuses[refusal.Kind], http.StatusBadRequest), "%s", refusal.Reason)
 			return

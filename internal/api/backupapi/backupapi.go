@@ -44,6 +44,7 @@ func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, 
 		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "DELETE /admin/partitions/{id}/blocks/{name}", Scope: rest.Admin, Serve: s.giveUp},
 		{Pattern: "GET /admin/bucket", Scope: rest.Admin, Serve: s.getBucket},
+		{Pattern: "GET /admin/bucket/check", Scope: rest.Admin, Serve: s.checkBucket},
 		{Pattern: "PUT /admin/bucket", Scope: rest.Admin, Serve: s.setBucket},
 	}
 }

@@ -1,7 +1,9 @@
 package backupapi
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -35,4 +37,22 @@ func (s server) setBucket(w http.ResponseWriter, r *http.Request, _ string) {
 		return
 	}
 	rest.JSON(w, http.StatusOK, to)
+}
+
+// A BucketCheck is the answer of GET /admin/bucket/check.
+type BucketCheck struct {
+	// Error is empty if the node has no bucket, or if that has worked at any time since the node started.
+	Error string `json:"error,omitempty"`
+}
+
+func (s server) checkBucket(w http.ResponseWriter, r *http.Request, _ string) {
+	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+	defer cancel()
+	var check BucketCheck
+	if s.blocks.HasBucket() {
+		if err := s.blocks.CheckFit(ctx); err != nil {
+			check.Error = err.Error()
+		}
+	}
+	rest.JSON(w, http.StatusOK, check)
 }

@@ -19,9 +19,10 @@ import (
 
 // AdoptSenders lets in the senders of the tenants that a restore has configured.
 type AdoptSenders struct {
-	// Await has the tenants whose rules are to wait for their senders, from At.
-	Await []string `json:"await,omitempty"`
-	At    int64    `json:"at,omitempty"`
+	// Await has the tenants whose rules are to wait for their senders, from At. MissingFrom is as in tenant.Awaiting.
+	Await       []string `json:"await,omitempty"`
+	MissingFrom int64    `json:"missing_from,omitempty"`
+	At          int64    `json:"at,omitempty"`
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
@@ -32,7 +33,7 @@ type AdoptSenders struct {
 func (s *state) adoptSenders(c AdoptSenders) {
 	s.noteAwaiting(c.Await, func(a *tenant.Awaiting) {
 		if a.Since == 0 {
-			a.Since = c.At
+			a.MissingFrom, a.Since = min(c.MissingFrom, c.At), c.At
 		}
 	})
 	revoked := map[string]bool{}

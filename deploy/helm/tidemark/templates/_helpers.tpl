@@ -10,3 +10,10 @@
 {{ .Values.externalURL | default (printf "http://%s.%s.svc:9400" .Release.Name .Release.Namespace) }}
 {{- end }}
 {{- end }}
+
+{{- /* The pods that every node joins through. They are always there, so a change of nodes restarts no pod. */}}
+{{- define "tidemark.seeds" -}}
+{{- range $i := until 3 }}
+{{- if $i }},{{ end }}{{ $.Release.Name }}-{{ if $.Values.zones }}{{ index $.Values.zones $i }}-0{{ else }}{{ $i }}{{ end }}
+{{- end }}
+{{- end }}

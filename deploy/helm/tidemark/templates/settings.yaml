@@ -1,4 +1,4 @@
-# These are here, and not in the pods' arguments, so that changing them restarts no pod.
+# This is here, and not in the pods' arguments, so that changing it restarts no pod.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -6,5 +6,4 @@ metadata:
   name: {{ .Release.Name }}-size
   labels: {{ include "tidemark.selector" . }}
 data:
-  nodes: {{ .Values.nodes | quote }}
   cluster-id: {{ .Values.clusterID | quote }}

@@ -1,21 +1,44 @@
 {{- $name := .Release.Name }}
-{{- $scheme := ternary "HTTPS" "HTTP" (ne .Values.tlsSecret "") -}}
+{{- $scheme := ternary "HTTPS" "HTTP" (ne .Values.tlsSecret "") }}
+{{- $zones := .Values.zones | default (list "") }}
+{{- if lt (int .Values.nodes) (len $zones) }}{{ fail "nodes must be at least the number of zones" }}{{ end }}
+{{- $sets := list }}
+{{- range $zones }}{{ $sets = append $sets (join "-" (compact (list $name .))) }}{{ end }}
+{{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+{{- $labels := .metadata.labels | default dict }}
+{{- if and (eq (get $labels "app.kubernetes.io/name") "tidemark") (eq (get $labels "app.kubernetes.io/instance") $name) (not (has .metadata.name $sets)) }}
+{{- fail (printf "this change of zones would delete the nodes of %s; see docs/kubernetes.md" .metadata.name) }}
+{{- end }}
+{{- end }}
+{{- range $i, $zone := $zones }}
+{{- $set := index $sets $i }}
+{{- $selector := include "tidemark.selector" $ | fromYaml }}
+{{- if $zone }}{{ $_ := set $selector "tidemark/zone" $zone }}{{ end }}
+{{- /* Kubernetes refuses a new volume for a StatefulSet that exists, so one of the last release goes on without. */}}
+{{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace $set }}
+{{- $hasState := or (not $running) (gt (len (dig "spec" "volumeClaimTemplates" list $running)) 1) }}
+{{- with $ }}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $name }}
+  name: {{ $set }}
   labels: {{ include "tidemark.selector" . }}
 spec:
-  replicas: {{ .Values.nodes }}
+  replicas: {{ div (sub (add .Values.nodes (len $zones)) (add1 $i)) (len $zones) }}
   serviceName: {{ $name }}-peers
   # No node is ready until all have started, and the cluster is founded.
   podManagementPolicy: Parallel
   minReadySeconds: 10
+  {{- if $zone }}
+  # Kubernetes would restart a pod in every zone at once, which takes the majority of partitions.
+  updateStrategy: {type: OnDelete}
+  {{- end }}
   selector:
-    matchLabels: {{ include "tidemark.selector" . }}
+    matchLabels: {{ toJson $selector }}
   template:
     metadata:
-      labels: {{ include "tidemark.selector" . }}
+      labels: {{ toJson $selector }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       terminationGracePeriodSeconds: 60
@@ -24,7 +47,7 @@ spec:
       # A service named tidemark would otherwise set TIDEMARK_* variables of its own.
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
-      nodeSelector: {{ toJson .Values.nodeSelector }}
+      nodeSelector: {{ toJson (merge (ternary (dict) (dict "topology.kubernetes.io/zone" $zone) (empty $zone)) .Values.nodeSelector) }}
       tolerations: {{ toJson .Values.tolerations }}
       securityContext:
         runAsNonRoot: true
@@ -55,8 +78,7 @@ spec:
             - --listen=:9400
             - --peer-listen=:9500
             - --advertise=$(POD).{{ $name }}-peers:9500
-            # These three are always there, so a change of nodes restarts no pod.
-            - --join={{ $name }}-0.{{ $name }}-peers:9500,{{ $name }}-1.{{ $name }}-peers:9500,{{ $name }}-2.{{ $name }}-peers:9500
+            - --join={{ include "tidemark.seeds" . | replace "," (printf ".%s-peers:9500," $name) }}.{{ $name }}-peers:9500
             - --cluster-secret-file=/secret/cluster-secret
             {{- if .Values.tlsSecret }}
             - --tls-cert=/tls/tls.crt
@@ -76,10 +98,17 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            # Empty, unless your cluster copies this label from nodes to pods.
             - name: TIDEMARK_ZONE
+              {{- if $zone }}
+              value: {{ quote $zone }}
+              {{- else }}
+              # Empty, unless your cluster copies this label from nodes to pods.
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+              {{- end }}
+            {{- if $hasState }}
+            - {name: XDG_STATE_HOME, value: /state}
+            {{- end }}
             - name: TIDEMARK_CLUSTER_ID
               valueFrom:
                 configMapKeyRef: {name: {{ $name }}-size, key: cluster-id, optional: true}
@@ -109,6 +138,9 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            {{- if $hasState }}
+            - {name: state, mountPath: /state}
+            {{- end }}
             - {name: secret, mountPath: /secret, readOnly: true}
             {{- if .Values.tlsSecret }}
             - {name: tls, mountPath: /tls, readOnly: true}
@@ -123,11 +155,17 @@ spec:
           secret: {secretName: {{ quote . }}}
         {{- end }}
   volumeClaimTemplates:
-    - metadata: {name: data}
+    {{- range $claim, $size := dict "data" .Values.storage.size "state" .Values.storage.stateSize }}
+    {{- if or $hasState (eq $claim "data") }}
+    - metadata: {name: {{ $claim }}}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.storage.className }}
+        {{- with $.Values.storage.className }}
         storageClassName: {{ quote . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.storage.size | quote }}}
+          requests: {storage: {{ $size | default "1Gi" | quote }}}
+    {{- end }}
+    {{- end }}
+{{- end }}
+{{- end }}
