@@ -44,6 +44,7 @@
 - [Where dashboards live, and whose format they have](dashboards.md)
 - [A node's death and return](death-and-return.md)
 - [How to delete from files that never change?](deleting.md)
+- [Who may confirm a leap of the date?](each-source-confirms-a-leap.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)

@@ -223,7 +223,7 @@ func (f *fleet) write(a *agent, r *request) bool {
 	for id, s := range a.series {
 		if p := f.partitions[id]; p.available() && r.via.reaches(p.leader) {
 			s.Note(cmp.Or(r.watch.Source(), p.state.Address(uint32(r.via.id))), 0)
-			s.at = p.state.Clock()
+			s.at = p.state.Heard()
 		} else {
 			all = false
 		}

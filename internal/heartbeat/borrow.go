@@ -125,7 +125,7 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 
 // lenders returns the nodes that may be asked for the time. There are none if heartbeats bring it.
 func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
-	line := p.cfg.Time.timeline()
+	line := p.cfg.Time.Timeline()
 	needsSenders := len(p.voices) == 0 && p.cfg.Time.hasIntake.Load() && line.Earliest() < line.Now
 	switch {
 	case p.cfg.Placement == nil:

@@ -97,6 +97,7 @@ func (n *node) accept(ahead time.Duration) {
 	at := time.Now().Add(ahead).UnixMilli()
 	r := n.sender.Begin(n.tenant("acme", nil), "10.0.0.7")
 	r.Covers(batchOf("", at, at), at, at)
+	n.store(n.tenant("acme", nil), "balancer", "", at)
 	r.Accepted()
 }
 

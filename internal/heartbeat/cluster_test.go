@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -94,6 +95,9 @@ type partition struct {
 type stored struct {
 	tenant string
 	at     int64
+	// host and newest are set only for a series that store has written.
+	host   string
+	newest int64
 	seriestable.Record
 }
 
@@ -372,7 +376,11 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 		}
 		r.unaware.Apply(entry, shard(nil))
 		result := r.state.Apply(entry, shard(r.series))
-		r.line.Store(new(r.Timeline().Then(r.state.Heard())))
+		line := r.Timeline()
+		if line.Now == 0 && r.state.Heard() != 0 {
+			line.Leaps = r.state.EarlierLeaps()
+		}
+		r.line.Store(new(line.Then(r.state.Heard())))
 		done(result, nil)
 	}
 	if r.available() {
@@ -460,6 +468,37 @@ func (sh shard) CountRunning(selections []watermark.Selection) []int {
 		}
 	}
 	return running
+}
+
+// Arrivals knows a series' newest point as roughly as a real shard does.
+func (sh shard) Arrivals(since int64, wanted func(string) bool) iter.Seq[watermark.Arrival] {
+	return func(yield func(watermark.Arrival) bool) {
+		for _, s := range sh {
+			_, latest, _ := seriestable.Between(s.newest, s.newest).End()
+			a := watermark.Arrival{Tenant: s.tenant, Via: s.Via, Roams: s.Roams(), At: s.at, LeastAge: s.at - latest, MostAge: s.at - s.newest}
+			if s.newest != 0 && s.at >= since && wanted(s.tenant) && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// store applies a point of a host to each of its tenant's partitions that can take it.
+func (c *cluster) store(t *tenant.Tenant, source, host string, at int64) {
+	for _, id := range t.Layout.Partitions() {
+		p := c.partitions[id]
+		if !p.available() {
+			continue
+		}
+		i := slices.IndexFunc(p.series, func(s *stored) bool { return s.tenant == t.ID && s.host == host })
+		if i < 0 {
+			i, p.series = len(p.series), append(p.series, &stored{tenant: t.ID, host: host})
+		}
+		s := p.series[i]
+		s.Note(model.SourceID(source), 0)
+		s.at, s.newest = p.state.Heard(), max(s.newest, at)
+		p.state.NoteWrite(t.ID, s.Via, at)
+	}
 }
 
 func (sh shard) ForgetRoaming() {

@@ -86,7 +86,11 @@ func TestNodesThatStartWithTheSameWrongClockDoNotVouchForEachOther(t *testing.T)
 }
 
 func (n *node) checkPresent() (err error) {
-	n.yield(func() { err = n.proposer.CheckPresent(context.Background()) })
+	n.yield(func() {
+		if err = n.proposer.CheckPresent(context.Background()); err == nil {
+			err = n.marks.CheckSenders(context.Background(), n.tenant("acme", nil), n.time.Timeline())
+		}
+	})
 	return err
 }
 

@@ -87,13 +87,8 @@ func (s *Sender) takeNews(hb watermark.Heartbeat, full bool) news {
 	for f := range tr.active {
 		s.hear(f, hb.At)
 	}
-	s.leap.review(s.cfg.Time.timeline(), s.cfg.Time.startedAt, hb.At)
 	if n.hasBatch = !full || allRefused || n.pace == noBound; n.hasBatch {
 		n.holds = tr.holds(hb.At, allRefused)
-		for _, h := range s.leap.holds(hb.At) {
-			h.fleeting = true
-			n.holds = append(n.holds, &h)
-		}
 	}
 	s.logCrowd(allRefused, tr.queues.common.stands(hb.At), full)
 	hb.Stored = tr.retries.stored(hb.At)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -80,6 +81,7 @@ type round struct {
 	way watermark.Way
 	// version is the one by whose rules the partitions are to apply their logs.
 	version        release.Version
+	leaps          []timeline.Leap // that the node knows of
 	mostStopped    bool
 	moved          []watermark.Silence
 	patienceOf     func(tenant string) int64
@@ -182,6 +184,9 @@ func (a *arrival) heartbeatFor(p model.Partition, state *watermark.State, blanke
 func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark.Tick) {
 	if version := max(r.version, release.V9); state.Version() < version {
 		tick.Version = version
+	}
+	if state.Clock() == 0 { // It may have been reset under a wrong date, and must not take that for the time that has passed.
+		tick.EarlierLeaps = r.leaps
 	}
 	if r.horizons != nil && state.NeedsHorizons(tick) {
 		tick.LongHorizons = r.horizons()[l.partition]

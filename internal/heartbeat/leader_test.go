@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -66,3 +67,7 @@ func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
 func (*loneLeader) CountRunning(all []watermark.Selection) []int { return make([]int, len(all)) }
 func (*loneLeader) TenantsOf(uint32) []string                    { return nil }
 func (*loneLeader) ForgetRoaming()                               {}
+
+func (*loneLeader) Arrivals(int64, func(string) bool) iter.Seq[watermark.Arrival] {
+	return func(func(watermark.Arrival) bool) {}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/clock/timeline"
 )
 
 // Each of these tests lives through six hours of heartbeats, which takes up to a minute under the race detector.
@@ -32,7 +31,7 @@ func TestALeapHidesAndRefusesNoPointWhoeverSharesIt(t *testing.T) {
 					}
 					n.run(10 * time.Minute)
 					require.WithinDuration(t, time.Now().Add(leap), n.time.Now(), sec)
-					require.WithinDuration(t, time.Now().Add(timeline.Grace), n.sureTime(), 5*sec)
+					require.WithinDuration(t, time.Now(), n.sureTime(), 5*sec)
 				}
 			})
 		})

@@ -87,20 +87,20 @@ func (t *NodeTime) offset() int64 {
 // Ago returns the latest time that is surely so old, or math.MinInt64 if the node cannot tell yet. Whatever is hidden,
 // destroyed or refused for its age goes by this, which counts the time that the cluster has run, and not by Now.
 func (t *NodeTime) Ago(age time.Duration) int64 {
-	line := t.timeline()
+	line := t.Timeline()
 	if line.Now == 0 {
 		return math.MinInt64
 	}
 	return min(line.Then(t.Now().UnixMilli()).Ago(age), t.Earliest().Add(-age).UnixMilli())
 }
 
-// Earliest is Now if senders agree with that, and otherwise the time without its long leaps. Running alone cannot
+// Earliest is Now if senders agree with that, and otherwise the time without its leaps. Running alone cannot
 // protect the points of the true time under a date that stays ahead, since they seem old as they arrive.
 func (t *NodeTime) Earliest() time.Time {
 	if t.vouched.Load() {
 		return t.Now()
 	}
-	return time.UnixMilli(t.timeline().Then(t.Now().UnixMilli()).Earliest())
+	return time.UnixMilli(t.Timeline().Then(t.Now().UnixMilli()).Earliest())
 }
 
 // record takes the timeline of the node's partitions, or another node's.
@@ -119,9 +119,10 @@ func (t *NodeTime) wasLater() bool {
 }
 
 // LeaptOver is that of the cluster's timeline.
-func (t *NodeTime) LeaptOver(at int64) bool { return t.timeline().LeaptOver(at) }
+func (t *NodeTime) LeaptOver(at int64) bool { return t.Timeline().LeaptOver(at) }
 
-func (t *NodeTime) timeline() timeline.Timeline {
+// Timeline returns that of the node's partitions, or another node's if those have none.
+func (t *NodeTime) Timeline() timeline.Timeline {
 	if line := t.recorded.Load(); line.Now != 0 {
 		return *line
 	}
@@ -141,7 +142,7 @@ func (t *NodeTime) timelineOfReplicas() timeline.Timeline {
 // Latest is Now, unless that is in doubt for being behind what the logs have recorded.
 func (t *NodeTime) Latest() time.Time {
 	if errors.Is(t.Doubt(), errSetBack) {
-		return time.UnixMilli(max(t.Now().UnixMilli(), t.timeline().Now))
+		return time.UnixMilli(max(t.Now().UnixMilli(), t.Timeline().Now))
 	}
 	return t.Now()
 }

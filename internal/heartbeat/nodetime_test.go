@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 )
 
@@ -213,7 +212,7 @@ func TestANodeWithoutReplicasLearnsOfALeap(t *testing.T) {
 			}
 			c.run(15 * sec)
 			require.WithinDuration(t, time.Now().Add(leap), c.nodes[1].time.Now(), sec)
-			require.WithinDuration(t, time.Now().Add(timeline.Grace), c.nodes[1].sureTime(), 15*sec)
+			require.WithinDuration(t, time.Now(), c.nodes[1].sureTime(), 15*sec)
 		})
 	}
 }
@@ -242,7 +241,7 @@ func TestADateThatStaysAheadExpiresPointsOnlyIfSendersShareIt(t *testing.T) {
 					}
 				}
 				for _, n := range c.nodes {
-					byDate := n.time.Ago(retention) > time.Now().Add(timeline.Grace).UnixMilli()
+					byDate := n.time.Ago(retention) > time.Now().UnixMilli()
 					require.Equal(t, name == "all", byDate, "%s, node %d, intake: %t", name, n.id, intake)
 				}
 			})

@@ -47,6 +47,8 @@ type ProposerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
 	IsTokenDeleted func(token string) bool
+	// WritesV10 is the cluster version's. Nil means false.
+	WritesV10 func() bool
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -105,6 +107,9 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
+	}
+	if cfg.WritesV10 == nil {
+		cfg.WritesV10 = func() bool { return false }
 	}
 	if cfg.IsTokenDeleted == nil {
 		cfg.IsTokenDeleted = func(string) bool { return false }
@@ -242,7 +247,9 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.ledRounds++
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
-	round.version = release.V10
+	if round.version = release.V10; !p.cfg.WritesV10() {
+		round.version, round.leaps = release.V11, p.cfg.Time.Timeline().Then(round.now).Leaps
+	}
 	p.findGone(ctx, round)
 	p.findMoved(ctx, round, result.led)
 

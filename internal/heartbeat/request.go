@@ -174,7 +174,6 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.firstSeries, f.lastSeries = firstSeries, lastSeries
 	if !f.undated {
 		s.time.vote(newest, s.mono())
-		s.leap.note(f, s.now())
 		s.cfg.Time.noteTaken(newest)
 	}
 }

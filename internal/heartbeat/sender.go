@@ -99,7 +99,6 @@ type Sender struct {
 
 	mu                 sync.Mutex
 	time               steadyClock
-	leap               leapTrial
 	tracker            *tracker
 	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
 	resumes            int64 // the epoch before, if only a short pause has ended it
@@ -417,7 +416,6 @@ func (s *Sender) startEpoch(why string) {
 func (s *Sender) forgetOldTime() {
 	active := s.tracker.active
 	s.tracker = newTracker(s.cfg.Partitions)
-	s.leap = leapTrial{}
 	s.last = 0
 	s.lastSent = 0
 	s.repeated = 0

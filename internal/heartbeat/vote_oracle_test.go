@@ -11,33 +11,81 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 )
 
-// The oracle is the true time, which every sender keeps. Any number of nodes get one wrong clock, by a step or by restarts in turn.
-// Each node must go by the true time after a step. After restarts with a slow clock it must do so or mark its answers.
-// After restarts with a fast one only the watermark is right, which is part of bug A33.
+// The oracle is the true time, which the senders of one tenant keep. Any number of nodes get one wrong clock: by a step, by
+// restarts in turn, or by a restart of all. That tenant's watermark must never pass the true time. Each node must go by
+// the true time after a step, and after restarts it must do so or mark its answers.
+//
+// An agent may share the wrong clock, for that tenant or another, and the tenant's senders may always be slow.
 func TestNoClocksOutvoteTheSenders(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24 * *seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1)), false) })
+			bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1))) })
+			bubble.Test(t, func(t *testing.T) { tellLeapStory(t, rand.New(rand.NewPCG(seed, 2))) })
 		})
 	}
 }
 
-// The same stories, in which each node must also keep the true time or mark its answers after restarts with a fast clock.
-func TestNodesThatRestartAheadKeepTheTrueTimeOrMarkTheirAnswers(t *testing.T) {
-	if knownbug.Open(t, "A33", "goes by a fast clock: true") {
-		return
+// tellLeapStory stops the whole cluster, and starts it with clocks that are right or ahead.
+func tellLeapStory(t *testing.T, random *rand.Rand) {
+	pick := func(among ...time.Duration) time.Duration { return among[random.IntN(len(among))] }
+	stop, ahead := pick(5*sec, 5*sec, 4*time.Minute), pick(0, 3*time.Minute, time.Hour, 400*24*time.Hour)
+	every, lag := pick(5*sec, time.Minute, 4*time.Minute), pick(0, 0, 3*time.Minute)
+	agent := []string{"", "ops", "acme"}[random.IntN(3)]
+	t.Logf("a stop of %v, %v ahead; senders every %v, %v late; an agent with the nodes' clock for %q", stop, ahead, every, lag, agent)
+	agentsSource := "balancer"
+	if every > 90*sec { // In one source with the agent, nothing would show that the others write less often than once a horizon.
+		agentsSource = "node"
 	}
-	for seed := range uint64(24 * *seeds) {
-		bubble.Test(t, func(t *testing.T) { tellVoteStory(t, rand.New(rand.NewPCG(seed, 1)), true) })
+	c := newCluster(t, 1+2*random.IntN(2), 4)
+	c.run(10 * sec)
+	n, next, wrongBy := c.nodes[0], time.Now(), time.Duration(0)
+	pass := func(d time.Duration, check func()) {
+		for ; d > 0; d -= 5 * sec {
+			for ; n.sender.Ready() && !next.After(time.Now()); next = next.Add(every) { // They keep what they could not send.
+				n.offerFrom("acme", "balancer", "a", time.Until(next)-lag)
+				n.offerFrom("acme", "balancer", "b", time.Until(next)-lag)
+			}
+			if agent != "" {
+				n.offerFrom(agent, agentsSource, "agent", wrongBy)
+			}
+			c.run(5 * sec)
+			require.False(t, c.markOfAcme().After(time.Now()), "the watermark is %v ahead", time.Until(c.markOfAcme()))
+			check()
+		}
 	}
+	pass(3*every+30*sec, func() {})
+	c.stopAll(stop, ahead)
+	if wrongBy = ahead; agent != "" {
+		n.offerFrom(agent, agentsSource, "agent", -stop-15*sec) // A scrape from before the stop.
+	}
+	pass(2*every+2*time.Minute, func() {})
+	pass(12*time.Minute, func() {
+		if ahead == 0 {
+			require.WithinDuration(t, time.Now(), c.markOfAcme(), 17*sec, "true pages are held")
+			require.NoError(t, n.checkPresent())
+			return
+		}
+		require.WithinDuration(t, time.Now(), c.markOfAcme(), 25*sec+every+lag, "true pages are held")
+		require.ErrorContains(t, c.nodes[len(c.nodes)-1].checkPresent(), "ahead of their senders'")
+	})
 }
 
-func tellVoteStory(t *testing.T, random *rand.Rand, marksFastClocks bool) {
+// offerFrom is offerAs for a named source, so that the partitions learn how often it writes.
+func (n *node) offerFrom(tenant, source, host string, ahead time.Duration) {
+	at, team := time.Now().Add(ahead).UnixMilli(), n.tenant(tenant, nil)
+	r := n.sender.Begin(team, "10.0.0.7")
+	r.From(heartbeat.Addressing{Name: source, Host: "balancer", Proxied: true})
+	r.Covers(batchOf(host, at, at), at, at)
+	n.store(team, source, host, at)
+	r.Accepted()
+}
+
+func tellVoteStory(t *testing.T, random *rand.Rand) {
 	nodes := 3 + random.IntN(3)
 	intakes := 1 + random.IntN(nodes)
 	c := newCluster(t, nodes, 4, withRoles(intakes), func(c *cluster) {
@@ -65,8 +113,7 @@ func tellVoteStory(t *testing.T, random *rand.Rand, marksFastClocks bool) {
 	c.keepTrueTime(t, busy, every, 2*time.Minute, func() {})
 	c.keepTrueTime(t, busy, every, 21*time.Minute, func() {
 		for _, n := range c.nodes {
-			mustMark := ahead < 0 || (marksFastClocks && ahead > 4*time.Minute)
-			if stepped || (mustMark && n.time.Doubt() == nil && n.checkPresent() == nil) {
+			if stepped || (n.time.Doubt() == nil && n.checkPresent() == nil) {
 				require.WithinDuration(t, time.Now(), n.time.Now(), sec, "node %d; restarted, and goes by a fast clock: %t", n.index, !stepped && ahead > 0)
 			}
 		}

@@ -28,6 +28,7 @@ func (n *node) offerAs(tenant, sender string, ahead time.Duration) {
 	r := n.sender.Begin(n.tenant(tenant, nil), "10.0.0.7")
 	r.Covers(batchOf(sender, at, at), at, at)
 	if n.sender.Ready() {
+		n.store(n.tenant(tenant, nil), "balancer", sender, at)
 		r.Accepted()
 	} else {
 		r.Refused("unavailable", "")

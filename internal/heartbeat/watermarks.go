@@ -41,6 +41,8 @@ type Watermarks struct {
 
 	mu      sync.Mutex
 	highest map[watermark.Terms]peak // by tenant
+	// confirmed has the end of the last leap that each tenant's senders are known to have confirmed.
+	confirmed map[string]int64
 	// failedAt is when each node last gave no recent reading, by the monotonic clock, unless it has since.
 	failedAt map[rpc.NodeID]time.Duration
 	// usual is how long the other answers have lately taken.
@@ -52,7 +54,7 @@ type peak struct{ mark, offset int64 }
 
 // NewWatermarks returns a Watermarks, which also answers other nodes.
 func NewWatermarks(cfg WatermarksConfig) *Watermarks {
-	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}, failedAt: map[rpc.NodeID]time.Duration{}}
+	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}, failedAt: map[rpc.NodeID]time.Duration{}, confirmed: map[string]int64{}}
 	w.explaining.place = make(chan struct{}, 1)
 	cfg.Network.Handle(methodMarks, w.serveMarks)
 	cfg.Network.Handle(methodExplain, w.serveExplain)
@@ -120,7 +122,8 @@ func (w ByTerms) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []water
 // anyTerms is the key of a tenant's highest watermark under all the terms that it has had. No tenant has such terms.
 func anyTerms(t *tenant.Tenant) watermark.Terms { return watermark.Terms{Tenant: t.ID, Lateness: -1} }
 
-func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key func(*tenant.Tenant) watermark.Terms) []watermark.Outlook {
+// readSlots returns one for each partition of each tenant, in order.
+func (w *Watermarks) readSlots(ctx context.Context, tenants []*tenant.Tenant) []slot {
 	count := 0
 	for _, t := range tenants {
 		count += len(t.Layout.Partitions())
@@ -133,6 +136,11 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		}
 	}
 	w.improve(ctx, slots)
+	return slots
+}
+
+func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key func(*tenant.Tenant) watermark.Terms) []watermark.Outlook {
+	slots := w.readSlots(ctx, tenants)
 	outlooks := make([]watermark.Outlook, len(tenants))
 	for i, t := range tenants {
 		n := len(t.Layout.Partitions())

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
@@ -43,20 +44,68 @@ func TestAnIntakeWithoutReplicasDoubtsADateThatIsBehindTheLogs(t *testing.T) {
 	}
 }
 
-func TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate(t *testing.T) {
-	for _, every := range []time.Duration{15 * sec, 2 * time.Minute} {
+func TestATenantThatIsAlwaysLateConfirmsATrueStopAtOnce(t *testing.T) {
+	for _, every := range []time.Duration{10 * sec, 2 * time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			c := newCluster(t, 1, 4)
-			c.sendToAll(c.nodes, 30*sec)
+			c.run(10 * sec)
+			c.nodes[0].send(-10*time.Minute, 30*sec)
 			c.stopAll(20*time.Minute, 0)
-			for behind := 20 * time.Minute; behind >= 0; behind -= every {
-				c.nodes[0].offerAs("ops", "", -behind)
-			}
-			for range 60 {
+			for passed := time.Duration(0); passed < 10*time.Minute; passed += every {
 				c.nodes[0].offerAs("acme", "", -10*time.Minute)
-				c.run(10 * sec)
+				c.run(every)
+				require.NoError(t, c.nodes[0].checkPresent())
+				if passed >= 2*time.Minute {
+					require.WithinDuration(t, time.Now(), c.markOfAcme(), 30*sec)
+				}
 			}
-			require.WithinDuration(t, time.Now(), c.markOfAcme(), 30*sec)
 		})
 	}
+}
+
+func TestATenantWhoseSendersDiedInATrueStopIsHeldNoLongerThanAnyOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(20*time.Minute, 0)
+		for range 120 {
+			c.run(sec)
+			require.Equal(t, rollCall.mark(c, c.tenant("silent", nil)), c.markOfAcme().UnixMilli())
+		}
+		require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec)
+	})
+}
+
+func TestAReleaseEndsTheTrialOfALeap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(5*sec, time.Hour)
+		c.keepTrueTime(t, c.nodes, 10*sec, 3*time.Minute, func() {})
+		acme := c.tenant("acme", nil)
+		for _, p := range c.partitions {
+			restored, err := watermark.Restore(p.state.Snapshot())
+			require.NoError(t, err)
+			require.Equal(t, p.state.Outlook(watermark.TermsOf(acme)), restored.Outlook(watermark.TermsOf(acme)))
+			require.Equal(t, watermark.ReasonLeap, p.state.Explain(acme)[0].Reason)
+			p.state.Apply(watermark.Release("acme", p.state.LastTick()), shard(p.series))
+		}
+		c.run(2 * sec)
+		require.WithinDuration(t, time.Now().Add(time.Hour), c.markOfAcme(), 20*sec)
+	})
+}
+
+// One partition has lost all its replicas' disks, and begins anew while the date is ahead.
+func TestAPartitionThatIsResetUnderAWrongDateKnowsOfTheLeap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		c.sendToAll(c.nodes, 30*sec)
+		c.nodes[0].kill()
+		reset := c.partitions[1]
+		reset.state, reset.unaware, reset.series = watermark.New(), watermark.New(), nil
+		reset.line.Store(nil)
+		c.stopAll(sec, 31*24*time.Hour)
+		const retention = 24 * time.Hour
+		require.WithinDuration(t, time.Now().Add(-retention), time.UnixMilli(reset.line.Load().Ago(retention)), 10*sec)
+	})
 }

@@ -10,6 +10,9 @@ func (r *Replica) Timeline() timeline.Timeline { return r.shard.Timeline() }
 
 // followClock passes the watermark's clock on to the shard.
 func (r *Replica) followClock() {
+	if r.timeline.Now == 0 && r.watermark.Heard() != 0 {
+		r.timeline.Leaps = r.watermark.EarlierLeaps()
+	}
 	r.timeline = r.timeline.Then(r.watermark.Heard())
 	r.shard.SetTimeline(r.timeline)
 	r.shard.Advance(r.timeline.Now)

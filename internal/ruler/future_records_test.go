@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-// The date is ten minutes ahead for half a minute. The load rises before that date comes.
+// The date is ten minutes ahead for half a minute, and no sender holds the watermark back. The load rises before that date comes.
 func TestWhatWasRecordedUnderAFutureDateGivesWayToTheTrueValues(t *testing.T) {
 	if knownbug.Open(t, "A14", "values of the wrong date have stayed") {
 		return

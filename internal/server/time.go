@@ -27,12 +27,20 @@ func (n *node) awaitTime(ctx context.Context) error {
 	}
 }
 
-// doubtOfPresent returns why a query that names no time may miss the newest points.
-func (n *node) doubtOfPresent(ctx context.Context) error {
-	if err := n.doubtForQuery(ctx); err != nil {
-		return err
+// doubtOfPresent returns a function that says why a query that names no time may miss a tenant's newest points.
+func (n *node) doubtOfPresent(watermarks *heartbeat.Watermarks) func(context.Context, string) error {
+	return func(ctx context.Context, id string) error {
+		if err := n.doubtForQuery(ctx); err != nil {
+			return err
+		}
+		if err := n.proposer.CheckPresent(ctx); err != nil {
+			return err
+		}
+		if t, ok := n.catalog.Tenant(id); ok {
+			return watermarks.CheckSenders(ctx, t, n.time.Timeline())
+		}
+		return nil
 	}
-	return n.proposer.CheckPresent(ctx)
 }
 
 // doubtForQuery returns why the time of a query that names none may be wrong. It waits only for a doubt that is about to end.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // This file says what the coming and going of intakes means for senders.
@@ -121,7 +120,7 @@ func (s *State) doubtLost(t *team, lost *cutoff) {
 // adoptSources finds the tenants with series that know only an intake. It may have gone before it could report them.
 func (s *State) adoptSources(in *Intake, shard Shard) {
 	for _, id := range shard.TenantsOf(model.SourceID(in.Name)) {
-		t := s.teamOf(TermsOf(&tenant.Tenant{ID: id, Settings: tenant.Defaults()}))
+		t := s.teamOf(s.termsOf(id))
 		if c := s.sourceOf(t, in.Name, ""); c != nil && c.first == 0 {
 			c.hear(Heard{At: in.At, Home: in.address()})
 		}

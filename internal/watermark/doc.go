@@ -16,6 +16,8 @@
 //   - A whole source falls silent (source.go), or series do so as a zone is lost (cutoff.go). Their senders may be late
 //     or dead. That is a doubt (doubt.go), which lasts long, holds only those senders' series, and is shown as a Wait.
 //
+// After a leap of the date, each source holds its tenant until it has confirmed the leap (leap.go).
+//
 // An intake with thousands of tenants in trouble holds all tenants at once instead (crowds.go).
 //
 // The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that

@@ -3,6 +3,7 @@ package watermark
 import (
 	"fmt"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
@@ -21,6 +22,7 @@ func (t *Tick) Encode() []byte {
 		LongHorizons: horizonsToProto(t.LongHorizons), LongestHorizon: t.LongestHorizon,
 		Reports: reportsToProto(t.Reports, t.Now), SerialReports: serialReportsToProto(t.SerialReports, t.Now),
 		GivenUp: t.GivenUp, Moved: t.Moved, Way: uint32(t.Way), MostStopped: t.MostStopped,
+		EarlierLeaps: codec.Convert(t.EarlierLeaps, func(l timeline.Leap) *watermarkpb.Leap { return &watermarkpb.Leap{From: l.From, To: l.To} }),
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -91,6 +93,7 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		LongHorizons: horizonsFromProto(m.LongHorizons), LongestHorizon: m.LongestHorizon,
 		Reports: reportsFromProto(m.Reports, m.Now), SerialReports: d.serialReports(m.SerialReports, m.Now),
 		GivenUp: m.GivenUp, Moved: m.Moved, Way: d.way(m.Way), MostStopped: m.MostStopped,
+		EarlierLeaps: codec.Convert(m.EarlierLeaps, func(l *watermarkpb.Leap) timeline.Leap { return timeline.Leap{From: l.From, To: l.To} }),
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin

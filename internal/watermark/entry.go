@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -26,6 +27,8 @@ type Tick struct {
 	Way           Way
 	// Moved is what State.AddMoved gave. It needs cluster version 10.
 	Moved []uint64
+	// EarlierLeaps are those that the leader's node knows of, if the partition has no clock yet. They need cluster version 11.
+	EarlierLeaps []timeline.Leap
 	// MostStopped says that most tenants have just stopped writing, which is a failure on the senders' way.
 	MostStopped bool
 

@@ -21,6 +21,8 @@ const (
 	ReasonIntakeBehind = "intake_behind"
 	ReasonNoIntake     = "no_intake"
 	ReasonLoadBalancer = "load_balancer"
+	// ReasonLeap says that some of the tenant's senders have yet to confirm a leap of the date.
+	ReasonLeap = "date_leapt"
 	// ReasonOverload says that an intake has refused most tenants, and so holds all.
 	ReasonOverload = "overload"
 	// ReasonSourceBack says that a silence is over, but for the retries of its senders. A Wait has it only for a source
@@ -76,6 +78,8 @@ func (c Cause) Remedy() string {
 			return "Check the nodes' disks and processors, and add nodes if they are short. Give gateways and the load balancer more connections."
 		}
 		return "Wait if the named sender is gaining. If it is not, give it more bandwidth, set its clock right, or stop it."
+	case ReasonLeap:
+		return "After a stop of the cluster, wait for the senders' backlogs. Otherwise set the nodes' clocks right, or the senders'." + release
 	case ReasonOverload:
 		return "Check the nodes' disks and processors, bring back those that are down, and add nodes if they are short."
 	case ReasonIntakeLost, ReasonRollCall:
@@ -146,7 +150,7 @@ func (s *State) ExplainFor(t Terms) []Cause {
 			causes = append(causes, s.explainTrouble(p, mark))
 		}
 	}
-	causes = slices.Concat(causes, s.explainLosses(t), s.explainRough(t), s.explainDoubts(t), s.explainCrowds(t))
+	causes = slices.Concat(causes, s.explainLosses(t), s.explainRough(t), s.explainDoubts(t), s.explainCrowds(t), s.explainTrial(t))
 	for _, in := range s.intakes {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))

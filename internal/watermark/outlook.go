@@ -61,6 +61,8 @@ type Outlook struct {
 	// Waits name the senders that are silent and may be dead. GivenUp has those that were given up in the last hour:
 	// by patience, by a release, or because their nodes were declared dead. Append leaves both out.
 	Waits, GivenUp []Wait `json:",omitempty"`
+	// Date is what the tenant's senders say of the last leap of the date. Append leaves it out.
+	Date DateVerdict `json:",omitempty"`
 	// Written is a number that changes whenever the tenant's points do, or zero if that is not known. Only the outlook
 	// over all of a tenant's partitions has it. Append and Merge leave it out.
 	Written uint64 `json:"-"`
@@ -107,6 +109,7 @@ func (o Outlook) Merge(other Outlook) Outlook {
 	}
 	return Outlook{
 		Refusal:  refusal,
+		Date:     max(o.Date, other.Date),
 		Tenant:   min(o.Tenant, other.Tenant),
 		Unseen:   min(o.Unseen, other.Unseen),
 		Limit:    min(o.Limit, other.Limit),
@@ -198,7 +201,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
-	return s.addDoubts(s.addRough(o, t), t)
+	return s.addTrial(s.addDoubts(s.addRough(o, t), t), t)
 }
 
 // outlook returns what the trouble alone makes of a tenant's outlook. Only a lasting one can tell of strangers and retries.

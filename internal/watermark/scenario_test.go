@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -314,3 +315,7 @@ func (s *scenario) mark() {
 func (*scenario) CountRunning(all []Selection) []int { return make([]int, len(all)) }
 func (*scenario) TenantsOf(uint32) []string          { return nil }
 func (*scenario) ForgetRoaming()                     {}
+
+func (*scenario) Arrivals(int64, func(string) bool) iter.Seq[Arrival] {
+	return func(func(Arrival) bool) {}
+}

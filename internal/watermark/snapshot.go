@@ -20,6 +20,7 @@ func (s *State) Snapshot() []byte {
 		Intakes:  codec.Convert(s.intakes, Intake.toProto),
 		Losses:   codec.Convert(s.losses, (*loss).toProto),
 		Releases: codec.ConvertMap(s.releases, releaseToProto),
+		Trials:   codec.ConvertMap(s.trials, trialToProto),
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(s.troubles)) {
 		for _, t := range s.troubles[tenant] {
@@ -60,6 +61,10 @@ func Restore(snapshot []byte) (*State, error) {
 	for _, t := range m.Troubles {
 		s.troubles[string(t.Tenant)] = append(s.troubles[string(t.Tenant)], d.trouble(t))
 	}
+	for _, t := range m.Trials {
+		s.trials[string(t.Tenant)] = d.trial(t)
+	}
+	s.onTrial.Store(len(s.trials) > 0)
 	for _, r := range m.Releases {
 		s.releases[string(r.Tenant)] = r.At
 	}
@@ -111,4 +116,27 @@ func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 		request: request{Upload: uploadFromProto(m.Upload), unread: m.Unread, retried: m.Retried, grownTo: m.GrownTo},
 		origin:  origin{since: m.Since, intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail)},
 	}
+}
+
+func trialToProto(tenant string, t *trial) *watermarkpb.Trial {
+	witnesses := codec.Convert(t.witnesses, func(w *witness) *watermarkpb.Witness {
+		return &watermarkpb.Witness{
+			Via: w.via, Series: int64(w.series), UsualLag: w.usualLag, Gap: w.gap, Settled: w.settled,
+			Clock: w.clock, Newest: w.newest, TrailedAt: w.trailedAt, SteadyLag: w.steadyLag, SteadySince: w.steadySince,
+		}
+	})
+	return &watermarkpb.Trial{Tenant: []byte(tenant), Leap: t.leap.toProto(), Reach: t.reach, Witnesses: witnesses}
+}
+
+func (d *decoder) trial(m *watermarkpb.Trial) *trial {
+	if len(m.Witnesses) == 0 {
+		d.fail("the trial of a leap has no witness")
+	}
+	witnesses := codec.Convert(m.Witnesses, func(w *watermarkpb.Witness) *witness {
+		return &witness{
+			via: w.Via, series: int(w.Series), usualLag: w.UsualLag, gap: w.Gap, settled: w.Settled,
+			clock: w.Clock, newest: w.Newest, trailedAt: w.TrailedAt, steadyLag: w.SteadyLag, steadySince: w.SteadySince,
+		}
+	})
+	return &trial{leap: momentFromProto(m.Leap), reach: m.Reach, witnesses: witnesses}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // This file follows when each source is heard, and says when one is overdue.
@@ -235,6 +236,14 @@ func (c *source) onlyNode() uint32 {
 
 func (c *source) isRelayed() bool { return c.name != "" && c.home == 0 }
 
+// termsOf returns those of a tenant's last request, or the defaults.
+func (s *State) termsOf(id string) Terms {
+	if t := s.teams[id]; t != nil {
+		return t.Terms
+	}
+	return TermsOf(&tenant.Tenant{ID: id, Settings: tenant.Defaults()})
+}
+
 // teamOf returns a tenant's record for a change, with the given terms if it is new.
 func (s *State) teamOf(terms Terms) *team {
 	t := s.teams[terms.Tenant]
@@ -289,6 +298,7 @@ func (s *State) DeleteTenant(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.deleteTeam(tenant)
+	s.releaseWitnesses(tenant, "")
 }
 
 func (s *State) deleteTeam(tenant string) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -547,4 +548,8 @@ func TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget(t *testing.T) {
 	}
 	const heartbeatAndDelivery = 2 * second
 	require.LessOrEqual(t, r.now+heartbeatAndDelivery-firstHeld, int64(110*second), "held for too long")
+}
+
+func (*rig) Arrivals(int64, func(string) bool) iter.Seq[Arrival] {
+	return func(func(Arrival) bool) {}
 }

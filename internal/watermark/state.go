@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -39,6 +41,17 @@ type Shard interface {
 	TenantsOf(source uint32) []string
 	// ForgetRoaming has every series keep to the source that it last came from, until it is seen to change again.
 	ForgetRoaming()
+	// Arrivals yields one for each running series of some tenants that has been written since a time.
+	Arrivals(since int64, wanted func(tenant string) bool) iter.Seq[Arrival]
+}
+
+// An Arrival says how a series was last written: through which source, whether it often changes that, when, and how old
+// its newest point then was.
+type Arrival = struct {
+	Tenant                string
+	Via                   uint32
+	Roams                 bool
+	At, LeastAge, MostAge int64
 }
 
 // A Selection is a tenant's series that were last written from From to To. Unless Via is zero, it has only those that
@@ -92,6 +105,7 @@ func AddressOf(name string) uint32 { return max(uint32(xxh3.HashString(name)), 1
 // is safe for concurrent use beside it.
 type State struct {
 	clock, heard atomic.Int64 // written under mu
+	onTrial      atomic.Bool  // likewise, whether there are trials
 
 	mu             sync.RWMutex
 	version        release.Version       // the highest that a tick has named
@@ -101,7 +115,10 @@ type State struct {
 	troubles       map[string][]*trouble // by tenant
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
+	trials         map[string]*trial                // by tenant
 	evidence
+	// earlierLeaps are those of the last tick.
+	earlierLeaps []timeline.Leap
 
 	// The rest is used only by the rules of version 8.
 	losses         []*loss // oldest first
@@ -149,7 +166,7 @@ func newEvidence(lastSerial uint64) evidence {
 func New() *State {
 	return &State{
 		troubles: map[string][]*trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{},
-		evidence: newEvidence(0),
+		trials: map[string]*trial{}, evidence: newEvidence(0),
 	}
 }
 
@@ -178,6 +195,10 @@ func (s *State) LastTick() int64 {
 	defer s.mu.RUnlock()
 	return s.now
 }
+
+// EarlierLeaps returns the leaps that the cluster had made before the tick that has just been applied. Only a partition
+// without a clock is told of them. It is for the caller of Apply.
+func (s *State) EarlierLeaps() []timeline.Leap { return s.earlierLeaps }
 
 // LastRelease returns the time of the latest release of any tenant, or zero.
 func (s *State) LastRelease() int64 {
@@ -220,7 +241,7 @@ func (s *State) Passed(tenant string, at int64) int64 {
 }
 
 func (s *State) ceiling(t Terms) ceiling {
-	c := clockCeiling(s.Clock())
+	c := clockCeiling(s.Clock()).lower(s.leapCeiling(t.Tenant))
 	for _, trouble := range s.troubles[t.Tenant] {
 		c = c.lower(trouble.from)
 	}
@@ -298,6 +319,7 @@ func (s *State) release(tenant, source string, at int64) {
 		s.giveUp(t, func(*doubt) bool { return true })
 		s.giveUpUnnoticed(t, at)
 	}
+	s.releaseWitnesses(tenant, source)
 	if source == "" {
 		delete(s.troubles, tenant)
 		s.releaseRolls(tenant)

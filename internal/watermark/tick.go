@@ -15,6 +15,9 @@ func (s *State) tick(t *Tick, shard Shard) {
 	before, served := s.now, s.anyInService()
 	s.shut = false
 	heartbeats := s.beginTick(t)
+	if s.earlierLeaps = t.EarlierLeaps; before != 0 {
+		s.noteStep(s.now-before, shard)
+	}
 	s.takeBackPauses(t, heartbeats)
 	s.applyReports(t)
 	s.applyGivenUp(t.GivenUp)
@@ -61,6 +64,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 		}
 		s.makeAppointment(team)
 	}
+	s.judgeTrials(shard, s.now/lookEvery != before/lookEvery)
 	s.expireTroubles()
 	if s.now/minute != before/minute {
 		s.sizeSources(shard)
@@ -150,7 +154,9 @@ func (s *State) Expected() func(tenant string, via uint32, at int64) bool {
 	}
 	return func(tenant string, via uint32, at int64) bool {
 		t := s.teams[tenant]
-		if t == nil {
+		if trial := s.trials[tenant]; trial != nil && at >= trial.leap.at-trial.reach-leapMemory && at < trial.leap.at {
+			return true
+		} else if t == nil {
 			return false
 		}
 		for r := range s.roughHolding(t.Terms) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"testing"
 
@@ -125,4 +126,8 @@ func TestLogsOfVersion8GiveTheStateThatTheLastReleaseHas(t *testing.T) {
 	}
 	recorded := map[int]string{20: "182c47d31222307b", 1000: "d473fc99d3ab6821"}
 	require.Equal(t, recorded[*replayedLogs], fmt.Sprintf("%x", sum.Sum(nil)[:8]))
+}
+
+func (randomShard) Arrivals(int64, func(string) bool) iter.Seq[Arrival] {
+	return func(func(Arrival) bool) {}
 }

@@ -16,4 +16,5 @@ const (
 	versionSites              = 10
 	versionCountedEnds        = 10
 	versionCountedDeletions   = 10
+	versionLeapTrials         = 11
 )

@@ -707,7 +707,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [K16: a node with only the query role went by a wrong clock](k16-node-without-replicas.md)
 - [K17: a query that named no time was answered by a wrong clock](k17-query-by-a-wrong-clock.md)
 - [K18: a start with an old date revived expired tokens](k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end **(open)**](k19-wrong-date-that-nobody-contradicts.md)
+- [K19: a wrong date that no sender contradicts is believed in the end](k19-wrong-date-that-nobody-contradicts.md)
 - [K20: a hold after a correction of the date lost its pages](k20-hold-after-a-correction.md)
 - [K21: pagers stood still for ten minutes after a wrong date was set right](k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](k22-one-agent-vouches-for-an-old-date.md)
@@ -737,7 +737,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1220: one slow node keeps two right ones out of service](t1220-one-slow-node-shuts-out-two-right-ones.md)
 - [T1221: a fast agent that writes to two tenants stops its relay's queue](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md)
 - [T1222: after a true stop, one tenant's late exporter marks other tenants' queries](t1222-a-late-exporter-marks-other-tenants-queries.md)
-- [T1223: one agent that shares a wrong clock confirms it for every tenant **(open)**](t1223-one-agent-ends-the-trial-for-all-tenants.md)
+- [T1223: one agent that shares a wrong clock confirms it for every tenant](t1223-one-agent-ends-the-trial-for-all-tenants.md)
 
 ## Tenants, strangers and overload
 

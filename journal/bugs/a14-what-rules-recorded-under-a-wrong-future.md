@@ -8,7 +8,13 @@ Harm: Wrong answers
 
 ## Known issue
 
-What rules recorded under a wrong future date stays, in place of the true values when that date comes. The time between is never evaluated.
+If a tenant's senders share a wrong future date, what its rules record then stays in place of the true values, as in Prometheus. The time between is never evaluated. The same goes for a tenant whose senders are new or silent then.
+
+## What is fixed, and what is left
+
+[Each source now confirms a leap](../each-source-confirms-a-leap.md), so no rule records beyond the time of a sender that has the true date. `TestAllClocksAhead` shows that with the real ruler.
+What is left has a twin. The nodes and all of a tenant's senders go an hour ahead, and later back: either the first step was wrong, and the records between should go, or the second is, and they are true.
+The marked test moves the watermark itself, as such senders would.
 
 ## How it showed
 

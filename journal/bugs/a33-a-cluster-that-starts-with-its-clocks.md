@@ -8,7 +8,13 @@ Harm: False pages
 
 ## Known issue
 
-A whole cluster that starts with its clocks ahead pages for tenants whose senders write less often than once in a retry horizon. It also does if half of a tenant's senders share those clocks, or if the cluster is new. Queries that name no time find no data and are not marked, also where only half or most of the nodes restart so. A long hold after a correction skips windows.
+A new cluster or tenant whose nodes' clocks are ahead pages for lack of data, since that looks like slow senders. So does a tenant whose senders all stay silent for a retry horizon and their usual pause after the nodes restart so, since that looks like their death in a stop. A long hold after a correction skips windows.
+
+## What is fixed, and what is left
+
+[Each source now confirms a leap](../each-source-confirms-a-leap.md). That ends the cases of a seldom sender, of a tenant half of whose senders share the clocks, and of unmarked queries. `TestNoClocksOutvoteTheSenders` is the oracle.
+That page has the twins of the first two cases that are left. `TestANewClusterThatStartsAheadFollowsItsSenders` is the marked test. Nothing has been tried on the skipped windows.
+The sections below are from before.
 
 ## How it showed
 
@@ -20,7 +26,7 @@ The reviewer's opinion: Fixable after a restart, where the log and the senders' 
 
 In simulated time, a sender that wrote once a minute saw the watermark leap an hour past it as soon as the restart's freeze ended. Its requests passed for those of a slow clock, which hold nothing.
 
-But the logs show the leap, and after a true stop senders catch up with it. So after a leap each intake follows its senders (`heartbeat/trailing.go`), until one that was behind has caught up, or none has been behind for ten minutes. While most of a tenant's senders trail by no more than the leap, its watermark goes by their time. Rules then see whole windows, and true pages come.
+But the logs show the leap, and after a true stop senders catch up with it. So after a leap each intake follows its senders (`heartbeat/trailing.go` of 9bd76629), until one that was behind has caught up, or none has been behind for ten minutes. While most of a tenant's senders trail by no more than the leap, its watermark goes by their time. Rules then see whole windows, and true pages come.
 
 Holding the tenant outright would have lost the true pages for as long as the clocks stayed wrong. Taking the senders' time for the cluster's would let one slow sender set it back after a true stop.
 

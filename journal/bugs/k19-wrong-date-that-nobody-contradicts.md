@@ -2,13 +2,12 @@
 
 Area: Clocks
 
-Harm: Lost data
+## How the rest was fixed
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+`timeline.Grace` is gone, so no stop or step of over a minute counts towards a point's age. A partition without a clock, such as one that was reset, is told of the cluster's leaps in its first tick, from cluster version 11 on.
+`TestAStepForwardsExpiresNoPointEarly` and `TestAPartitionThatIsResetUnderAWrongDateKnowsOfTheLeap` fail without that. The cost is that expired points stay longer by the length of each stop.
 
-## Known issue
-
-Clocks stepped forwards expire points up to 15 min early. A partition reset under a wrong date believes it, and its node hides other partitions' points.
+The next two sections are from before, when points expired up to 15 minutes early and a reset partition believed a wrong date.
 
 ## Two histories
 

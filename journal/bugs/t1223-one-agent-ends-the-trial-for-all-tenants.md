@@ -2,13 +2,9 @@
 
 Area: Clocks
 
-Harm: False pages
+## The fix
 
-**This bug is open.**
-
-## Known issue
-
-A cluster that restarts with its clocks ahead can page for any tenant, if one sender makes the leap with it. That takes an agent which shares the wrong clock, and has a scrape queued from before.
+[Each source now confirms a leap](../each-source-confirms-a-leap.md) for itself, by its own lag from before. The partitions do that, since they see all of a series. The rest of this page is about the intakes' trial, which is gone.
 
 ## How it showed
 
@@ -18,7 +14,7 @@ An outside test of the fixes to the clocks found it. 1a1dfa2e pages too, as in [
 2. The node restarts an hour ahead. 10 s after it is ready, the agent sends its old scrape, and then ones of the wrong time.
 3. 96 s after the restart, the first tenant's `absent_over_time(up[5m])` pages. No scrape was missed.
 
-`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` is the marked test.
+`TestAnAgentThatLeapsWithTheNodeDoesNotConfirmTheDateForOtherTenants` shows it.
 
 ## The cause
 

@@ -50,8 +50,8 @@ type Config struct {
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock
-	// Doubt, if set, returns why Clock may be wrong. It may first wait for that to pass.
-	Doubt func(context.Context) error
+	// Doubt, if set, returns why Clock may be wrong for a tenant. It may first wait for that to pass.
+	Doubt func(ctx context.Context, tenant string) error
 	// Version names this build.
 	Version string
 }

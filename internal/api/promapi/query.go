@@ -16,7 +16,7 @@ func (a api) query(q *request) (*response, error) {
 	q.require("query")
 	var doubt error
 	if a.Doubt != nil && q.Form.Get("time") == "" {
-		doubt = a.Doubt(q.ctx)
+		doubt = a.Doubt(q.ctx, q.tenant)
 	}
 	at := q.millis("time", a.Clock.Now().UnixMilli())
 	limit := q.limit()

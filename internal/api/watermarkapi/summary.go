@@ -23,6 +23,8 @@ func summarize(c heartbeat.Cause) string {
 		return "a node that your agents may have used went away"
 	case watermark.ReasonIntakeBehind:
 		return "a node that takes writes is slow or cut off"
+	case watermark.ReasonLeap:
+		return "Tidemark was stopped or its clocks have leapt, and some agents have yet to catch up"
 	case watermark.ReasonOverload:
 		return "a node has turned away the writes of most tenants, and they have yet to be retried"
 	case watermark.ReasonNoIntake:

@@ -4,7 +4,7 @@
 // such as hiding a point or refusing it, goes by the time that the clock has run through, and not by its date.
 //
 // The invariant: however the clock is stepped, Ago(d) passes a time that the clock has shown only once d has really
-// passed since. It errs by no more than the grace, plus any forward steps that are too short to tell from running.
+// passed since. It errs only by forward steps that are too short to tell from running.
 package timeline
 
 import (
@@ -17,9 +17,8 @@ import (
 const (
 	// longestTick is the longest step of the clock that counts as running. It allows for an election or a restart.
 	longestTick = time.Minute
-	// Grace is how much of all its leaps together an age may include, up to a tenth of it. Short outages therefore
-	// put off no expiry.
-	Grace = 15 * time.Minute
+	// roughly is how far apart two times may be and still count as one date.
+	roughly = 15 * time.Minute
 	// maxLeaps bounds a Timeline. Beyond it, the oldest leaps count as one.
 	maxLeaps = 256
 )
@@ -86,35 +85,32 @@ func (l Timeline) Ago(age time.Duration) int64 {
 	if l.Now == 0 {
 		return math.MinInt64
 	}
-	at := l.Now - (age - min(Grace, age/10)).Milliseconds()
+	at := l.Now - age.Milliseconds()
 	for _, leap := range slices.Backward(l.Leaps) {
 		if at >= leap.To {
 			break
 		}
 		at -= leap.To - leap.From
 	}
-	return min(at, l.Now-age.Milliseconds())
+	return at
 }
 
-// Earliest returns what the clock would show without its long leaps, apart from the grace.
+// Earliest returns what the clock would show without its leaps.
 func (l Timeline) Earliest() int64 {
-	grace := Grace.Milliseconds()
-	earliest := l.Now + grace
+	earliest := l.Now
 	for _, leap := range l.Leaps {
-		if length := leap.To - leap.From; length > grace {
-			earliest -= length
-		}
+		earliest -= leap.To - leap.From
 	}
-	return min(earliest, l.Now)
+	return earliest
 }
 
 // IsUndoneBy reports whether a time is about what the clock would show without its last long leap.
 func (l Timeline) IsUndoneBy(now int64) bool {
-	grace := Grace.Milliseconds()
+	margin := roughly.Milliseconds()
 	for _, leap := range slices.Backward(l.Leaps) {
-		if length := leap.To - leap.From; length > grace {
+		if length := leap.To - leap.From; length > margin {
 			without := l.Now - length
-			return without-grace <= now && now <= without+grace
+			return without-margin <= now && now <= without+margin
 		}
 	}
 	return false
@@ -124,6 +120,6 @@ func (l Timeline) IsUndoneBy(now int64) bool {
 // time takes back a leap, and none of the time that it ran through before that.
 func (l Timeline) LeaptOver(at int64) bool {
 	return slices.ContainsFunc(l.Leaps, func(leap Leap) bool {
-		return leap.From < at && at <= leap.To+Grace.Milliseconds()
+		return leap.From < at && at <= leap.To+roughly.Milliseconds()
 	})
 }

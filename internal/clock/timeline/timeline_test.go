@@ -33,7 +33,7 @@ func TestNoStepsExpireAPointEarly(t *testing.T) {
 	for seed := range *seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
 		retention := time.Duration(20+random.IntN(600)) * time.Minute
-		owed := (retention - min(Grace, retention/10)).Milliseconds()
+		owed := retention.Milliseconds()
 		stepEvery := 2 + random.IntN(1+int(seed%8)*30)
 		var truth, wrongBy int64 = start, 0
 		var line Timeline
@@ -71,12 +71,12 @@ func TestAPointOfTheTrueTimeIsKeptUntilTheDateHasBeenWrongForARetention(t *testi
 	for seed := range *seeds {
 		random := rand.New(rand.NewPCG(seed, 1))
 		line, wrongBy := Timeline{Now: start}, int64(0)
-		for truth := int64(start + minute); truth <= start+(retention-Grace).Milliseconds(); truth += minute {
+		for truth := int64(start + minute); truth <= start+retention.Milliseconds(); truth += minute {
 			if random.IntN(20) == 0 {
 				wrongBy += randomStep(random, wrongBy)
 			}
 			line = line.Then(truth + wrongBy)
-			require.LessOrEqual(t, line.Ago(retention), truth-(retention-Grace).Milliseconds(), "seed %d", seed)
+			require.LessOrEqual(t, line.Ago(retention), truth-retention.Milliseconds(), "seed %d", seed)
 		}
 	}
 }
@@ -90,11 +90,11 @@ func TestADateThatStaysForAWholeRetentionIsBelieved(t *testing.T) {
 	require.EqualValues(t, start+31*day, line.Ago(24*time.Hour))
 }
 
-func TestShortOutagesPutOffNoExpiryUntilTheyAddUp(t *testing.T) {
+func TestNoOutageCountsTowardsAnAge(t *testing.T) {
 	line := Timeline{Now: start}.Then(start + 10*minute)
-	require.Equal(t, line.Now-day, line.Ago(24*time.Hour))
-	line = line.Then(line.Now + 10*minute)
-	require.Equal(t, line.Now-day-5*minute, line.Ago(24*time.Hour))
+	require.Equal(t, line.Now-day-10*minute, line.Ago(24*time.Hour))
+	line = line.Then(line.Now + 2*minute)
+	require.Equal(t, line.Now-day-12*minute, line.Ago(24*time.Hour))
 }
 
 func TestAMergedTimelineHasEveryLeap(t *testing.T) {

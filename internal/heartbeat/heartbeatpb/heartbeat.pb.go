@@ -579,7 +579,9 @@ type Reading struct {
 	Waits   []*watermarkpb.Wait `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
 	GivenUp []*watermarkpb.Wait `protobuf:"bytes,4,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// So has it this number, which rises whenever the tenant's points change in the partition.
-	Written       uint64 `protobuf:"varint,15,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,15,opt,name=written,proto3" json:"written,omitempty"`
+	// From cluster version 11 on, 1 if some of the tenant's senders have yet to confirm a leap of the date, and 2 if some stay behind it.
+	Date          uint32 `protobuf:"varint,5,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (x *Reading) GetWritten() uint64 {
 	return 0
 }
 
+func (x *Reading) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -700,13 +709,14 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12\x12\n" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\"C\n" +
 	"\bReadings\x127\n" +
-	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xb6\x01\n" +
+	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xca\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\aoutlook\x18\x01 \x01(\fR\aoutlook\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12.\n" +
 	"\x05waits\x18\x03 \x03(\v2\x18.tidemark.watermark.WaitR\x05waits\x123\n" +
 	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x12\x18\n" +
-	"\awritten\x18\x0f \x01(\x04R\awrittenB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\awritten\x18\x0f \x01(\x04R\awritten\x12\x12\n" +
+	"\x04date\x18\x05 \x01(\rR\x04dateB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once

@@ -66,3 +66,8 @@ func (l Lifetime) Bounds() (minT, maxT int64) {
 	}
 	return minT, maxT
 }
+
+// End returns the bounds of the newest timestamp, unless the lifetime is empty or has no end.
+func (l Lifetime) End() (earliest, latest int64, known bool) {
+	return int64(l.Last) << tickBits, (int64(l.Last)+1)<<tickBits - 1, l.First <= l.Last && l.Last != math.MaxInt32
+}

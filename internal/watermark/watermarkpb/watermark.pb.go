@@ -154,7 +154,9 @@ type Tick struct {
 	Way         uint32 `protobuf:"varint,16,opt,name=way,proto3" json:"way,omitempty"`
 	MostStopped bool   `protobuf:"varint,17,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
 	// From cluster version 10 on, the serial numbers of the silent sources that have moved, by the counts of all their partitions.
-	Moved         []uint64 `protobuf:"varint,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
+	Moved []uint64 `protobuf:"varint,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
+	// From cluster version 11 on, while the partition has no clock, the leaps of the date that the leader's node knows of.
+	EarlierLeaps  []*Leap `protobuf:"bytes,19,rep,name=earlier_leaps,json=earlierLeaps,proto3" json:"earlier_leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,65 @@ func (x *Tick) GetMoved() []uint64 {
 	return nil
 }
 
+func (x *Tick) GetEarlierLeaps() []*Leap {
+	if x != nil {
+		return x.EarlierLeaps
+	}
+	return nil
+}
+
+type Leap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leap) Reset() {
+	*x = Leap{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leap) ProtoMessage() {}
+
+func (x *Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leap.ProtoReflect.Descriptor instead.
+func (*Leap) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leap) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Leap) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // A Report says that a source has been heard.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -334,7 +395,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +407,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +420,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetTerms() *Terms {
@@ -421,7 +482,7 @@ type Dead struct {
 
 func (x *Dead) Reset() {
 	*x = Dead{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +494,7 @@ func (x *Dead) String() string {
 func (*Dead) ProtoMessage() {}
 
 func (x *Dead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +507,7 @@ func (x *Dead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dead.ProtoReflect.Descriptor instead.
 func (*Dead) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Dead) GetNodes() []uint64 {
@@ -468,7 +529,7 @@ type LongHorizon struct {
 
 func (x *LongHorizon) Reset() {
 	*x = LongHorizon{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +541,7 @@ func (x *LongHorizon) String() string {
 func (*LongHorizon) ProtoMessage() {}
 
 func (x *LongHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +554,7 @@ func (x *LongHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongHorizon.ProtoReflect.Descriptor instead.
 func (*LongHorizon) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LongHorizon) GetTenant() []byte {
@@ -530,7 +591,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +603,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +616,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Release) GetTenant() []byte {
@@ -608,7 +669,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +681,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +694,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetIntake() uint64 {
@@ -760,7 +821,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +833,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +846,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Terms) GetTenant() []byte {
@@ -820,7 +881,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +893,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +906,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Upload) GetKey() uint64 {
@@ -880,7 +941,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +953,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +966,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Retry) GetUpload() *Upload {
@@ -934,7 +995,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1007,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1020,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlog) GetSeriesHigh() uint64 {
@@ -1007,14 +1068,16 @@ type Snapshot struct {
 	// The last that a tick has had.
 	LongestHorizon int64 `protobuf:"varint,10,opt,name=longest_horizon,json=longestHorizon,proto3" json:"longest_horizon,omitempty"`
 	// From cluster version 9 on, this takes the place of losses and longest_horizon.
-	Evidence      *Evidence `protobuf:"bytes,11,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence *Evidence `protobuf:"bytes,11,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// They need cluster version 11.
+	Trials        []*Trial `protobuf:"bytes,12,rep,name=trials,proto3" json:"trials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1089,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1102,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetClock() int64 {
@@ -1119,6 +1182,199 @@ func (x *Snapshot) GetEvidence() *Evidence {
 	return nil
 }
 
+func (x *Snapshot) GetTrials() []*Trial {
+	if x != nil {
+		return x.Trials
+	}
+	return nil
+}
+
+// A Trial lasts until a tenant's sources have confirmed a leap of the date.
+type Trial struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Leap          *Moment                `protobuf:"bytes,2,opt,name=leap,proto3" json:"leap,omitempty"`
+	Reach         int64                  `protobuf:"varint,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	Witnesses     []*Witness             `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Trial) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *Trial) GetLeap() *Moment {
+	if x != nil {
+		return x.Leap
+	}
+	return nil
+}
+
+func (x *Trial) GetReach() int64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Trial) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type Witness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of a source with its sites, or 0 for the series that keep to none.
+	Via           uint32 `protobuf:"fixed32,1,opt,name=via,proto3" json:"via,omitempty"`
+	Series        int64  `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
+	UsualLag      int64  `protobuf:"varint,3,opt,name=usual_lag,json=usualLag,proto3" json:"usual_lag,omitempty"`
+	Gap           int64  `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	Settled       bool   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
+	Clock         int64  `protobuf:"varint,6,opt,name=clock,proto3" json:"clock,omitempty"`
+	Newest        int64  `protobuf:"varint,7,opt,name=newest,proto3" json:"newest,omitempty"`
+	TrailedAt     int64  `protobuf:"varint,8,opt,name=trailed_at,json=trailedAt,proto3" json:"trailed_at,omitempty"`
+	SteadyLag     int64  `protobuf:"varint,9,opt,name=steady_lag,json=steadyLag,proto3" json:"steady_lag,omitempty"`
+	SteadySince   int64  `protobuf:"varint,10,opt,name=steady_since,json=steadySince,proto3" json:"steady_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Witness) GetVia() uint32 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
+func (x *Witness) GetSeries() int64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Witness) GetUsualLag() int64 {
+	if x != nil {
+		return x.UsualLag
+	}
+	return 0
+}
+
+func (x *Witness) GetGap() int64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Witness) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Witness) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Witness) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Witness) GetTrailedAt() int64 {
+	if x != nil {
+		return x.TrailedAt
+	}
+	return 0
+}
+
+func (x *Witness) GetSteadyLag() int64 {
+	if x != nil {
+		return x.SteadyLag
+	}
+	return 0
+}
+
+func (x *Witness) GetSteadySince() int64 {
+	if x != nil {
+		return x.SteadySince
+	}
+	return 0
+}
+
 type Evidence struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Open       int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
@@ -1141,7 +1397,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1409,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1422,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Evidence) GetOpen() int64 {
@@ -1259,7 +1515,7 @@ type Brake struct {
 
 func (x *Brake) Reset() {
 	*x = Brake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1527,7 @@ func (x *Brake) String() string {
 func (*Brake) ProtoMessage() {}
 
 func (x *Brake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1540,7 @@ func (x *Brake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brake.ProtoReflect.Descriptor instead.
 func (*Brake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Brake) GetClock() int64 {
@@ -1325,7 +1581,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1593,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1606,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Moment) GetAt() int64 {
@@ -1386,7 +1642,7 @@ type RoughSpan struct {
 
 func (x *RoughSpan) Reset() {
 	*x = RoughSpan{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1654,7 @@ func (x *RoughSpan) String() string {
 func (*RoughSpan) ProtoMessage() {}
 
 func (x *RoughSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1667,7 @@ func (x *RoughSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoughSpan.ProtoReflect.Descriptor instead.
 func (*RoughSpan) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoughSpan) GetCause() uint32 {
@@ -1493,7 +1749,7 @@ type Team struct {
 
 func (x *Team) Reset() {
 	*x = Team{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1761,7 @@ func (x *Team) String() string {
 func (*Team) ProtoMessage() {}
 
 func (x *Team) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1774,7 @@ func (x *Team) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Team.ProtoReflect.Descriptor instead.
 func (*Team) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Team) GetTerms() *Terms {
@@ -1576,7 +1832,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1844,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[17]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1857,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{17}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Channel) GetIntake() uint64 {
@@ -1642,7 +1898,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1910,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[18]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1923,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{18}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Source) GetSerial() uint64 {
@@ -1789,7 +2045,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2057,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[19]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2070,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{19}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pause) GetAgo() int64 {
@@ -1872,7 +2128,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2140,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[20]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2153,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{20}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Doubt) GetSource() uint64 {
@@ -2033,7 +2289,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2301,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[21]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2314,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{21}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wait) GetReason() string {
@@ -2167,7 +2423,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2435,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[22]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2448,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{22}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -2290,7 +2546,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2558,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[23]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2571,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{23}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -2360,7 +2616,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2628,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[24]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2641,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{24}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -2550,7 +2806,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2818,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[25]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2831,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{25}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -2736,7 +2992,7 @@ type Inherited struct {
 
 func (x *Inherited) Reset() {
 	*x = Inherited{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +3004,7 @@ func (x *Inherited) String() string {
 func (*Inherited) ProtoMessage() {}
 
 func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[26]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +3017,7 @@ func (x *Inherited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
 func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{26}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inherited) GetTenant() []byte {
@@ -2797,7 +3053,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +3065,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[27]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3078,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{27}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -2902,7 +3158,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3170,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[28]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3183,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{28}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -2981,7 +3237,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\arelease\x12.\n" +
 	"\x04dead\x18\x03 \x01(\v2\x18.tidemark.watermark.DeadH\x00R\x04deadB\a\n" +
-	"\x05entry\"\x80\x05\n" +
+	"\x05entry\"\xbf\x05\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -3004,8 +3260,12 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\bgiven_up\x18\x0f \x03(\x04R\agivenUp\x12\x10\n" +
 	"\x03way\x18\x10 \x01(\rR\x03way\x12!\n" +
 	"\fmost_stopped\x18\x11 \x01(\bR\vmostStopped\x12\x14\n" +
-	"\x05moved\x18\x12 \x03(\x04R\x05movedB\r\n" +
-	"\v_all_within\"\xd0\x01\n" +
+	"\x05moved\x18\x12 \x03(\x04R\x05moved\x12=\n" +
+	"\rearlier_leaps\x18\x13 \x03(\v2\x18.tidemark.watermark.LeapR\fearlierLeapsB\r\n" +
+	"\v_all_within\"*\n" +
+	"\x04Leap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd0\x01\n" +
 	"\x06Report\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x12\x17\n" +
 	"\x04name\x18\x02 \x01(\fH\x00R\x04name\x88\x01\x01\x12\x14\n" +
@@ -3061,7 +3321,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xf5\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xa8\x04\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -3074,7 +3334,27 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\rR\aversion\x12'\n" +
 	"\x0flongest_horizon\x18\n" +
 	" \x01(\x03R\x0elongestHorizon\x128\n" +
-	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\"\x8f\x03\n" +
+	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\x121\n" +
+	"\x06trials\x18\f \x03(\v2\x19.tidemark.watermark.TrialR\x06trials\"\xa0\x01\n" +
+	"\x05Trial\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12.\n" +
+	"\x04leap\x18\x02 \x01(\v2\x1a.tidemark.watermark.MomentR\x04leap\x12\x14\n" +
+	"\x05reach\x18\x03 \x01(\x03R\x05reach\x129\n" +
+	"\twitnesses\x18\x04 \x03(\v2\x1b.tidemark.watermark.WitnessR\twitnesses\"\x8b\x02\n" +
+	"\aWitness\x12\x10\n" +
+	"\x03via\x18\x01 \x01(\aR\x03via\x12\x16\n" +
+	"\x06series\x18\x02 \x01(\x03R\x06series\x12\x1b\n" +
+	"\tusual_lag\x18\x03 \x01(\x03R\busualLag\x12\x10\n" +
+	"\x03gap\x18\x04 \x01(\x03R\x03gap\x12\x18\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x12\x14\n" +
+	"\x05clock\x18\x06 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x06newest\x18\a \x01(\x03R\x06newest\x12\x1d\n" +
+	"\n" +
+	"trailed_at\x18\b \x01(\x03R\ttrailedAt\x12\x1d\n" +
+	"\n" +
+	"steady_lag\x18\t \x01(\x03R\tsteadyLag\x12!\n" +
+	"\fsteady_since\x18\n" +
+	" \x01(\x03R\vsteadySince\"\x8f\x03\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\x03R\x04open\x123\n" +
 	"\x05rough\x18\x02 \x03(\v2\x1d.tidemark.watermark.RoughSpanR\x05rough\x126\n" +
@@ -3271,83 +3551,90 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: tidemark.watermark.Entry
 	(*Tick)(nil),        // 1: tidemark.watermark.Tick
-	(*Report)(nil),      // 2: tidemark.watermark.Report
-	(*Dead)(nil),        // 3: tidemark.watermark.Dead
-	(*LongHorizon)(nil), // 4: tidemark.watermark.LongHorizon
-	(*Release)(nil),     // 5: tidemark.watermark.Release
-	(*Heartbeat)(nil),   // 6: tidemark.watermark.Heartbeat
-	(*Terms)(nil),       // 7: tidemark.watermark.Terms
-	(*Upload)(nil),      // 8: tidemark.watermark.Upload
-	(*Retry)(nil),       // 9: tidemark.watermark.Retry
-	(*Backlog)(nil),     // 10: tidemark.watermark.Backlog
-	(*Snapshot)(nil),    // 11: tidemark.watermark.Snapshot
-	(*Evidence)(nil),    // 12: tidemark.watermark.Evidence
-	(*Brake)(nil),       // 13: tidemark.watermark.Brake
-	(*Moment)(nil),      // 14: tidemark.watermark.Moment
-	(*RoughSpan)(nil),   // 15: tidemark.watermark.RoughSpan
-	(*Team)(nil),        // 16: tidemark.watermark.Team
-	(*Channel)(nil),     // 17: tidemark.watermark.Channel
-	(*Source)(nil),      // 18: tidemark.watermark.Source
-	(*Pause)(nil),       // 19: tidemark.watermark.Pause
-	(*Doubt)(nil),       // 20: tidemark.watermark.Doubt
-	(*Wait)(nil),        // 21: tidemark.watermark.Wait
-	(*Intake)(nil),      // 22: tidemark.watermark.Intake
-	(*Ceiling)(nil),     // 23: tidemark.watermark.Ceiling
-	(*Trouble)(nil),     // 24: tidemark.watermark.Trouble
-	(*Loss)(nil),        // 25: tidemark.watermark.Loss
-	(*Inherited)(nil),   // 26: tidemark.watermark.Inherited
-	(*Roll)(nil),        // 27: tidemark.watermark.Roll
-	(*LateStream)(nil),  // 28: tidemark.watermark.LateStream
+	(*Leap)(nil),        // 2: tidemark.watermark.Leap
+	(*Report)(nil),      // 3: tidemark.watermark.Report
+	(*Dead)(nil),        // 4: tidemark.watermark.Dead
+	(*LongHorizon)(nil), // 5: tidemark.watermark.LongHorizon
+	(*Release)(nil),     // 6: tidemark.watermark.Release
+	(*Heartbeat)(nil),   // 7: tidemark.watermark.Heartbeat
+	(*Terms)(nil),       // 8: tidemark.watermark.Terms
+	(*Upload)(nil),      // 9: tidemark.watermark.Upload
+	(*Retry)(nil),       // 10: tidemark.watermark.Retry
+	(*Backlog)(nil),     // 11: tidemark.watermark.Backlog
+	(*Snapshot)(nil),    // 12: tidemark.watermark.Snapshot
+	(*Trial)(nil),       // 13: tidemark.watermark.Trial
+	(*Witness)(nil),     // 14: tidemark.watermark.Witness
+	(*Evidence)(nil),    // 15: tidemark.watermark.Evidence
+	(*Brake)(nil),       // 16: tidemark.watermark.Brake
+	(*Moment)(nil),      // 17: tidemark.watermark.Moment
+	(*RoughSpan)(nil),   // 18: tidemark.watermark.RoughSpan
+	(*Team)(nil),        // 19: tidemark.watermark.Team
+	(*Channel)(nil),     // 20: tidemark.watermark.Channel
+	(*Source)(nil),      // 21: tidemark.watermark.Source
+	(*Pause)(nil),       // 22: tidemark.watermark.Pause
+	(*Doubt)(nil),       // 23: tidemark.watermark.Doubt
+	(*Wait)(nil),        // 24: tidemark.watermark.Wait
+	(*Intake)(nil),      // 25: tidemark.watermark.Intake
+	(*Ceiling)(nil),     // 26: tidemark.watermark.Ceiling
+	(*Trouble)(nil),     // 27: tidemark.watermark.Trouble
+	(*Loss)(nil),        // 28: tidemark.watermark.Loss
+	(*Inherited)(nil),   // 29: tidemark.watermark.Inherited
+	(*Roll)(nil),        // 30: tidemark.watermark.Roll
+	(*LateStream)(nil),  // 31: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
-	5,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
-	3,  // 2: tidemark.watermark.Entry.dead:type_name -> tidemark.watermark.Dead
-	6,  // 3: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
-	4,  // 4: tidemark.watermark.Tick.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	2,  // 5: tidemark.watermark.Tick.reports:type_name -> tidemark.watermark.Report
-	7,  // 6: tidemark.watermark.Report.terms:type_name -> tidemark.watermark.Terms
-	9,  // 7: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
-	8,  // 8: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
-	22, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	24, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	25, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
-	5,  // 12: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	28, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
-	12, // 14: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
-	15, // 15: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
-	14, // 16: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
-	16, // 17: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
-	13, // 18: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
-	14, // 19: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
-	26, // 20: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
-	7,  // 21: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
-	18, // 22: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
-	20, // 23: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
-	21, // 24: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
-	14, // 25: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
-	17, // 26: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
-	19, // 27: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
-	23, // 28: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
-	23, // 29: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
-	14, // 30: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
-	23, // 31: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	23, // 32: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	8,  // 33: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	10, // 34: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	26, // 35: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	27, // 36: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	4,  // 37: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	23, // 38: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
+	4,  // 2: tidemark.watermark.Entry.dead:type_name -> tidemark.watermark.Dead
+	7,  // 3: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
+	5,  // 4: tidemark.watermark.Tick.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	3,  // 5: tidemark.watermark.Tick.reports:type_name -> tidemark.watermark.Report
+	2,  // 6: tidemark.watermark.Tick.earlier_leaps:type_name -> tidemark.watermark.Leap
+	8,  // 7: tidemark.watermark.Report.terms:type_name -> tidemark.watermark.Terms
+	10, // 8: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
+	9,  // 9: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
+	25, // 10: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	27, // 11: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	28, // 12: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	6,  // 13: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
+	31, // 14: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	15, // 15: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
+	13, // 16: tidemark.watermark.Snapshot.trials:type_name -> tidemark.watermark.Trial
+	17, // 17: tidemark.watermark.Trial.leap:type_name -> tidemark.watermark.Moment
+	14, // 18: tidemark.watermark.Trial.witnesses:type_name -> tidemark.watermark.Witness
+	18, // 19: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
+	17, // 20: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
+	19, // 21: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
+	16, // 22: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
+	17, // 23: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
+	29, // 24: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	8,  // 25: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
+	21, // 26: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	23, // 27: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	24, // 28: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	17, // 29: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
+	20, // 30: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
+	22, // 31: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	26, // 32: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	26, // 33: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	17, // 34: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	26, // 35: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	26, // 36: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	9,  // 37: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	11, // 38: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	29, // 39: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	30, // 40: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	5,  // 41: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	26, // 42: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -3361,14 +3648,14 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 		(*Entry_Dead)(nil),
 	}
 	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

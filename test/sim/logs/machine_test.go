@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -166,3 +167,7 @@ func (noSeries) CountRunning(all []watermark.Selection) []int               { re
 func (noSeries) TenantsOf(uint32) []string                                  { return nil }
 func (noSeries) ForgetRoaming()                                             {}
 func (noSeries) LastWritten(string, model.SeriesID) (int64, bool)           { return 0, false }
+
+func (noSeries) Arrivals(int64, func(string) bool) iter.Seq[watermark.Arrival] {
+	return func(func(watermark.Arrival) bool) {}
+}
