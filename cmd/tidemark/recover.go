@@ -169,7 +169,8 @@ func printRecovery(out io.Writer, r survivor.Recovery, done bool) {
 	}
 	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
 	if r.Marked {
-		fmt.Fprintln(out, "Their answers that reach back to now will be marked incomplete. Restore what you can, and then end that with:")
+		fmt.Fprintln(out, "Their answers that reach back to now will be marked incomplete. Their recording rules, the alerts that read those, and deletions will wait.")
+		fmt.Fprintln(out, "Restore what you can, and then end that with:")
 		fmt.Fprintf(out, "tidemark tenant set _default loss_accepted_until=$(date +%%s)\n")
 	}
 	if len(r.Replaced) > 0 {

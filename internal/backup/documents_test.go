@@ -57,14 +57,18 @@ func TestALaterTenantGetsNothingOfAListThatDoesNotSayWhoseItIs(t *testing.T) {
 	first, later := []*tenant.Tenant{{ID: "a"}}, []*tenant.Tenant{{ID: "a", Generation: 7}}
 	silent := shard.SavedList{Tenants: []string{"a"}}
 	r := &bucketRestore{}
-	require.Equal(t, first, r.owners(first, silent, false, 0))
-	require.Empty(t, r.owners(later, shard.SavedList{}, true, 0))
+	owners := func(tenants []*tenant.Tenant, list shard.SavedList, isNewest bool) []*tenant.Tenant {
+		r.byID = map[string]*tenant.Tenant{"a": tenants[0]}
+		return r.owners(list, isNewest, 0)
+	}
+	require.Equal(t, first, owners(first, silent, false))
+	require.Empty(t, owners(later, shard.SavedList{}, true))
 	require.Empty(t, r.done.LeftOut)
-	require.Empty(t, r.owners(later, silent, true, 0))
+	require.Empty(t, owners(later, silent, true))
 	require.Len(t, r.done.LeftOut, 1)
 
 	r.TrustReusedNames = true
-	require.Equal(t, later, r.owners(later, silent, true, 0))
-	require.Empty(t, r.owners(later, silent, false, 0))
-	require.Empty(t, r.owners(later, shard.SavedList{Tenants: []string{"a"}, Generations: map[string]uint64{"a": 0}}, true, 0))
+	require.Equal(t, later, owners(later, silent, true))
+	require.Empty(t, owners(later, silent, false))
+	require.Empty(t, owners(later, shard.SavedList{Tenants: []string{"a"}, Generations: map[string]uint64{"a": 0}}, true))
 }

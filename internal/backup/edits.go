@@ -113,7 +113,7 @@ func (l lineage) isEdited(item catalog.Item, here, backup edition, backupBegan i
 // fillsInALoss reports whether the cluster has lost points since the backup. The restore is then taken to be for those,
 // and brings back no item that has been deleted. Otherwise a mistaken deletion is the likely reason for it.
 func (r *restore) fillsInALoss() bool {
-	return max(r.here.recoveredAt, r.here.BlockGivenUpAt) > r.Began.UnixMilli()
+	return max(r.here.recoveredAt, r.here.RecoveredAt, r.here.BlockGivenUpAt) > r.Began.UnixMilli()
 }
 
 // takes reports whether the backup's edition of an item is to be put into the cluster. It names a difference either way.

@@ -1,14 +1,11 @@
 package backup
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -61,23 +58,6 @@ func TestATenantThatMayBeAnotherIsNamedAsLeftOut(t *testing.T) {
 		assert.Len(t, c.done.LeftOut, c.leftOut, name)
 		c.how.Only = []string{"a"}
 		assert.False(t, c.staysDeleted(&tenant.Tenant{ID: "a"}), name)
-	}
-}
-
-func TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted(t *testing.T) {
-	for _, version := range []release.Version{release.V9, release.V9 + 1} {
-		r := afterARecovery(1, version, 0)
-		r.here.RuleGroups, r.provisional = map[string][]*catalog.RuleGroup{"a": {{}}}, map[string]*provisionalRecords{}
-		r.Catalog.InitialCluster.Cluster.Partitions, r.Catalog.Placements = 1, map[multiraft.Group]catalog.Placement{0: {}, catalog.Group: {}}
-		clear(r.Catalog.Tenants)
-		require.NoError(t, r.plan())
-		var distrusted []bool
-		r.how.NewMending = func(_ context.Context, _ string, loss Loss) (Mending, error) {
-			distrusted = append(distrusted, loss.HasDeleted)
-			return nil, nil
-		}
-		assert.NoError(t, r.findProvisional(t.Context(), &tenant.Tenant{ID: "a"}))
-		assert.Equal(t, []bool{version == release.V9}, distrusted)
 	}
 }
 

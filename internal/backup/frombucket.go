@@ -57,8 +57,9 @@ type CatalogSaver struct {
 	Bucket  bucket.Bucket
 	// Status reports on this node's replica of the catalog's group. Only the leader saves the catalog.
 	Status func() multiraft.Status
-	// Ago is heartbeat.NodeTime.Ago.
+	// Ago and Now are those of heartbeat.NodeTime.
 	Ago    func(time.Duration) int64
+	Now    func() time.Time
 	Logger *slog.Logger
 }
 
@@ -127,6 +128,12 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 	return saved, next.write(ctx, data, life, snapshot.Version)
 }
 
+// Compare opens a recovery if the bucket has a later catalog than the cluster. It is for the leader.
+func (s CatalogSaver) Compare(ctx context.Context) error {
+	_, err := s.keepWhatWasLost(ctx, catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID)))
+	return err
+}
+
 // keepWhatWasLost brings this node's catalog up to date, and returns the marks of the saved one. It copies that to a name of its
 // own if the cluster has since gone back, and has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
 func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord) (marks []uint64, _ error) {
@@ -152,6 +159,13 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 	now, err := decodeManifest(replacement)
 	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
 		return saved.Catalog.SaveMarks, err
+	}
+	// A catalog that was saved before the latest recovery is no news.
+	if s.Catalog.RecoveredAt() < saved.Began.UnixMilli() && !now.Catalog.Versions.Current.WritesV10() {
+		found := catalog.OpenRecovery{Loss: tenant.Loss{At: s.Now().UnixMilli()}}
+		if err := s.Catalog.Apply(ctx, catalog.Change{OpenRecovery: &found}); err != nil {
+			return nil, err
+		}
 	}
 	kept, err := record.keep(ctx, s.Bucket, data, saved.Catalog.Version)
 	if err != nil {
@@ -246,6 +260,9 @@ type bucketRestore struct {
 	BucketOptions
 	from      bucket.Bucket
 	deletions []deletion.Object
+	// loaded has the lists that have been sent, and strangers the tenants in them that the catalog lacks. mu guards both.
+	loaded    map[loadedList]bool
+	strangers map[string]bool
 }
 
 // RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
@@ -257,24 +274,28 @@ func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to 
 	}
 	m.Silences = map[string][]Silence{}
 	r := &bucketRestore{restore: restore{Manifest: m, to: to, how: how}, BucketOptions: o, from: from}
-	if r.deletions, err = deletion.Owed(ctx, from, m.Catalog.InitialCluster.Cluster.ID); err != nil {
+	r.loaded, r.strangers = map[loadedList]bool{}, map[string]bool{}
+	cluster := m.Catalog.InitialCluster.Cluster
+	if r.deletions, err = deletion.Former(ctx, from, cluster.ID, m.Catalog.Versions.Current); err != nil {
 		return Restored{}, fmt.Errorf("reading the bucket's deletions: %w", err)
 	}
-	r.replay = r.replayPartition
-	return r.run(ctx, m.Catalog.InitialCluster.Cluster.Partitions, progress)
+	r.replay, r.aroundPoints, r.unsealedUntil = r.replayPartition, r.accountForLists, time.Now().UnixMilli()
+	return r.run(ctx, cluster.Partitions, progress)
 }
 
-// replayPartition replays a partition's documents and its latest list. One that was reset or recovered also has a list from before that.
+// replayPartition replays a partition's documents and its lists. It reads those for every tenant, since the catalog may be one that
+// has forgotten a resharding.
 func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
 	cluster := r.Catalog.InitialCluster.Cluster.ID
 	// Every partition saves its documents, even if it has none.
 	docs, err := readDocuments(ctx, r.from, documentsRecord(cluster, p))
 	if err == nil {
-		r.noteRecovery(users, docs.RecoveredAt)
 		err = r.replayDocuments(ctx, docs, users)
 	}
-	if err := r.goOn(err, "any dashboards and silences in partition %d", p); err != nil {
-		return err
+	if len(users) > 0 || isOutage(err) {
+		if err := r.goOn(err, "any dashboards and silences in partition %d", p); err != nil {
+			return err
+		}
 	}
 	folder := blockstore.PartitionFolder(cluster, p)
 	lists, err := r.readLists(ctx, folder, docs)
@@ -282,16 +303,29 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 		return err
 	}
 	for i, list := range lists {
-		r.noteRecovery(users, list.RecoveredAt) // The documents may be from before it.
-		replica, err := r.downloadReplica(ctx, folder, p, list, lists)
-		if err == nil {
-			err = r.replayReplica(ctx, replica, r.owners(users, list, i == 0, p), time.UnixMilli(list.Clock))
-		}
-		if err := r.goOn(err, "the points in partition %d", p); err != nil {
+		if err := r.replayList(ctx, p, list, lists, i == 0); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *bucketRestore) replayList(ctx context.Context, p model.Partition, list shard.SavedList, all []shard.SavedList, isNewest bool) error {
+	owners := r.owners(list, isNewest, p)
+	if len(owners) == 0 {
+		return nil
+	}
+	replica, err := r.downloadReplica(ctx, blockstore.PartitionFolder(r.Catalog.InitialCluster.Cluster.ID, p), p, list, all)
+	if err != nil {
+		return r.goOn(err, "the points in partition %d", p)
+	}
+	err = r.replayReplica(ctx, replica, owners, time.UnixMilli(list.Clock))
+	r.note(func() {
+		for _, t := range owners {
+			r.loaded[loadedList{p, list.Name, t.ID}] = true
+		}
+	})
+	return err
 }
 
 // readLists returns a partition's head, and the last saved list of each ID that the head has not taken over. The newest
@@ -304,7 +338,7 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 			return err
 		}
 		list, err := shard.DecodeSavedList(state)
-		if err == nil {
+		if list.Name = name; err == nil {
 			lists = append(lists, list)
 		}
 		return err
@@ -345,11 +379,15 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 
 // owners returns the tenants whose names in a list stand for them, and not for a deleted tenant.
 // A list from before cluster version 2 does not say. Even the newest may be from before the deletion, if the partition has since been reset.
-func (r *bucketRestore) owners(users []*tenant.Tenant, list shard.SavedList, newest bool, p model.Partition) (owners []*tenant.Tenant) {
-	for _, t := range users {
-		generation, recorded := list.Generations[t.ID]
+func (r *bucketRestore) owners(list shard.SavedList, newest bool, p model.Partition) (owners []*tenant.Tenant) {
+	for _, id := range list.Tenants {
+		generation, recorded := list.Generations[id]
+		t := r.byID[id]
+		if known, exists := r.Catalog.Tenants[id]; !exists || generation > known.Generation {
+			r.noteStranger(id, generation)
+		}
 		switch {
-		case recorded && generation != t.Generation, !slices.Contains(list.Tenants, t.ID):
+		case t == nil, recorded && generation != t.Generation:
 		case recorded, t.Generation == 0, r.TrustReusedNames && newest:
 			owners = append(owners, t)
 		case newest:
@@ -361,7 +399,7 @@ func (r *bucketRestore) owners(users []*tenant.Tenant, list shard.SavedList, new
 
 // downloadReplica opens one of a partition's lists, with those of its blocks that the bucket still has.
 func (r *bucketRestore) downloadReplica(ctx context.Context, folder string, p model.Partition, list shard.SavedList, all []shard.SavedList) (*tempReplica, error) {
-	deletions, err := lackedBy(list, p, r.deletions)
+	deletions, err := lackedBy(list, list.Name == blockstore.HeadName, p, r.deletions)
 	if err != nil {
 		return nil, err
 	}

@@ -50,9 +50,6 @@ func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant,
 		err = errors.Join(err, s.flush(ctx))
 		err = errors.Join(err, s.receipt.Shortfall())
 	}
-	if s.receipt.LeftOut > 0 {
-		r.noteRecords(t.ID)
-	}
 	r.note(func() {
 		r.done.Points += s.receipt.Stored
 		if s.tooOld > 0 {

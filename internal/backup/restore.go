@@ -46,14 +46,18 @@ type RestoreOptions struct {
 	Waiting func(reason error)
 	// LoadOrder is rules.LoadOrder.
 	LoadOrder func(groups [][]byte) []int
-	// NewMending is replay.NewMending for a tenant's running groups.
-	NewMending func(ctx context.Context, tenant string, loss Loss) (Mending, error)
 }
 
 type restore struct {
 	Manifest
 	catalog *catalog.Catalog
-	// replay sends the points that one partition has of some tenants.
+	// aroundPoints is given the function that replays all partitions.
+	aroundPoints func(ctx context.Context, load func() error) error
+	// unsealedUntil is a time up to which a bucket may lack points that its cluster had acknowledged. It is 0 for a backup.
+	unsealedUntil int64
+	// byID has the tenants, once they are configured.
+	byID map[string]*tenant.Tenant
+	// replay sends the points that one partition has. It is given the tenants that the catalog places there.
 	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
 	how     RestoreOptions
@@ -82,8 +86,8 @@ type restore struct {
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
 	recoveredAt map[string]int64
-	// provisional has the tenants whose rules have run since a recovery.
-	provisional map[string]*provisionalRecords
+	// lacksPoints has the tenants of which a replica could not be sent whole.
+	lacksPoints map[string]bool
 }
 
 // Restore sends a backup's settings, points and rules to a cluster.
@@ -99,7 +103,11 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 	} else if err != nil {
 		return done, err
 	}
+	r.aroundPoints = func(_ context.Context, load func() error) error { return load() }
 	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
+		if len(users) == 0 {
+			return nil
+		}
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
 		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
 	}
@@ -147,13 +155,11 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 	if err := r.admitSenders(ctx); err != nil || r.how.SettingsOnly {
 		return err
 	}
-	if err := r.eachTenant(ctx, r.findProvisional); err != nil {
-		return err
+	r.byID = map[string]*tenant.Tenant{}
+	for _, t := range r.tenants {
+		r.byID[t.ID] = t
 	}
-	if err := r.replayAll(ctx, partitions, progress); err != nil {
-		return err
-	}
-	if err := r.eachTenant(ctx, r.mendRecords); err != nil {
+	if err := r.aroundPoints(ctx, func() error { return r.replayAll(ctx, partitions, progress) }); err != nil {
 		return err
 	}
 	// The points may have taken hours, in which people have gone on editing.
@@ -172,7 +178,7 @@ func (r *restore) replayAll(ctx context.Context, partitions int, progress Progre
 			defer progress(partitions)
 			p := model.Partition(i)
 			users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
-			if len(users) == 0 || replaying.Err() != nil {
+			if replaying.Err() != nil {
 				return replaying.Err()
 			}
 			return crashguard.Catch(func() error { return r.replay(replaying, p, users) })
@@ -186,9 +192,8 @@ func (r *restore) plan() (err error) {
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
-	r.provisional = map[string]*provisionalRecords{}
 	r.tooOld = map[string]int64{}
-	r.recoveredAt = map[string]int64{}
+	r.recoveredAt, r.lacksPoints = map[string]int64{}, map[string]bool{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
 	if err != nil {
 		return err
@@ -259,6 +264,9 @@ func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 	if err == nil {
 		err = r.restoreNotes(ctx, t, now)
 	}
+	if err == nil && r.unsealedUntil != 0 {
+		err = r.restoreMark(ctx, t)
+	}
 	if err == nil {
 		var kept reach
 		kept, err = r.askReach(ctx, t.ID, now.Retention())
@@ -304,7 +312,8 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 		}
 		var err error
 		if present[item] != backup[item] {
-			err = sendVerbatim(ctx, r.to.As(id), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
+			err = sendVerbatim(ctx, r.to.As(id), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML,
+				r.dateLostEdit(g, updatedAt[item])...)
 		}
 		if err == nil {
 			r.note(func() { r.done.RuleGroups++ })
@@ -333,8 +342,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	defer body.Close()
 	if r.Tenant != "" {
-		series := r.holdBackRecords(readExtract(body, a.SHA256), users[0].ID, r.Began)
-		return r.resend(ctx, series, users[0], r.expiredBefore(users[0], r.Began, timeline.Timeline{}))
+		return r.resend(ctx, readExtract(body, a.SHA256), users[0], r.expiredBefore(users[0], r.Began, timeline.Timeline{}))
 	}
 	replica, err := unpackReplica(p, body, &a.SHA256, func(dir vfs.FS) error { return unpackEarlier(ctx, from, p, a.Earlier, dir) })
 	if err != nil {
@@ -359,7 +367,10 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
 			return err
 		}
-		err = r.resend(ctx, r.holdBackRecords(replica.seriesOf(ctx, t), t.ID, asOf), t, r.expiredBefore(t, asOf, replica.timeline))
+		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
+		if err != nil || len(replica.lostOf(t)) > 0 {
+			r.note(func() { r.lacksPoints[t.ID] = true })
+		}
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err
 		}

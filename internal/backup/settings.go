@@ -66,6 +66,7 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 // change makes those of some changes that undo no later edit, and returns the settings that are then in force. It goes on
 // past a setting that the cluster refuses.
 func (r *restore) change(ctx context.Context, id string, changes tenant.Overrides) (tenant.Settings, error) {
+	r.limitAcceptance(changes)
 	present, wanted := r.here.SumsOf(id), catalog.SumsOfSettings(changes.Merge(nil))
 	r.addToBaseline(id, wanted)
 	maps.DeleteFunc(changes, func(name string, _ json.RawMessage) bool {

@@ -36,7 +36,7 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 	// The backup may be handed to the tenant, so a field that is not named here stays out.
 	all := m.Catalog
 	m.Catalog = catalog.Snapshot{
-		Format: all.Format, Version: all.Version, Versions: all.Versions, RulesVersion: all.RulesVersion,
+		Format: all.Format, Version: all.Version, Versions: all.Versions, RulesVersion: all.RulesVersion, RecoveredAt: all.RecoveredAt,
 		InitialCluster: all.InitialCluster, Members: all.Members, Placements: all.Placements,
 		Template: all.Template, Pagers: all.Pagers, Tokens: all.Tokens, Revoked: all.Revoked,
 		Tenants:    map[string]catalog.TenantRecord{m.Tenant: record},

@@ -41,6 +41,7 @@ var ErrShared = errors.New("a node has moved, or a copy of this cluster has used
 //
 // Of two that run at once, the one that has moved, or else the later, also writes no head while the marker is there.
 // A node that has moved and meets no other goes on with its own heads, since containers move in ordinary operation.
+// It only adds to them: see CheckUnshared.
 //
 // Renew is for one goroutine.
 type Claim struct {
@@ -62,6 +63,8 @@ type Claim struct {
 	isOriginal atomic.Bool
 	// hasRival says that another process has replaced this one's token, since the marker was last missing.
 	hasRival atomic.Bool
+	// isUnshared says that the latest renewal to reach the marker has found none, and hasRenewed that there has been such a renewal.
+	isUnshared, hasRenewed atomic.Bool
 }
 
 // NewClaim returns a claim that has yet to be written. The store must have a bucket.
@@ -151,6 +154,10 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	_, err = bucket.ReadRecord(ctx, cfg.Bucket, marker)
 	unchallenged := cfg.Clock.Mono()-c.since >= claimDelay
 	c.established.CompareAndSwap(false, unchallenged)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		c.isUnshared.Store(err != nil)
+		c.hasRenewed.Store(true)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = c.settle(ctx)
@@ -159,9 +166,31 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 		if err := c.yieldUnlessHome(ctx); err != nil {
 			return false, err
 		}
-		return false, fmt.Errorf("%w; once no other copy will ever run again, delete the object %s", ErrShared, marker)
+		return false, c.sharedError()
 	}
 	return false, err
+}
+
+func (c *Claim) sharedError() error {
+	return fmt.Errorf("%w; once no other copy will ever run again, delete the object %s", ErrShared, sharedMarker(c.store.cfg.Cluster))
+}
+
+// CheckUnshared fails with ErrShared while the bucket has the marker, and with another error if that is not known yet. A deletion
+// needs it: a copy must not take points out of the original's heads, and neither could remove them from the bucket.
+func (c *Claim) CheckUnshared(ctx context.Context) error {
+	if c.isUnshared.Load() {
+		return nil
+	}
+	if !c.hasRenewed.Load() {
+		return errors.New("this node has yet to reach its bucket, to see whether a copy of the cluster uses that too")
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	shared, err := MayBeShared(ctx, c.store.cfg.Bucket, c.store.cfg.Cluster)
+	if shared {
+		return c.sharedError()
+	}
+	return err
 }
 
 // isOfPredecessor reports whether a token that has replaced this one's is of an earlier process, as in a bucket that is

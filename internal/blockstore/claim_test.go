@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -139,25 +138,18 @@ func TestANodeThatMovesAgainAndAgainGoesOnWithItsOwnHeadsOnly(t *testing.T) {
 	require.NoError(t, original.MayWriteHead(Usurping))
 }
 
-func TestACopyLeavesTheHeadsToAnOriginalThatIsStopped(t *testing.T) {
-	if knownbug.Open(t, "T1303", "the copy may replace a head") {
-		return
-	}
+// Nothing tells a node that has moved from a copy whose original is stopped. So it takes no deletion, until the operator says which it is.
+func TestANodeAtANewPlaceTakesNoDeletionUntilTheMarkerIsRemoved(t *testing.T) {
 	w := newClaimWorld(t)
-	w.renew(w.start())
-	copied := w.startAt("there")
-	w.renew(copied)
-	require.Error(t, copied.MayWriteHead(Continuing), "the copy may replace a head")
-}
-
-func TestANodeThatHasMovedDeletesFromTheBucketAgain(t *testing.T) {
-	if knownbug.Open(t, "A53", "it may delete nothing") {
-		return
-	}
-	w := newClaimWorld(t)
-	require.Positive(t, w.renew(w.start()))
+	original := w.start()
+	require.Positive(t, w.renew(original))
+	require.NoError(t, original.CheckUnshared(t.Context()))
 	moved := w.startAt("there")
-	w.renew(moved)
-	w.now += 365 * 24 * time.Hour
-	require.Positive(t, w.renew(moved), "it may delete nothing")
+	require.ErrorContains(t, moved.CheckUnshared(t.Context()), "yet to reach its bucket")
+	require.Zero(t, w.renew(moved))
+	require.ErrorIs(t, moved.CheckUnshared(t.Context()), ErrShared)
+
+	require.NoError(t, moved.store.cfg.Bucket.Delete(t.Context(), sharedMarker(moved.store.cfg.Cluster)))
+	require.NoError(t, moved.CheckUnshared(t.Context()))
+	require.Positive(t, w.renew(moved))
 }

@@ -60,22 +60,22 @@ func CheckFit(ctx context.Context, b bucket.Bucket, cluster uint64, node rpc.Nod
 	return bucket.CheckFit(ctx, b, claimObjectIn(cluster, node)+".check")
 }
 
-// LoadHead is bucket.LoadRecord for the partition's head.
-func (p *Partition) LoadHead(ctx context.Context) ([]byte, bucket.Tag, error) {
+// LoadRecord is bucket.LoadRecord for the partition's head, or a list that is set aside.
+func (p *Partition) LoadRecord(ctx context.Context, name string) ([]byte, bucket.Tag, error) {
 	if !p.store.HasBucket() {
 		return nil, bucket.Absent, errNoBucket
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data, tag, err := bucket.LoadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), HeadName))
+	data, tag, err := bucket.LoadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name))
 	return data, tag, p.store.metrics.lookup(ctx, err)
 }
 
-// SwapHead is bucket.SwapRecord for the partition's head. CheckFit must have passed.
-func (p *Partition) SwapHead(ctx context.Context, data []byte, old bucket.Tag) error {
+// SwapRecord is bucket.SwapRecord for the same objects. CheckFit must have passed.
+func (p *Partition) SwapRecord(ctx context.Context, name string, data []byte, old bucket.Tag) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err := bucket.SwapRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), HeadName), data, old)
+	err := bucket.SwapRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data, old)
 	return p.store.metrics.request(ctx, "put", err)
 }
 

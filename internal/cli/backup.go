@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/cli/replay"
 	"github.com/harborlight/tidemark/internal/rules"
 )
 
@@ -109,7 +107,6 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 func (c *invocation) runRestore(place string, fromBucket bool, how backup.RestoreOptions, o backup.BucketOptions) (backup.Restored, error) {
 	c.cluster = c.cluster.WithAllRoles()
 	how.Waiting, how.LoadOrder = c.waiting, rules.LoadOrder
-	how.NewMending = c.newMending
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
@@ -122,20 +119,6 @@ func (c *invocation) runRestore(place string, fromBucket bool, how backup.Restor
 		return backup.Restored{}, err
 	}
 	return backup.Restore(c.ctx, store, c.cluster.As(""), how, c.progress())
-}
-
-func (c *invocation) newMending(ctx context.Context, tenant string, loss backup.Loss) (backup.Mending, error) {
-	asTenant := *c
-	asTenant.ctx, asTenant.cluster = ctx, c.cluster.As(tenant)
-	set, err := asTenant.runningRules()
-	if err != nil {
-		return nil, err
-	}
-	groups, _, err := asTenant.groupsToReplay(set)
-	if err != nil {
-		return nil, err
-	}
-	return replay.NewMending(ctx, asTenant.cluster, groups, replay.Loss(loss))
 }
 
 func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {
@@ -153,7 +136,8 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 			t.row(adviceOnTokens(done.Tokens))
 		}
 		if fromBucket {
-			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
+			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket. " +
+				"Answers are marked until you set loss_accepted_until.")
 		}
 	})
 	c.reportReplaced(done.Replaced)

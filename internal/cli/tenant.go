@@ -41,7 +41,10 @@ func tenantCommand(c *invocation) *cobra.Command {
 		}
 		return show(args)
 	})
-	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, many, c.setTenant)
+	var discard bool
+	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, many,
+		func(args []string) error { return c.setTenant(args, discard) })
+	set.Flags().BoolVar(&discard, "discard", false, "with loss_accepted_until, give up the points that are set aside in the bucket and have not been restored")
 	set.Long = set.Short + "." + settingsHelp + strings.Join(tenant.SettingNames(), "\n  ")
 	set.Example = "  tidemark tenant set team-a max_series=5000000 partitions=32"
 	cmd.AddCommand(
@@ -210,7 +213,7 @@ func printSettings(t table, x adminapi.Tenant) {
 	}
 }
 
-func (c *invocation) setTenant(args []string) error {
+func (c *invocation) setTenant(args []string, discard bool) error {
 	if err := c.checkTenantFlag(args[0]); err != nil {
 		return err
 	}
@@ -218,7 +221,14 @@ func (c *invocation) setTenant(args []string) error {
 	if err != nil {
 		return err
 	}
-	x, err := call[adminapi.Tenant](c, http.MethodPut, "/admin/tenants/"+url.PathEscape(args[0]), overrides)
+	path := "/admin/tenants/" + url.PathEscape(args[0])
+	if discard {
+		if overrides["loss_accepted_until"] == nil {
+			return misuse("--discard goes with loss_accepted_until=$(date +%%s)")
+		}
+		path += "?discard=true"
+	}
+	x, err := call[adminapi.Tenant](c, http.MethodPut, path, overrides)
 	if err != nil {
 		return err
 	}

@@ -176,8 +176,8 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 	return all, nil
 }
 
-// DeletionStepsHeader comes with a tenant's settings, and has its tenant.Deletions.Steps.
-const DeletionStepsHeader = "X-Tidemark-Deletion-Steps"
+// EditedAtHeader comes with a rule group from a restore, and has the Unix milliseconds of an edit that a recovery has lost.
+const EditedAtHeader = "X-Tidemark-Edited-At"
 
 // Verbatim returns the headers that mark a request as a restore's.
 func Verbatim() []string {

@@ -53,6 +53,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = pagerstate.CheckEntry(in.Rest())
 	case kindCut:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.CutEntry))
+	case kindEpoch:
+		in.Uvarint()
 	case kindBlocks:
 		_, err = block.DecodeList(in.Rest())
 	case kindDeleteSeries, kindRepeatedDeletion:

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/shard"
 )
+
+const sealPoll = 250 * time.Millisecond
 
 // RecoveryEntry returns the entry by which a log records that it goes on from one replica, or from nothing, and so
 // may lack what was acknowledged up to a time.
@@ -81,5 +84,16 @@ func (r *Replica) applyRecovery(body []byte) error {
 		}
 	}
 	r.recoveredAt.Store(max(r.RecoveredAt(), e.At, r.watermark.Clock()))
+	return nil
+}
+
+// Seal returns once all the points that the replica has applied are in blocks. It is for the leader.
+func (r *Replica) Seal(ctx context.Context) error {
+	for period := r.shard.LastPeriodWithPoints(); !r.shard.HasSealed(period); {
+		r.ProposeCut(period)
+		if !clock.Sleep(ctx, sealPoll) {
+			return errors.New("its latest points have yet to be sealed into the bucket")
+		}
+	}
 	return nil
 }

@@ -52,8 +52,8 @@ const (
 	kindSave
 	kindRecovery
 	kindHistory
-
-	kindWriteInPeriod byte = 20
+	kindEpoch
+	kindWriteInPeriod
 )
 
 // Replica is one node's copy of a partition.
@@ -81,7 +81,7 @@ type Replica struct {
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
 	recentDeletions recentDeletions
-	opening         uint64 // is random, and stands for the deletions that a snapshot has brought
+	opening         uint64 // is random. It is the replica's epoch, and stands for the deletions that a snapshot has brought
 	datedDeletions  datedDeletions
 	// deleters has the tenants that have deleted series. Only Apply and Capture use it.
 	deleters map[string]bool
@@ -92,6 +92,7 @@ type Replica struct {
 	dashboards  dashboard.Store
 	saves       saves
 	recoveredAt atomic.Int64
+	epochs      epochs
 
 	endedSeries int // applyWrite counts here, so as not to allocate
 }
@@ -213,6 +214,7 @@ func (r *Replica) proposeChecked(entry []byte, done func(result any, err error))
 		done(nil, &multiraft.NotLeader{})
 		return
 	}
+	r.proposeEpoch(*host)
 	(*host).Propose(multiraft.Group(r.id), entry, done)
 }
 
@@ -224,7 +226,7 @@ func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error)
 }
 
 // Apply implements multiraft.StateMachine.
-func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
+func (r *Replica) Apply(index uint64, entry []byte) (result any, err error) {
 	in := codec.NewReader(entry)
 	in.Version(FormatVersion)
 	switch kind := in.Byte(); kind {
@@ -265,6 +267,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.history.Apply(in.Rest(), r.deletedTenants)
 	case kindSave:
 		err = r.saves.apply(in.Rest())
+	case kindEpoch:
+		r.applyEpoch(in.Uvarint(), index)
 	case kindRecovery:
 		err = r.applyRecovery(in.Rest())
 	default:
@@ -287,6 +291,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		SaveMarks:      r.saves.snapshot(),
 		Leaps:          r.snapshotLeaps(),
 		RecoveredAt:    r.RecoveredAt(),
+		Epochs:         r.Epochs(),
 		Deleters:       r.snapshotDeleters(),
 	}
 	encodeRules := r.rules.Capture()
@@ -370,6 +375,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.fences.restore(snapshot.Fences)
 	r.saves.marks = snapshot.SaveMarks
 	r.recoveredAt.Store(snapshot.RecoveredAt)
+	r.epochs.logged.Store(new(shard.Epochs(snapshot.Epochs)))
 	r.restoreDeleters(snapshot.Deleters)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion

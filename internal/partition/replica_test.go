@@ -116,7 +116,7 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, fence, "after the newest point, and the same when asked for another")
 	}
-	raced, err := s.Apply(9, s.entries[1])
+	raced, err := s.Apply(9, s.entries[2]) // The first is the epoch.
 	require.NoError(t, err)
 	require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, raced, "or when two proposals race")
 	require.Equal(t, []BatchResult{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))

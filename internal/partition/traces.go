@@ -23,6 +23,7 @@ type Traces struct {
 	FencedAtDeletion map[string]int
 	// Blocks are those that the replica read from at its last snapshot, or nil if that cannot be decoded.
 	Blocks *block.List
+	Epochs shard.Epochs
 
 	largestFence map[string]int
 }
@@ -45,6 +46,7 @@ func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft
 	for _, f := range snapshot.Fences {
 		t.noteFence(f.Tenant, int(f.ShardSize))
 	}
+	t.Epochs = snapshot.Epochs
 	t.Blocks, _ = shard.SnapshotBlocks(snapshot.Shard)
 	return t, nil
 }
@@ -55,7 +57,7 @@ func (t *Traces) noteFence(id string, shardSize int) {
 }
 
 // Apply implements multiraft.StateMachine.
-func (t *Traces) Apply(_ uint64, entry []byte) (_ any, err error) {
+func (t *Traces) Apply(index uint64, entry []byte) (_ any, err error) {
 	in := codec.NewReader(entry)
 	in.Version(FormatVersion)
 	switch in.Byte() {
@@ -65,6 +67,8 @@ func (t *Traces) Apply(_ uint64, entry []byte) (_ any, err error) {
 		if e.CatalogVersion > t.DeletedAt[e.Tenant] {
 			t.DeletedAt[e.Tenant], t.FencedAtDeletion[e.Tenant] = e.CatalogVersion, t.largestFence[e.Tenant]
 		}
+	case kindEpoch:
+		t.Epochs = t.Epochs.With(in.Uvarint(), index)
 	case kindFence:
 		var e partitionpb.FenceEntry
 		err = codec.UnmarshalStrict(in.Rest(), &e)

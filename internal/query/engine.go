@@ -49,6 +49,8 @@ type Catalog interface {
 	RetentionsVersion() uint64
 	// BoundRetention asks most voters of a tenant's first partition for its retention, which is 0 if it has been deleted.
 	BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool)
+	// ForgottenAt is the time of an open recovery that may have forgotten whole tenants, or 0.
+	ForgottenAt() int64
 	// Resharded waits for the newer layout of t that a partition has reported.
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }

@@ -236,6 +236,8 @@ type Prepared struct {
 	// recording is nil unless a rule records samples of some selector, and metDeltas says that it last found deltas there.
 	recording *recording
 	metDeltas atomic.Bool
+	// isRecorded says that it is the expression of a recording rule.
+	isRecorded bool
 	// ratedMetrics are those whose rate it takes, and passesOnPoints says that some stored values reach its result. See samplings.go.
 	ratedMetrics   []string
 	passesOnPoints bool

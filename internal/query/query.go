@@ -121,6 +121,8 @@ type Coverage struct {
 	RecoveredAt int64
 	// LatestRecovery is RecoveredAt, but is also set for background work, and once the loss has been accepted.
 	LatestRecovery int64
+	// AwaitsRestore says that background work has read a time of which a restore may still bring points.
+	AwaitsRestore bool
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were checked against an outlook.
 	Watermark int64

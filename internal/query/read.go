@@ -78,8 +78,9 @@ type read struct {
 	hasPairs bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
-	// recoveries are those that the nodes have reported, and that of a restored loss.
+	// recoveries are those that the nodes have reported, and losses those that the catalog knows of.
 	recoveries []scan.Recovery
+	losses     []loss
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// refines says that the answer may get a later watermark than the tenant's, and hold is what the nodes have said of that.
@@ -220,8 +221,8 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 			r.confirmRetention(ctx, tasks[i].MinT)
 			r.noteExpiry(tasks[i].MinT)
 			r.noteSelection(&tasks[i])
-			r.noteRestoredLoss(tasks[i].MinT)
 		}
+		r.noteLosses(&tasks[i])
 	}
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), make([][][]byte, len(tasks)), nil

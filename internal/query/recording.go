@@ -32,6 +32,7 @@ type recording struct {
 // PrepareRecorded is PrepareParsed for the expression of a recording rule, which is evaluated once in each interval.
 func PrepareRecorded(text string, parsed parser.Expr, interval time.Duration) *Prepared {
 	p := PrepareParsed(text, parsed)
+	p.isRecorded = true
 	sampled := appendSampled(nil, parsed)
 	if len(sampled) == 0 || parsed.Type() != parser.ValueTypeVector || !keepsMark(parsed) {
 		return p
@@ -52,6 +53,9 @@ func PrepareRecorded(text string, parsed parser.Expr, interval time.Duration) *P
 	}
 	return p
 }
+
+// IsRecorded reports whether the expression is that of a recording rule.
+func (p *Prepared) IsRecorded() bool { return p.isRecorded }
 
 // SumsOver returns the time over which a recorded expression adds up its deltas, or 0 if it never does.
 func (p *Prepared) SumsOver() time.Duration {

@@ -1,34 +1,54 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A recovery loses what was acknowledged without the replica that it keeps. Such a point may have had any timestamp that
 // was allowed then, so an answer that reaches back to the recovery, or further, is marked. That ends when the operator accepts
-// the loss, or when those points would have expired. Rules cannot wait for either, so their answers are not marked.
+// the loss, or when those points would have expired. Alerts cannot wait for either, so background work is only told that
+// its answer awaits a restore.
 
 // RecoveryWarning begins the warning of an answer that is marked for a recovery, and for nothing else.
 const RecoveryWarning = "incomplete: a recovery"
 
-// noteRestoredLoss must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
-// A restore spreads the series anew, so any of the tenant's partitions may lack points.
-func (r *read) noteRestoredLoss(minT int64) {
-	seconds := r.tenant.Settings.RestoredLossAt
-	if t, ok := r.cfg.Catalog.Tenant(r.id); ok {
-		seconds = max(seconds, t.Settings.RestoredLossAt)
+// A loss is one that a read has reached into. A partition's own is in read.recoveries instead.
+type loss struct {
+	tenant.Loss
+	// isFinal says that it was another cluster's, so that no more points can come.
+	isFinal bool
+}
+
+func (l loss) newest() int64 { return cmp.Or(l.To, l.At+scan.FurthestAhead.Milliseconds()) }
+
+// noteLosses must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
+func (r *read) noteLosses(task *scan.Task) {
+	note := func(l loss) {
+		if task.MinT <= l.newest() && (l.To == 0 || l.From <= task.MaxT) && !slices.Contains(r.losses, l) {
+			r.losses = append(r.losses, l)
+		}
 	}
-	// The setting is rounded down.
-	at := seconds*1000 + 999
-	if seconds == 0 || minT > at+scan.FurthestAhead.Milliseconds() {
+	now, exists := r.cfg.Catalog.Tenant(r.id)
+	if r.tenant == nil {
+		if at := r.cfg.Catalog.ForgottenAt(); at != 0 {
+			note(loss{Loss: tenant.Loss{At: at}})
+		}
 		return
 	}
-	for _, p := range r.tenant.Layout.Partitions() {
-		if rec := (scan.Recovery{Partition: p, At: at}); !slices.Contains(r.recoveries, rec) {
-			r.recoveries = append(r.recoveries, rec)
-		}
+	if !exists {
+		now = r.tenant
+	}
+	// The setting is rounded down.
+	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt); seconds != 0 {
+		note(loss{tenant.Loss{At: seconds*1000 + 999}, true})
+	}
+	for _, l := range now.Losses {
+		note(loss{Loss: l})
 	}
 }
 
@@ -38,21 +58,40 @@ func (r *read) acceptsLoss(at int64) bool {
 	return r.tenant.Settings.AcceptsLoss(at) && (!ok || now.Settings.AcceptsLoss(at))
 }
 
-// coverRecoveries adds to the coverage what the nodes have said of recoveries. It must come last, since
-// the partitions that it calls missing have been read.
+// coverRecoveries adds the losses to the coverage. It must come last, since the partitions that it calls missing have been read.
 func (r *read) coverRecoveries() {
 	for _, rec := range r.recoveries {
-		if rec.At+scan.FurthestAhead.Milliseconds() < r.cutoff() {
-			continue
+		r.coverLoss(loss{Loss: tenant.Loss{At: rec.At}}, rec.Partition)
+	}
+	for _, l := range r.losses {
+		if r.tenant != nil {
+			r.coverLoss(l, r.tenant.Layout.Partitions()...)
+		} else if r.coverage.Complete && !r.options.Background {
+			r.coverage.Complete, r.coverage.RecoveredAt = false, l.At
 		}
-		r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, rec.At)
-		if r.options.Background || r.acceptsLoss(rec.At) {
-			continue
-		}
-		r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, rec.At)
-		if !slices.Contains(r.coverage.Missing, rec.Partition) {
-			r.markMissing(rec.Partition)
-			r.coverage.Recovered = append(r.coverage.Recovered, rec.Partition)
+	}
+}
+
+func (r *read) coverLoss(l loss, partitions ...model.Partition) {
+	if l.newest() < r.cutoff() {
+		return
+	}
+	// A block that is given up takes no recent points, so it gives no reason to doubt a page.
+	if l.To == 0 {
+		r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, l.At)
+	}
+	if r.acceptsLoss(l.At) {
+		return
+	}
+	if r.options.Background {
+		r.coverage.AwaitsRestore = r.coverage.AwaitsRestore || !l.isFinal
+		return
+	}
+	r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, l.At)
+	for _, p := range partitions {
+		if !slices.Contains(r.coverage.Missing, p) {
+			r.markMissing(p)
+			r.coverage.Recovered = append(r.coverage.Recovered, p)
 		}
 	}
 }

@@ -138,6 +138,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	if costly := s.work.costly[q.Expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, errors.Join(query.ErrTooCostly, costly.err)
 	}
+	if s.stillAwaits(q.Expr) {
+		return nil, nil, errAwaitsRestore{}
+	}
 	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
@@ -156,6 +159,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
 	s.noteRecovery(answer)
+	if awaitsRestore(q.Expr, answer) {
+		return nil, nil, errAwaitsRestore{}
+	}
 	matrix, ok := answer.Value.(promql.Matrix)
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())

@@ -194,7 +194,7 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	}
 	coverage := query.Coverage{Complete: true, LatestRecovery: max(w.recovered[0].Load(), w.recovered[1].Load())}
 	q, err := w.prepare(ctx, r, querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-		found := w.find(matchers)
+		found := w.withoutLost(w.find(matchers), &coverage)
 		lagging := querytest.Lagging(o.Outlook, found, w.isRecorded)
 		found = querytest.Omit(found, lagging, o.CompleteBeyond)
 		coverage.Lagging = append(coverage.Lagging, lagging...)

@@ -37,8 +37,6 @@ type progress struct {
 	Delay    int64        `json:"delay,omitempty"`
 	Leading  bool         `json:"leading,omitempty"`
 	Leader   leaderStatus `json:"note,omitzero"`
-	// ProvisionalFrom is as in rulestate.Group.
-	ProvisionalFrom int64 `json:"provisional_from,omitempty"`
 	// Lanes is empty if there is only the main lane, and otherwise begins with that.
 	Lanes []LaneStatus `json:"lanes,omitempty"`
 	// Gaps are as of Next, with those that have left the group. GapsForgottenAt is as in rulestate.State.FormerGaps.
@@ -143,7 +141,7 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 	}
 	return progress{
 		ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
-		Added: g.AddedAfter(g.Next - addedMemory.Milliseconds()), ProvisionalFrom: g.ProvisionalFrom,
+		Added: g.AddedAfter(g.Next - addedMemory.Milliseconds()),
 	}
 }
 

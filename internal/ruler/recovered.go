@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rules"
 )
 
 // After a recovery, the rule state holds the pages of the spells that began before it. This file tells each lane of the
@@ -45,8 +46,7 @@ func (s *step) withRecovery(ops ...rulestate.Op) []rulestate.Op {
 	if state == nil || until <= state.DoubtedUntil || until < state.Next {
 		return ops
 	}
-	recovery := rulestate.Recover{Group: s.lane, At: until, From: state.Next}
-	return append([]rulestate.Op{recovery}, ops...)
+	return append([]rulestate.Op{rulestate.Recover{Group: s.lane, At: until}}, ops...)
 }
 
 // hasWrongDate reports whether a recovery lies in the future. It must not hold every page until then.
@@ -78,4 +78,46 @@ func (s *step) releaseHeld(ctx context.Context) error {
 	}
 	slices.Sort(pages)
 	return s.commit(ctx, rulestate.Release{Tenant: s.tenantID, Pages: pages})
+}
+
+// errAwaitsRestore is the debt of a recording rule that reads the time of an open recovery. What it recorded without the lost
+// points would keep out the right values, which a restore or a later evaluation brings.
+type errAwaitsRestore struct{}
+
+func (errAwaitsRestore) Is(target error) bool { return target == rules.ErrLost }
+func (errAwaitsRestore) Error() string {
+	return "it reads the time of a recovery, of which a restore may still bring points; an administrator ends that wait by setting loss_accepted_until"
+}
+
+func awaitsRestore(expr *query.Prepared, answer *query.Answer) bool {
+	return answer != nil && answer.AwaitsRestore && expr.IsRecorded()
+}
+
+// askAgainAfter is how soon a rule that awaits a restore is evaluated again although nobody has accepted a loss. The loss may have expired.
+const askAgainAfter = 5 * time.Minute
+
+// awaiting has the expressions of a lane that were found to await a restore. All of a cluster's recording rules may, for
+// hours, and each try would read up to maxBatchWindows windows for nothing.
+type awaiting struct {
+	exprs map[*query.Prepared]bool
+	// acceptedUntil is the tenant's loss_accepted_until at that time.
+	acceptedUntil int64
+	askAt         time.Duration
+}
+
+func (s *step) stillAwaits(expr *query.Prepared) bool {
+	a := &s.work.awaiting
+	if a.exprs != nil && (a.acceptedUntil != s.tenant.Settings.LossAcceptedUntil || s.cfg.Clock.Mono() >= a.askAt) {
+		a.exprs = nil
+	}
+	return a.exprs[expr]
+}
+
+// await returns the error of a rule that awaits a restore.
+func (s *step) await(expr *query.Prepared) error {
+	if a := &s.work.awaiting; a.exprs == nil {
+		*a = awaiting{map[*query.Prepared]bool{}, s.tenant.Settings.LossAcceptedUntil, s.cfg.Clock.Mono() + askAgainAfter}
+	}
+	s.work.awaiting.exprs[expr], s.stalled = true, true
+	return errAwaitsRestore{}
 }

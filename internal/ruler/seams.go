@@ -12,7 +12,7 @@ import (
 )
 
 func (s *step) seams() rules.Seams {
-	return rules.Seams{Tenures: s.tenantGroups.tenures(), Lateness: s.tenant.Settings.Lateness().Milliseconds()}
+	return rules.Seams{Tenures: s.tenantGroups.tenures(), Lateness: s.tenant.Settings.Lateness().Milliseconds(), Resumes: s.source.Resumes}
 }
 
 // findTenures returns the tenures of each metric that several groups record.

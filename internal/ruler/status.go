@@ -26,8 +26,6 @@ type GroupStatus struct {
 	Confirmed bool
 	// Last is the latest window evaluated, and Next the one to come. Either may be 0.
 	Last, Next int64
-	// ProvisionalFrom is the time from which the group's present rules have run after the latest recovery, or 0.
-	ProvisionalFrom int64
 	// Took is the time of the latest evaluation by the present leader, if any.
 	Took time.Duration
 	// Behind is the age of the next window, less the time that the group itself asks to wait.
@@ -97,9 +95,6 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
 			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early, turnout: p.turnout,
 			Lanes: p.Lanes, explain: explain,
-		}
-		if p.ProvisionalFrom != 0 {
-			g.ProvisionalFrom = max(p.ProvisionalFrom, source.UpdatedAt)
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, causes := explain(); {

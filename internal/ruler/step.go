@@ -57,6 +57,7 @@ type work struct {
 	stall            stall
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
+	awaiting    awaiting
 	dependences *rules.Dependences
 	// samplingsDue is the window in which to call noteSamplings for all rules.
 	samplingsDue int64
@@ -393,21 +394,26 @@ func (s *step) options(ctx context.Context, purpose string, o *watermark.Outlook
 
 // QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.
 func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
-	options, err := s.options(ctx, "batch", o)
-	if err != nil {
-		return nil, err
-	}
 	var cheap []query.Request
 	var places []int
 	for i, r := range requests {
-		if s.work.costly[r.Expr.String()] == nil {
+		if s.work.costly[r.Expr.String()] == nil && !s.stillAwaits(r.Expr) {
 			cheap = append(cheap, r)
 			places = append(places, i)
 		}
 	}
 	answers := make([]*query.Answer, len(requests))
+	if len(cheap) == 0 {
+		return answers, nil
+	}
+	options, err := s.options(ctx, "batch", o)
+	if err != nil {
+		return nil, err
+	}
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
-		answers[places[i]] = a
+		if !awaitsRestore(cheap[i].Expr, a) {
+			answers[places[i]] = a
+		}
 		s.noteRecovery(a)
 		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
@@ -421,6 +427,9 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 
 // Query implements rules.Store.
 func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error) {
+	if s.stillAwaits(expr) {
+		return nil, s.await(expr)
+	}
 	began := s.cfg.Clock.Mono()
 	answer, err := s.evaluateUnlessSetAside(ctx, expr, at)
 	s.streak.alone += s.cfg.Clock.Mono() - began
@@ -437,6 +446,9 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	}
 	if !answer.Complete {
 		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
+	}
+	if awaitsRestore(expr, answer) {
+		return nil, s.await(expr)
 	}
 	return answer.Value, s.checkLayout()
 }

@@ -29,7 +29,7 @@ func newV8World(t *testing.T) *world {
 
 func (w *world) Tenant(string) (*tenant.Tenant, bool) {
 	if !w.leavesGaps.Load() {
-		return w.tenant, true
+		return w.withAcceptance(), true
 	}
 	skipping := *w.tenant
 	skipping.Settings.SkipOwedWindows = true

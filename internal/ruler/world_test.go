@@ -76,6 +76,8 @@ type world struct {
 	parses, outlooks atomic.Int64
 	// recovered has the time of each partition's latest recovery.
 	recovered [partitions]atomic.Int64
+	// lostFrom, unless it is 0, is the time from which points await a restore. See lost_time_test.go.
+	lostFrom, acceptedUntil atomic.Int64
 	// leavesGaps has the world store what cluster version 8 did. See v8_world_test.go.
 	leavesGaps atomic.Bool
 	// unfinalized says that the cluster is at the version of the last release.
@@ -214,6 +216,11 @@ func (w *world) fail(what string, failing bool) {
 		w.refused = 0
 	} else if what == "sender" && w.refused == 0 {
 		w.refused = time.Now().UnixMilli()
+	}
+	if what == "loss" && !failing {
+		w.acceptedUntil.Add(w.lostFrom.Swap(0))
+	} else if what == "loss" {
+		w.lostFrom.CompareAndSwap(0, time.Now().UnixMilli())
 	}
 	if what == "agents" && !failing {
 		w.outage = 0

@@ -172,11 +172,17 @@ func (w *Window) queryRecorder(ctx context.Context, store Store, r *Rule) (promq
 
 // endInherited marks the inherited series that a recording rule's result lacks.
 func (w *Window) endInherited(ctx context.Context, store Store, r *Rule, result promql.Vector, out *output) error {
-	if len(w.seams.Tenures[r.Name]) == 0 {
-		return nil
+	var series []model.Labels
+	var err error
+	if len(w.seams.Tenures[r.Name]) > 0 {
+		series, err = w.seamOf(r).inherited(ctx, store, w.out.graph)
 	}
-	series, err := w.seamOf(r).inherited(ctx, store, w.out.graph)
-	if len(series) == 0 {
+	if w.seams.Resumes && err == nil && w.seamOf(r).isFirst() {
+		var stored []model.Labels
+		stored, err = r.LeftOpen(ctx, store, w.state.Next)
+		series = append(series, stored...)
+	}
+	if len(series) == 0 || err != nil {
 		return err
 	}
 	own, others := w.state.Rule(r.Key).Outputs, rulestate.Rule{Outputs: map[string]struct{}{}}

@@ -67,4 +67,6 @@ type Seams struct {
 	Tenures map[string][]Tenure
 	// Lateness is the tenant's. Changes that are no further apart count as one.
 	Lateness int64
+	// Resumes says that the group was restored with its records.
+	Resumes bool
 }

@@ -32,7 +32,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 		Leading: n.leadsCatalog,
 	})
 	n.tasks = append(n.tasks, replicaBalancer.Run)
-	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time)...)
+	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time, n.losses)...)
 	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper))
 	n.routes = append(n.routes, ui.Routes()...)
 	n.routes = append(n.routes, api.Diagnostics(n.metrics, n.workTime.Alone)...)

@@ -32,7 +32,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	n.tasks = append(n.tasks, engine.Run)
 	deleter := deletion.New(deletion.Config{
 		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
-		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
+		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Admit: n.losses.AdmitDeletion, Logger: n.cfg.Logger,
 		EvaluatedThrough: func(ctx context.Context, id string) int64 {
 			return min(n.time.Latest().UnixMilli(), n.watermarkBy(watermarks)(ctx, id))
 		},

@@ -53,6 +53,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		ClusterVersion: n.clusterVersion,
 		Clock:          n.time, LeaptOver: n.time.LeaptOver, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
+	n.ruler = scheduler
 	stuck := serieslimit.Config{
 		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: n.time,
 		RejectingTenants: n.catalog.RejectingTenants,

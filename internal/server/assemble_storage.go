@@ -14,10 +14,12 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/maintenance/compactor"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -51,7 +53,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			}
 			return 0
 		},
-		Leadership: leader,
+		Leadership: leader, NoteGivenUp: leader.noteGivenUp,
 		MayRecordLoss: func(p model.Partition) bool {
 			return len(n.catalog.Replicas(p)) == 1
 		},
@@ -103,10 +105,18 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 }
 
 func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader leadership) {
+	saver := backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger}
+	n.losses = losses.New(losses.Config{
+		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Claim: leader.claim, Clock: n.time,
+		LeadsCatalog: n.leadsCatalog, CompareCatalog: saver.Compare,
+		RuleStatus: func(ctx context.Context, groups []*catalog.RuleGroup) []ruler.GroupStatus {
+			return n.ruler.Status(ctx, groups)
+		},
+	})
 	if n.bucket != nil {
 		n.tasks = append(n.tasks,
+			n.losses.Run, saver.Run,
 			func(ctx context.Context) error { return leader.recordBucket(ctx, blocks) },
-			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Logger: n.cfg.Logger}.Run,
 			backup.DocumentSaver{Catalog: n.catalog, Replicas: n.replicas, Host: n.host, Bucket: n.bucket, Logger: n.cfg.Logger}.Run,
 		)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // noteBucket keeps --bucket in the data folder, where "tidemark recover" finds it.
@@ -50,7 +51,7 @@ func (l leadership) Confirm(ctx context.Context, p model.Partition) (shard.Stand
 	status := r.Status()
 	return shard.Standing{
 		Generations: generations, RecoveredAt: r.RecoveredAt(), Term: term, Index: status.Applied, Terms: status.Terms,
-		Spans: l.spansOf,
+		Epochs: r.Epochs(), Spans: l.spansOf,
 	}, err
 }
 
@@ -71,6 +72,15 @@ func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {
 		return shard.ErrNotOpen
 	}
 	return r.NoteLoss(ctx, l.time.Now())
+}
+
+func (l leadership) noteGivenUp(ctx context.Context, p model.Partition, b shard.LostBlock) error {
+	now := l.time.Now()
+	if l.clusterVersion().WritesV10() {
+		return l.noteGivenUpV10(ctx, p, now.UnixMilli())
+	}
+	// A To of 0 would stand for any time.
+	return l.catalog.NoteGivenUp(ctx, tenant.Loss{At: now.UnixMilli(), From: b.MinT, To: max(b.MaxT, 1)}, b.Tenants)
 }
 
 func (l leadership) MayWriteHead(_ context.Context, write blockstore.HeadWrite) error {

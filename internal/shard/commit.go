@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,8 +37,9 @@ type Standing struct {
 	RecoveredAt int64
 	// Term and Index are a place in the log that the shard has applied.
 	Term, Index uint64
-	// Terms are the latest ones of that log.
-	Terms []TermStart
+	// Terms and Epochs are the latest ones of that log.
+	Terms  []TermStart
+	Epochs Epochs
 }
 
 // A TermStart says that a log's entries from Index on are of Term, until the next TermStart.
@@ -179,9 +179,9 @@ func (c *commit) reconcile() (err error) {
 }
 
 func (sh *Shard) loadHead(ctx context.Context) (loadedHead, error) {
-	data, tag, err := sh.blocks.LoadHead(ctx)
+	data, tag, err := sh.blocks.LoadRecord(ctx, blockstore.HeadName)
 	loaded := loadedHead{tag: tag, hash: xxh3.Hash(data)}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+	if isGone(err) {
 		return loaded, nil
 	} else if err != nil {
 		return loaded, err
@@ -236,7 +236,7 @@ func (c *commit) writeHead(list *block.List) error {
 	if c.head, err = c.newHeadFor(list, standing); err != nil {
 		return err
 	}
-	return c.blocks.SwapHead(c.ctx, c.head.State, c.tag)
+	return c.blocks.SwapRecord(c.ctx, blockstore.HeadName, c.head.State, c.tag)
 }
 
 func (c *commit) logHead() error {

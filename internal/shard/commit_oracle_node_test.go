@@ -179,7 +179,7 @@ func (n *sagaNode) Confirm(context.Context, model.Partition) (Standing, error) {
 		return Standing{}, err
 	}
 	n.catchUp()
-	return Standing{Term: n.log.id, Index: uint64(n.applied), Terms: n.log.terms}, nil
+	return Standing{Term: n.log.id, Index: uint64(n.applied), Terms: n.termsOf(n.log), Epochs: n.epochsOf(n.log)}, nil
 }
 
 func (n *sagaNode) NoteLoss(context.Context, model.Partition) error {
@@ -225,6 +225,7 @@ func (n *sagaNode) Swap(ctx context.Context, name string, data []byte, old bucke
 	b := n.Bucket
 	return n.request(func(isLate bool) error {
 		err := b.Swap(ctx, name, data, old)
+		n.checked = ""
 		isLateHead := isLate && path.Base(name) == blockstore.HeadName
 		n.note("refused a late head", isLateHead && err != nil)
 		return err

@@ -84,6 +84,12 @@ type saga struct {
 	// sealed are the points that a restore from the bucket has ever given, and owed those that it must still give.
 	sealed, owed facts
 	checked      string
+	// endsRecoveries says that the operator restores and accepts, and that deletions wait for that. See commit_oracle_closing_test.go.
+	endsRecoveries bool
+	// erased are the points that the live log has deleted, and told the bucket so.
+	erased facts
+	// undeleted are those that some log had deleted, and that a restore has brought back from a branch without the deletion.
+	undeleted facts
 	// points has those of each list that has been read, by its state.
 	points map[string]facts
 }
@@ -159,7 +165,11 @@ func (s *saga) newCut() func(*Shard) {
 }
 
 func (s *saga) newDeletion() sagaEntry {
-	tenant, series, isWhole := sagaTenants[s.rng.IntN(3)], fmt.Sprint(s.rng.IntN(12)), s.oneIn(6)
+	return s.newDeletionOf(sagaTenants[s.rng.IntN(3)])
+}
+
+func (s *saga) newDeletionOf(tenant string) sagaEntry {
+	series, isWhole := fmt.Sprint(s.rng.IntN(12)), s.oneIn(6)
 	d := &Deletion{ID: s.rng.Uint64(), Tenant: tenant, MinT: math.MinInt64, MaxT: math.MaxInt64}
 	d.Selectors = append(d.Selectors, everything(tenant, "name", series).Matchers)
 	entry := sagaEntry{apply: func(sh *Shard) { sh.Delete(d) }}
@@ -186,6 +196,10 @@ func (s *saga) step() {
 		l.entries = append(l.entries, s.newWrite(s.now.Load()))
 	case k < 29:
 		l.add(s.newCut())
+	case k < 33 && s.endsRecoveries:
+		s.asOperator((*sagaNode).deleteIfAdmitted)
+	case k >= 96 && s.endsRecoveries:
+		s.asOperator((*sagaNode).closeRecovery)
 	case k < 33 && !l.isLost:
 		l.entries = append(l.entries, s.newDeletion())
 	case k < 36 && len(s.late) > 0:
@@ -221,8 +235,12 @@ func (s *saga) goBack(d sagaDisk) {
 		return // Nothing could then show what the disk lacks.
 	}
 	ways := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}
+	if s.endsRecoveries {
+		ways = []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk", "old disk", "old disk", "old disk"}
+	}
 	how := ways[s.rng.IntN(len(ways))]
 	s.note(how, true)
+	s.erased = facts{}
 	s.t.Logf("%s from %d entries of log %d", how, len(d.entries), d.from.id)
 	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries)}
 	isOnDisk := func(start TermStart) bool { return start.Index <= uint64(len(d.entries)) }
@@ -261,7 +279,7 @@ func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entrie
 	if isOrdinary {
 		inHead = expectation{kept: s.pointsOf(head), deleted: expectationOf(d.from.entries[:head.Index]).deleted}
 	}
-	if d.life == head.Life && head.IsOfAFork(uint64(len(d.entries)), d.from.terms) {
+	if d.life == head.Life && head.IsOfAFork(uint64(len(d.entries)), s.termsOf(d.from), s.epochsOf(d.from)) {
 		require.False(s.t, isOrdinary, "the head of the disk's own log is taken for a fork's")
 		s.note("declined the head of a fork", true)
 		head = nil
@@ -335,6 +353,9 @@ func (s *saga) isMissing(m *block.Meta) bool {
 }
 
 func (s *saga) pointsOf(list *SavedList) facts {
+	if len(list.Tenants) == 0 {
+		return facts{} // A restore reads no block of a list that all its tenants have left.
+	}
 	present := *list.Blocks
 	present.Blocks = slices.DeleteFunc(slices.Clone(present.Blocks), s.isMissing)
 	for _, m := range list.Blocks.Blocks {
@@ -351,6 +372,7 @@ func (s *saga) pointsOf(list *SavedList) facts {
 	sh.served = sh.acquire(&present)
 	all, err := s.answers(sh.store)
 	require.NoError(s.t, err)
+	maps.DeleteFunc(all, func(f fact, _ bool) bool { return !slices.Contains(list.Tenants, f.tenant) })
 	s.points[string(list.State)] = all
 	return all
 }
@@ -383,6 +405,9 @@ func (s *saga) checkBucket() {
 	for f := range s.owed {
 		require.True(s.t, restored[f] || s.deleted[f], "a sealed point has left the bucket: %v", f)
 	}
+	for f := range s.erased {
+		require.False(s.t, restored[f], "a restore brings back a deleted point: %v", f)
+	}
 	maps.Copy(s.sealed, restored)
 	maps.Copy(s.owed, restored)
 }
@@ -400,7 +425,7 @@ func (s *saga) check(n *sagaNode) error {
 		require.True(s.t, got[f] || s.deleted[f] || (mayLeaveToRestore && s.sealed[f]), "an answer lacks %v", f)
 	}
 	for f := range want.deleted {
-		require.False(s.t, got[f], "a deleted point is back: %v", f)
+		require.False(s.t, got[f] && !s.undeleted[f], "a deleted point is back: %v", f)
 	}
 	return nil
 }
@@ -493,12 +518,21 @@ func (s *saga) heal() {
 	}
 }
 
-func runSaga(t *testing.T, seed uint64) (reached map[string]int) {
-	s := &saga{
+func newSaga(t *testing.T, seed uint64) *saga {
+	return &saga{
 		t: t, rng: rand.New(rand.NewPCG(seed, 2)), objects: vfstest.NewMemory(), version: release.V8,
-		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{}, owed: facts{},
-		points: map[string]facts{}, mayDangle: map[string]bool{}, isUpgraded: seed%3 == 0,
+		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{}, owed: facts{}, erased: facts{}, undeleted: facts{},
+		points: map[string]facts{}, mayDangle: map[string]bool{},
 	}
+}
+
+func runSaga(t *testing.T, seed uint64) (reached map[string]int) {
+	s := newSaga(t, seed)
+	s.isUpgraded = seed%3 == 0
+	return s.run()
+}
+
+func (s *saga) run() (reached map[string]int) {
 	s.now.Store(start)
 	s.begin(&sagaLog{id: 1}, sagaDisk{files: vfstest.NewMemory()})
 	for s.steps < 1000 {

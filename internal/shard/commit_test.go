@@ -329,7 +329,7 @@ func TestADiskFromBeforeARecoveryKeepsThePointsThatTheRecoveredLogLacked(t *test
 	require.Contains(t, r[1].objects(t), head.Blocks.AsideName())
 }
 
-// This is a limit. Two runs from the same disks that hold the same elections leave nothing by which their logs differ.
+// Logs from before cluster version 11 have no epochs.
 func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T) {
 	theirs := []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
 	for name, c := range map[string]struct {
@@ -349,8 +349,8 @@ func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T
 		sealValue(t, r[:1], longAgo+1, 1)
 		head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: theirs})
 		require.NoError(t, err)
-		require.False(t, head.IsOfAFork(9, theirs[:1]), "a log that is only behind")
-		if head.IsOfAFork(c.commit, c.terms) {
+		require.False(t, head.IsOfAFork(9, theirs[:1], nil), "a log that is only behind")
+		if head.IsOfAFork(c.commit, c.terms, nil) {
 			head = nil
 		}
 		r[1].Recover(1, head, func() {})

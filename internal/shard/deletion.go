@@ -32,8 +32,6 @@ type Deletion struct {
 	ReplicaLabel *string
 	// Serials, in order, are those of the matching series that replicas may have in memory. See Shard.Prepare.
 	Serials []uint64
-	// OfRestore says that it only makes room for the points that a restore is about to write. It is not encoded.
-	OfRestore bool
 }
 
 // storedSelectors returns selectors of the stored labels of the series that the deletion means.

@@ -86,7 +86,7 @@ func (c *commit) setAside(next *block.List, objects []string) error {
 	names := slices.Concat(objects, next.Line.SetAside)
 	if c.head != nil {
 		name := c.head.Blocks.AsideName()
-		if err := c.blocks.WriteRecord(c.ctx, name, c.head.State); err != nil {
+		if err := c.writeAside(name); err != nil {
 			return err
 		}
 		names = slices.Concat(names, c.head.Blocks.Line.SetAside, []string{name})
@@ -96,11 +96,15 @@ func (c *commit) setAside(next *block.List, objects []string) error {
 	if err != nil {
 		return err
 	}
+	// A list that another has absorbed may be back by a late write, without its blocks.
+	next.Line.SetAside = slices.DeleteFunc(next.Line.SetAside, func(name string) bool {
+		return slices.ContainsFunc(others, func(l *block.List) bool { return l.HasAbsorbed(name) })
+	})
 	if err := c.renameReplaced(next, others); err != nil {
 		return err
 	}
-	if c.head == nil || len(next.Blocks) < len(c.base.Blocks) {
-		// An operator may have accepted an earlier mark, which did not stand for this.
+	if c.head == nil || len(next.Blocks) < len(c.base.Blocks) || c.kindOfWrite(c.head) == blockstore.Continuing {
+		// No mark stands for this yet, or an operator may have accepted one that did not.
 		if err := c.store.cfg.Leadership.NoteLoss(c.ctx, c.partition); err != nil {
 			return err
 		}
@@ -110,11 +114,27 @@ func (c *commit) setAside(next *block.List, objects []string) error {
 	return nil
 }
 
+// writeAside copies the head. The write is conditional, so that one which comes late cannot undo a Release.
+func (c *commit) writeAside(name string) error {
+	_, tag, err := c.blocks.LoadRecord(c.ctx, name)
+	if err != nil && !isGone(err) {
+		return err
+	}
+	if _, err := c.confirm(); err != nil {
+		return err
+	}
+	return c.blocks.SwapRecord(c.ctx, name, c.head.State, tag)
+}
+
+func isGone(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged)
+}
+
 // readSavedLists leaves out those that are gone or damaged.
 func (c *commit) readSavedLists(names []string) (lists []*block.List, _ error) {
 	for _, name := range names {
 		data, err := c.blocks.ReadRecord(c.ctx, name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
+		if err != nil && !isGone(err) {
 			return nil, err
 		}
 		if saved, err := DecodeSavedList(data); err == nil {

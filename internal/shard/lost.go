@@ -30,17 +30,22 @@ func (sh *Shard) SkipRemoteBlocks() (lost []LostBlock) {
 			rest.Blocks = append(rest.Blocks, b.Meta)
 			continue
 		}
-		l := LostBlock{Name: b.Name, MinT: b.MinT, MaxT: b.MaxT}
-		for _, share := range b.Tenants {
-			if !sh.tombstones().haveDeletedTenant(b.Meta, share.Tenant) {
-				l.Tenants = append(l.Tenants, sh.tenantsByNumber[share.Tenant].name)
-			}
-		}
-		lost = append(lost, l)
+		lost = append(lost, sh.describeLost(b.Meta))
 	}
 	sh.served = sh.acquire(&rest)
 	served.release()
 	return lost
+}
+
+// describeLost needs the lock.
+func (sh *Shard) describeLost(m *block.Meta) LostBlock {
+	l := LostBlock{Name: m.Name, MinT: m.MinT, MaxT: m.MaxT}
+	for _, share := range m.Tenants {
+		if !sh.tombstones().haveDeletedTenant(m, share.Tenant) {
+			l.Tenants = append(l.Tenants, sh.tenantsByNumber[share.Tenant].name)
+		}
+	}
+	return l
 }
 
 // haveDeletedTenant reports whether all that a block has of a tenant is deleted.
@@ -72,7 +77,7 @@ var (
 )
 
 // GiveUp drops a block from the list, unless this replica, another or the bucket has a good copy of its points. What the other
-// replicas have kept of them takes its place. Answers are then complete without the rest, so only an operator may ask for it.
+// replicas have kept of them takes its place. The rest is then gone, so only an operator may ask for it.
 // Like Compact, it is for the leader.
 func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) error {
 	ctx, end := sh.beginCompaction(ctx)
@@ -106,6 +111,14 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 		return err
 	}
 	lost := c.next.Blocks[i]
+	if note := sh.store.cfg.NoteGivenUp; note != nil {
+		sh.mu.RLock()
+		described := sh.describeLost(lost)
+		sh.mu.RUnlock()
+		if err := note(ctx, sh.partition, described); err != nil {
+			return fmt.Errorf("marking the answers that need the block: %w", err)
+		}
+	}
 	for _, m := range rescued {
 		c.next.Blocks = block.Insert(c.next.Blocks, slices.Index(c.next.Blocks, lost), m)
 	}
@@ -116,7 +129,7 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 	if _, served := sh.lists(); slices.ContainsFunc(served.Blocks, func(m *block.Meta) bool { return m.Name == name }) {
 		return errListChanged
 	}
-	sh.store.cfg.Logger.Warn("a lost block has been given up, and answers are now complete without its points; restore a backup to fill them in",
+	sh.store.cfg.Logger.Warn("a lost block has been given up; restore a backup to fill in its points, and then set loss_accepted_until",
 		"partition", sh.partition, "block", name, "rescued_blocks", len(rescued))
 	return nil
 }

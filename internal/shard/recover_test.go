@@ -24,17 +24,15 @@ func TestALogWithoutABlockGoesOnFromTheHead(t *testing.T) {
 }
 
 func TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms(t *testing.T) {
-	if knownbug.Open(t, "D560", "the unsealed point") {
-		return
-	}
 	shared, terms := emptyBucket(), []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
 	r := replicasWithAHead(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	appendNamed(r[1].Shard, "red", longAgo, "only here")
 	sealValue(t, r[:1], longAgo+1, 1)
-	head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: terms})
+	head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: terms, Epochs: Epochs{7, 2, 8, 11}})
 	require.NoError(t, err)
-	if head.IsOfAFork(15, terms) {
+	require.False(t, head.IsOfAFork(10, terms, Epochs{7, 2}), "a log that is only behind")
+	if head.IsOfAFork(15, terms, Epochs{7, 2, 9, 11}) {
 		head = nil
 	}
 	r[1].Recover(1, head, func() {})
@@ -53,4 +51,17 @@ func TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
 	state, _ := snapshotNow(t, r[0].Shard)
 	_, err := query(t, r[2].reopen(r[0].disk.Crash(nil), state).store, everything("a"))
 	require.NoError(t, err, "the read from the original")
+}
+
+func TestEpochsThatAreForgottenShowNoFork(t *testing.T) {
+	var behind, ahead Epochs
+	for i := range uint64(3 * keptEpochs) {
+		if ahead = ahead.With(100+i, 10*i+1).With(100+i, 10*i+2); i < 5 {
+			behind = ahead
+		}
+	}
+	require.Len(t, ahead, 2*keptEpochs)
+	require.False(t, ahead.differAt(behind, 45))
+	require.True(t, ahead.differAt(behind, 30*keptEpochs))
+	require.True(t, behind.differAt(nil, 45), "only one of the two was run at cluster version 11")
 }

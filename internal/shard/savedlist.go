@@ -61,7 +61,7 @@ func (sh *Shard) newHeadFor(list *block.List, s Standing) (*SavedList, error) {
 	}
 	// A store's tag is a hash of the content, so no two heads may be alike.
 	h.HeadNonce = 1 + rand.Uint64N(math.MaxUint64)
-	h.AppliedTerm, h.AppliedIndex = s.Term, s.Index
+	h.AppliedTerm, h.AppliedIndex, h.Epochs = s.Term, s.Index, s.Epochs
 	for _, start := range s.Terms {
 		h.Terms, h.TermStarts = append(h.Terms, start.Term), append(h.TermStarts, start.Index)
 	}
@@ -73,9 +73,11 @@ func (sh *Shard) newHeadFor(list *block.List, s Standing) (*SavedList, error) {
 // the state of a snapshot with the tenants, the tombstones and the blocks, and no files or series of its own.
 // Store.Open reads it like any other.
 type SavedList struct {
+	// Name is that of the object, if whoever has read it says so.
+	Name   string
 	State  []byte
 	Blocks *block.List
-	// Tenants names those that have points in the blocks.
+	// Tenants names those that have points in the blocks, and have not been released from the list.
 	Tenants []string
 	// Clock is the partition's at that time.
 	Clock int64
@@ -114,6 +116,9 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 	}
 	list.Spans = map[string][]*shardpb.Span{}
 	for number, t := range h.Tenants {
+		if t.GetGeneration() == released {
+			continue
+		}
 		if slices.ContainsFunc(list.Blocks.Blocks, func(m *block.Meta) bool { return m.Overlaps(uint32(number), math.MinInt64, math.MaxInt64) }) {
 			list.Tenants = append(list.Tenants, string(t.Name))
 			list.Spans[string(t.Name)] = t.Spans
@@ -129,7 +134,8 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 func WithoutFollowed(lists []SavedList) []SavedList {
 	return slices.DeleteFunc(slices.Clone(lists), func(l SavedList) bool {
 		return slices.ContainsFunc(lists, func(other SavedList) bool {
-			return other.Blocks.HasHead() && other.Blocks.Version > l.Blocks.Version && other.Blocks.Follows(l.Blocks)
+			isLater := other.Blocks.Version > l.Blocks.Version || other.Blocks.HasAbsorbed(l.Blocks.AsideName())
+			return other.Blocks.HasHead() && isLater && other.Blocks.Follows(l.Blocks)
 		})
 	})
 }

@@ -96,6 +96,8 @@ type Config struct {
 	ConfirmBucket func(context.Context, model.Partition) error
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
+	// NoteGivenUp, if set, must succeed before a lost block is given up. It has the answers marked that would need the block.
+	NoteGivenUp func(context.Context, model.Partition, LostBlock) error
 	// MayRecordLoss reports whether a partition may be sealed without pages that fail their checksums, with a
 	// record of what they had. It must report false if another replica could have them.
 	MayRecordLoss func(model.Partition) bool

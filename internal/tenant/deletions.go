@@ -1,8 +1,5 @@
 package tenant
 
-// StepsPerDeletion is what one deletion that succeeds adds to Deletions.Steps.
-const StepsPerDeletion = 2
-
 // Deletions is what is kept for good of a tenant's deletions of series, from cluster version 10. It does not say what they
 // selected, since that may be what somebody wanted gone.
 type Deletions struct {

@@ -2,11 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**A part of this bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
-
-## Known issue
+## What went wrong last
 
 The warning `rejected:` is missing after a recovery of a catalog that had missed the rejection. Answers then lack the rejected series without saying so.
 
@@ -35,4 +31,7 @@ A backup has the rejections in its catalog, but a restore works through the API,
 ## The tests
 
 `TestANodeThatHasMissedARejectionMarksItsAnswers` and `TestARemoteReadHasItsWarningsInHeaders` in `test/cluster`. `TestARestoredTenantStillWarnsOfItsRejectedSeries` has the restore.
-`TestARecoveredCatalogThatMissedARejectionStillWarnsOfIt` is marked as expected to fail.
+
+## What fixed it
+
+[A recovery is a state with an end](../open-recoveries.md). A catalog that has gone back marks the answers of every tenant, since nothing can say what it has forgotten. `TestARecoveredCatalogThatMissedARejectionMarksItsAnswers` plays it.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost data
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
+## What went wrong last
 
 Recovery from a newer disk drops its unsealed points if the old disks held the same elections.
 
@@ -38,3 +34,7 @@ Two runs from the same cold copies of all disks may hold the same elections at t
 `TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms` in `internal/shard` shows what is left. A random number in each term would tell the two logs apart. That changes the replicated log, and has not been tried.
 
 Two smaller changes were judged by reading. A random leap in term at every start would change a log's life after some hundreds of restarts, which passes for a recovery. To decline every head that is ahead of the survivor would leave each ordinary recovery without the sealed points until a restore.
+
+## What fixed it
+
+Each replica logs a random [epoch](../open-recoveries.md#epochs) before the first entry that it proposes, and `recover` compares those beside the terms. `TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms` has lost its mark, and in `TestARestoreGivesEverySealedPointButTheDeletedThroughAnyHistory` all logs hold the same elections.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
+## What went wrong
 
 A copy of a cluster that runs on its stopped original's bucket takes that over, so `restore --from-bucket` lacks what the copy has deleted, and exits with 0. The original has all its points when it returns, but marks its answers. Give a copy its own copy of the bucket.
 
@@ -26,10 +22,10 @@ In one, a container is recreated at another address, and a team deletes a metric
 
 By reading only. To seal nothing until an operator speaks is safe in both, but brings back the containers' fault. To do so only where the cluster secret has changed too would pass the story, but a copy may keep its secret, and a redeployment may change it. To set the inherited head aside brings back a moved node's deleted points. A restore that exits with 3 beside `CLUSTER/shared` would do so for every cluster whose node has moved.
 
-## The marked test
-
-`TestACopyLeavesTheHeadsToAnOriginalThatIsStopped` in `internal/blockstore`.
-
 ## The second reader's verdict
 
 The argument holds while the original stays stopped: the folder and the bucket are the same, and no restore can give the right points in both histories. It does not show that no fix is possible, since sealing nothing until an operator speaks, or exiting with 3, avoids the silent wrong answer in both, at a cost. So this is a trade-off, and the bug rightly stays open.
+
+## What fixed it
+
+The two histories differ only in whether the deletion should count, so [it is refused](../open-recoveries.md) with 409 while `CLUSTER/shared` exists. So is the deletion of a tenant. A copy still seals into the heads, which only adds its own points. `TestANodeAtANewPlaceTakesNoDeletionUntilTheMarkerIsRemoved` and `TestANodeThatHasMovedSealsIntoTheBucketAndCostsItsOriginalNoPoint` show the refusal and the way on.

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
+## What went wrong
 
 With a bucket, records from after a backup's last can stay wrong after a recovery and its restore, though nothing was deleted or edited. The restore names the metric, and exits with 3. Delete that time of the metric, and run `rules replay --record`.
 
@@ -22,6 +18,6 @@ The records' partition had sealed later than one of their input's. So the recove
 
 By reading only. A record that the rule gives again once the points are back need not count against its series. That takes a second pass over all of a metric's stretches before the first is changed. It also widens what a restore may delete, which has destroyed right records four times. It was not built without an outside test to follow.
 
-## The marked test
+## What fixed it
 
-`TestARightRecordOfLostInputDoesNotKeepItsSeriesFromBeingMended` in `internal/ruler/replay`.
+[Rules owe the lost time](../rules-owe-the-lost-time.md). The survey is gone, with the marked test that called it. `TestRulesRecordTheLostTimeOfAResetOnceTheBucketIsRestored` plays a recovery with a bucket.

@@ -1,13 +1,10 @@
 # T1520: a replay does not end a series in its first window
 
 Area: Storage, backups and imports
-Harm: False pages
 
-**This bug is open.**
+## What went wrong
 
-## Known issue
-
-Deleting a recorded metric and running `rules replay --record` from the same time revives a series that ended in the first window, so a sum doubles for five minutes and can page. No test shows it yet.
+Deleting a recorded metric and running `rules replay --record` from the same time revives a series that ended in the first window, so a sum doubles for five minutes and can page.
 
 ## How it showed
 
@@ -17,6 +14,6 @@ An outside test of the operator's tools found it on real processes, at b21bbbbe.
 
 `findMissing` in `ruler/replay` begins with no earlier series, so its first window cannot end one. The mending of a restore begins one window earlier.
 
-## What has been tried
+## What fixed it
 
-No fix is in the product.
+A replay [first reads which series are open](../rules-owe-the-lost-time.md#taking-a-rule-up-again), and ends those that its first window lacks. `TestAReplayEndsASeriesInItsFirstWindow` plays it, also with a rule that was changed.

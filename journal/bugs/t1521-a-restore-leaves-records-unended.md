@@ -1,13 +1,10 @@
 # T1521: a restore does not end the backup's last recorded series
 
 Area: Storage, backups and imports
-Harm: False pages
 
-**This bug is open.**
+## What went wrong
 
-## Known issue
-
-After a restore of a backup that is under five minutes old, a recorded series whose input has since ended lingers, so a sum doubles and can page. `rules replay --record` over the gap ends it. No test shows it yet.
+After a restore of a backup that is under five minutes old, a recorded series whose input has since ended lingers, so a sum doubles and can page. `rules replay --record` over the gap ends it.
 
 ## How it showed
 
@@ -17,6 +14,6 @@ An outside test of the operator's tools found it on real processes, at b21bbbbe.
 
 Inferred, not traced: restored groups begin with no earlier series, so nothing ends those of the backup's last window.
 
-## What has been tried
+## What fixed it
 
-No fix is in the product.
+A restored group's first window [reads which series are open](../rules-owe-the-lost-time.md#taking-a-rule-up-again), and ends those that it lacks. `TestARestoredGroupEndsTheSeriesThatItsBackupLeftOpen` plays it.

@@ -1,13 +1,10 @@
 # T1522: a restore from the bucket brings back points that were deleted after a recovery
 
 Area: Storage, backups and imports
-Harm: Wrong answers
 
-**This bug is open.**
+## What went wrong
 
-## Known issue
-
-`restore --from-bucket` can bring back points that were deleted after a start from old disks, or after a recovery that missed a resharding. It exits with 0. Restore before you delete, or delete again. No test shows it yet.
+`restore --from-bucket` can bring back points that were deleted after a start from old disks, or after a recovery that missed a resharding. It exits with 0. Restore before you delete, or delete again.
 
 ## How it showed
 
@@ -20,6 +17,6 @@ An outside test of the operator's tools found it on real processes, at b21bbbbe.
 
 `lackedBy` in `backup` skips a partition that the deletion did not reach. And it orders a list of blocks and a deletion by term and index, which say nothing across a fork of the log. The second is also the cause of [T1524](t1524-an-undone-deletion-erases-later-points.md).
 
-## What has been tried
+## What fixed it
 
-No fix has been tried.
+[A recovery is a state with an end](../open-recoveries.md). The deletion gets 409 until the lists that are set aside have been restored or discarded, and the tenant has been taken out of them. `TestAStartFromAnOldDiskIsOpenUntilItsListsAreRestoredOrDiscarded` plays it.

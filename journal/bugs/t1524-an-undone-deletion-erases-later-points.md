@@ -1,13 +1,10 @@
 # T1524: a restore from the bucket applies an undone deletion to later points
 
 Area: Storage, backups and imports
-Harm: Lost data
 
-**This bug is open.**
+## What went wrong
 
-## Known issue
-
-`restore --from-bucket` can lack a series' points from after its deletion, and exit with 0, if the cluster had an earlier recovery and all nodes have since started from disks older than that deletion. 1a1dfa2e restored them. No test shows it yet.
+`restore --from-bucket` can lack a series' points from after its deletion, and exit with 0, if the cluster had an earlier recovery and all nodes have since started from disks older than that deletion. 1a1dfa2e restored them.
 
 ## How it showed
 
@@ -27,3 +24,7 @@ From reading: `lackedBy` in `backup` orders by term and index. The kept deletion
 ## What has been tried
 
 No fix has been tried. The fix of A49 stays: that bug brought deleted points back after one recovery, and this one takes a second disaster and does not change the bucket.
+
+## What fixed it
+
+[A recovery is a state with an end](../open-recoveries.md). No deletion is kept any more, and a list obeys only its own tombstones. Those that release 0.4.0 kept never apply to the head of the log that went on. `TestARestoreGivesEverySealedPointButTheDeletedThroughAnyHistory` and `TestADeletionTakesOnlyItsOwnPointsOutOfAnEarlierList` cover the two.

@@ -1,13 +1,10 @@
 # T1525: a restore from the bucket records a deleted metric again
 
 Area: Storage, backups and imports
-Harm: Wrong answers
 
-**This bug is open.**
+## What went wrong
 
-## Known issue
-
-If a recorded metric is deleted after `recover --without-bucket`, and its input is not, `restore --from-bucket` records it again for the lost time. Restore before you delete, or delete again. No test shows it yet.
+If a recorded metric is deleted after `recover --without-bucket`, and its input is not, `restore --from-bucket` records it again for the lost time. Restore before you delete, or delete again.
 
 ## How it showed
 
@@ -17,6 +14,6 @@ An outside test of the operator's tools found it on real processes, at b21bbbbe.
 
 From reading: `findProvisional` in `backup` compares the cluster's count of deletions with that of the source's catalog. The bucket's catalog is the cluster's current one, so they never differ.
 
-## What has been tried
+## What fixed it
 
-No fix has been tried.
+[A recovery is a state with an end](../open-recoveries.md). The deletion gets 409 until the recovery has ended, and then 503 until the rule has made up the lost time. A restore records nothing. `TestARecordThatIsDeletedAfterARecoveryIsNotRecordedAgain` plays it.

@@ -2,11 +2,7 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open** in part.
-
-## Known issue
+## What went wrong last
 
 What a rule recorded over a recovery's lost time stays wrong if its group or its input changes before the restore, or if it reads its own output or records native histograms. An interrupted restore is such a change of input. After a change of input, or an edit in the lost time, the backup's own records are still put back. The restore exits with 3, and names the metric, or the tenant where the backup has other values. Deleting that time of the recorded metrics, and then `rules replay --record`, mends those whose group or input has changed.
 
@@ -81,4 +77,8 @@ A deletion while the restore ran was at first noticed only if a rule's selector 
 
 ## The tests
 
-`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` compare six recorded metrics with their expressions, in every window up to the present. `TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss` and `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` guard against T840 to T842. `TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery` is marked as expected to fail.
+`TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints` and `TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset` compare six recorded metrics with their expressions, in every window up to the present. `TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss` and `TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt` guard against T840 to T842.
+
+## What fixed it
+
+[Rules owe the lost time](../rules-owe-the-lost-time.md). Nothing is recorded without the lost points, so both earlier fixes are gone. `TestALossThatIsRestoredOnlyDelaysRecords` is the oracle, and `TestRulesRecordTheLostTimeOnceItIsRestored` plays the edited group on real processes.

@@ -97,10 +97,10 @@ Rules go by the points that are there. So an alert that began before the recover
 
 ## What is recorded after a recovery
 
-A restore mends a group's windows from its first after the latest recovery, for as long as they read the time before it. Once the loss is accepted, it mends only up to the backup. Those windows are evaluated on the points that are there by then, so delete no input before you restore.
-It deletes and writes again only what differs. If it is killed between the two, run it again.
-
-Of what cannot be mended, the restore names the tenant if the cluster refuses any of its points. Such values for which the backup has none go unnamed.
+A recording rule waits in every window that reads a time up to ten minutes after the recovery. A tenant with `skip_owed_windows`, and `rules skip`, give those windows up instead, which leaves a hole until a restore fills it.
+A restore that brings an edit which the recovery had lost dates it to when it was made, so the owed windows get that text. If the group has been edited again since the recovery, that edit stays, and the lost time is recorded by the text from before the loss.
+Once the recovery has ended, a deletion that may select a rule's metric gets 503 until that rule has made up the time before the recovery.
+A restore notes a tenant as restored only if all its points in the lists that are set aside were loaded or are beyond its retention. After one that left some out, ending the recovery takes `--discard`.
 
 ## A partition with nothing left
 

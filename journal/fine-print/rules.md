@@ -91,7 +91,6 @@ A series that does not wait for the sender may still wait for the tenant's `retr
     "tidemark": {"partition": 17, "evaluated_through": 1798761570.4, "next_window": 1798761600.4, "behind_seconds": 95.2,
                  "waiting_for": {"reason": "watermark", "detail": "partition 40: ..."}}
 
-After a recovery it also has `provisional_from`, the time from which a restore may [replace the group's records](../../docs/backup.md#what-is-recorded-after-a-recovery).
 
 A rule has a `warning` if [rejected series](../../docs/limits.md#when-a-sender-is-stuck-on-max_series) could change it, or if it looks back beyond the retention.
 A rule that has been evaluated ahead of its waiting group has a `tidemark` field too: `early_through`, the number of `awaited_series`, and up to three of those in `awaited`. `unproven_series` counts those that miss no point, but are new, have ended or may have new siblings. The UI's [Alerts page](../../docs/ui.md#alerts) shows them.

@@ -239,6 +239,9 @@ func TestAnOnlyReplicaSealsAndIsBackedUpAroundADamagedPage(t *testing.T) {
 	require.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"))
 
 	require.Equal(t, http.StatusNoContent, giveUp(t, regexp.MustCompile(`[0-9a-f-]+\.block`).FindString(summary), n))
+	require.Zero(t, requireMarked(t, n, "a", "m[1h]"))
+	require.Equal(t, 100, pointsIn(t, n, "b", "m[1h]"), "this tenant has lost nothing")
+	acceptLoss(t, []*localcluster.Node{n})
 	require.Zero(t, pointsIn(t, n, "a", "m[1h]"))
 	shell{node: n}.run(t, "backup "+t.TempDir(), 0)
 }

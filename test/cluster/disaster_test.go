@@ -189,9 +189,20 @@ func reportsOf(t *testing.T, nodes []*localcluster.Node) string {
 // acceptLoss ends the marks of the recoveries so far, and waits until some nodes know of that.
 func acceptLoss(t *testing.T, nodes []*localcluster.Node) {
 	t.Helper()
+	acceptLossBy(t, "/admin/tenants/_default", nodes)
+}
+
+// discardLoss is acceptLoss without a restore of the points that are set aside.
+func discardLoss(t *testing.T, nodes []*localcluster.Node) {
+	t.Helper()
+	acceptLossBy(t, "/admin/tenants/_default?discard=true", nodes)
+}
+
+func acceptLossBy(t *testing.T, path string, nodes []*localcluster.Node) {
+	t.Helper()
 	setting := fmt.Sprintf(`"loss_accepted_until":%d`, time.Now().Unix())
 	eventually(t, func(t *assert.CollectT) {
-		a := call("PUT", nodes[0].URL+"/admin/tenants/_default", "{"+setting+"}")
+		a := call("PUT", nodes[0].URL+path, "{"+setting+"}")
 		require.Equal(t, http.StatusOK, a.status, a.body)
 	})
 	for _, n := range nodes {

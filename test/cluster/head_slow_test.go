@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,8 @@ func requireNothingSetAside(t *testing.T, root string) {
 // Nothing tells a recreated container from a copy whose original is stopped, until that original returns.
 func TestANodeThatHasMovedSealsIntoTheBucketAndCostsItsOriginalNoPoint(t *testing.T) {
 	t.Parallel()
-	bucket := "file://" + t.TempDir()
+	root := t.TempDir()
+	bucket := "file://" + root
 	original := clustertest.Start(t, sealingInto(bucket, 1)).Nodes[0]
 	moved := clustertest.Start(t, sealingInto("file://"+t.TempDir(), 1)).Nodes[0]
 	moved.Stop()
@@ -54,13 +56,18 @@ func TestANodeThatHasMovedSealsIntoTheBucketAndCostsItsOriginalNoPoint(t *testin
 	moved.Command = append(moved.Command, "--bucket", bucket)
 	require.NoError(t, moved.Restart(patiently(t)))
 	sealMore(t, moved, bucket, "after")
-	team{t: t, url: moved.URL}.must("DELETE", "/admin/tenants/before", "")
+	for method, path := range map[string]string{"DELETE": "/admin/tenants/before", "POST": "/api/v1/admin/tsdb/delete_series?match[]=m"} {
+		a := team{t, moved.URL, "before"}.call(method, path, "")
+		require.Equal(t, http.StatusConflict, a.status, a.body)
+		require.Contains(t, a.body, "/shared")
+	}
 	sealMore(t, moved, bucket, "last")
 	moved.Kill()
 
 	require.NoError(t, original.Restart(patiently(t)))
 	sealMore(t, original, bucket, "back")
-	acceptLoss(t, []*localcluster.Node{original})
+	removeSharedMarker(t, root)
+	discardLoss(t, []*localcluster.Node{original})
 	require.Equal(t, 10, countPoints(t, original, "before", "m"))
 }
 
@@ -82,6 +89,8 @@ func TestACopyWithAShorterRetentionExpiresNothingInTheOriginalsBucket(t *testing
 
 	require.NoError(t, original.Restart(patiently(t)))
 	time.Sleep(5 * time.Second) // A new leader logs the head's list at once.
+	// The bucket has the copy's catalog, which looks like a later one of the original's.
+	acceptLoss(t, []*localcluster.Node{original})
 	require.Equal(t, 10, countPoints(t, original, "a", "m"))
 }
 
@@ -190,8 +199,8 @@ func TestARecoveryFromOneSideOfAForkKeepsThatSidesUnsealedPoints(t *testing.T) {
 	c.Kill()
 	n := c.Nodes[2]
 	n.Command[slices.Index(n.Command, "--block-duration")+1] = "2s"
-	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
-	require.Equal(t, 10, countPoints(t, n, "a", "unsealed"))
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	require.Equal(t, 10, requireMarked(t, n, "a", "unsealed[1h]"))
 
 	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, logLines(n, "which are set aside")) })
 	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "restore --from-bucket file://"+root, 0) })
@@ -235,6 +244,7 @@ func TestARecoveryKeepsThePointsOfABlockThatIsDamagedInTheBucket(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(name, make([]byte, info.Size()), 0o644))
 	}
-	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	discardLoss(t, c.Nodes[2:])
 	require.Equal(t, 10, countPoints(t, c.Nodes[2], "a", "unsealed"))
 }

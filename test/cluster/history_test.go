@@ -226,6 +226,7 @@ func TestALostClusterIsRestoredFromItsBucket(t *testing.T) {
 
 	fresh := start(t, 1).Nodes[0]
 	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, "1 tenant", points, "not in the bucket")
+	acceptLoss(t, []*localcluster.Node{fresh})
 	f.check(t, fresh)
 	require.Contains(t, call("GET", fresh.URL+"/admin/tenants/a", "").body, "4321")
 	requireDocuments(t, fresh)

@@ -87,6 +87,7 @@ func TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints(t *testi
 	require.NoError(t, follower.Restart(patiently(t)))
 	// If the follower comes to lead, it seals the points again by itself.
 	require.Contains(t, []int{http.StatusNoContent, http.StatusNotFound}, giveUp(t, name, c.Nodes...))
+	acceptLoss(t, c.Nodes)
 	awaitSealed(t, c.Nodes...)
 	for _, n := range c.Nodes {
 		require.Equal(t, 3, pointsIn(t, n, "a", "old[7d]"))
@@ -98,6 +99,7 @@ func TestOneLostBlockDoesNotStopARestoreOfTheOthers(t *testing.T) {
 	_, bucket, name, _ := loseABlock(t)
 	fresh := start(t, 1).Nodes[0]
 	shell{node: fresh}.run(t, "restore --tenant b --from-bucket file://"+bucket, 0)
+	acceptLoss(t, []*localcluster.Node{fresh})
 	assert.Equal(t, 10, pointsIn(t, fresh, "b", "kept[2d]"), "tenant b had nothing in the lost block")
 	shell{node: fresh}.run(t, "restore --from-bucket file://"+bucket, 3, "the points of tenant a", name, "10 points")
 }
@@ -150,6 +152,7 @@ func TestOneLostBlockDoesNotStopARuleGroupForGood(t *testing.T) {
 	// Only the operator knows that nothing else was in the block.
 	require.Equal(t, http.StatusConflict, giveUp(t, filepath.Base(blocksIn(bucket)[0]), c.Nodes...), "a block that is not lost")
 	require.Equal(t, http.StatusNoContent, giveUp(t, name, c.Nodes...))
+	acceptLoss(t, c.Nodes)
 	require.Eventually(t, func() bool { return strings.Contains(a.call("GET", "/api/v1/alerts", "").body, "firing") }, 90*time.Second, time.Second)
 	require.Equal(t, 3, pointsIn(t, n, "a", "old[7d]"))
 }

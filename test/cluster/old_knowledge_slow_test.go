@@ -87,10 +87,12 @@ func TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside(t *tes
 	sealMore(t, n, bucket, "a")
 	sealMore(t, n, bucket, "other")
 	resetPartition(t, n, 0)
-	team{t, n.URL, "a"}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=m", "")
+	requireOpenRecovery(t, n, "a", "m")
 	sealMore(t, n, bucket, "later")
 	shell{node: n}.run(t, "restore --from-bucket "+bucket, 0)
 	acceptLoss(t, []*localcluster.Node{n})
+	team{t, n.URL, "a"}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=m", "")
+	shell{node: n}.run(t, "restore --from-bucket "+bucket, 0)
 	require.Zero(t, pointsIn(t, n, "a", "m[1h]"), "the deleted points are back")
 	require.Equal(t, 10, pointsIn(t, n, "other", "m[1h]"))
 
@@ -110,8 +112,8 @@ func TestAResetBringsBackNoDeletedRecords(t *testing.T) {
 	end := m.awaitWindow(time.Now().Add(3 * time.Second))
 	m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=orders:count&end="+end.String(), "")
 	resetPartition(t, n, 0)
-	m.awaitWindow(time.Now())
 	acceptLoss(t, []*localcluster.Node{n})
+	m.awaitWindow(time.Now())
 	require.Zero(t, pointsIn(t, n, "a", "orders:count[1h] @ "+end.String()), "the deleted records are back")
 }
 

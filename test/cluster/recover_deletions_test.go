@@ -110,6 +110,13 @@ func TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf(t *testing.T) {
 	})
 }
 
+func removeSharedMarker(t *testing.T, root string) {
+	markers, _ := filepath.Glob(root + "/*/shared")
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
+	}
+}
+
 // A copy of a cluster runs on the original's bucket, as for a rehearsal, and deletes there. One of its nodes is down, so the bucket
 // keeps those deletions. The original is then recovered from one node.
 func TestRecoverRepeatsNoDeletionOfACopyOfTheCluster(t *testing.T) {
@@ -128,27 +135,27 @@ func TestRecoverRepeatsNoDeletionOfACopyOfTheCluster(t *testing.T) {
 	require.NoError(t, copied.WaitReady(patiently(t)))
 	copied.Nodes[2].Kill()
 	m := team{t: t, id: "a", url: copied.Nodes[0].URL}
-	eventually(t, func(t *assert.CollectT) {
-		require.Equal(t, http.StatusNoContent, m.call("POST", deleteLoad, "").status)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusConflict, m.call("POST", deleteLoad, "").status) })
+	// The operator takes the copy for nodes that have moved.
+	eventually(t, func(collect *assert.CollectT) {
+		removeSharedMarker(t, root)
+		require.Equal(collect, http.StatusNoContent, m.call("POST", deleteLoad, "").status)
+		require.Equal(collect, http.StatusNoContent, m.call("DELETE", "/admin/tenants/b", "").status)
 	})
-	m.must("DELETE", "/admin/tenants/b", "")
 	eventually(t, func(t *assert.CollectT) {
 		d, deleted := savedCatalog(t, copied.Nodes[0]).Deleted["b"]
 		require.True(t, deleted && !d.Pending)
 	})
 	copied.Kill()
-	// The operator does this once the rehearsal is over.
-	markers, _ := filepath.Glob(root + "/*/shared")
-	for _, marker := range markers {
-		require.NoError(t, os.Remove(marker))
-	}
+	removeSharedMarker(t, root)
 
 	left, lost := c.Nodes[0], c.Nodes[1:]
 	dryRun := shell{node: left}.run(t, "recover --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 0)
 	assert.Regexp(t, "of tenant a: .*signs of a copy", dryRun)
 	assert.Regexp(t, "of tenant b: .*signs of a copy", dryRun)
 	shell{node: left}.run(t, "recover --accept-loss --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 1, "--repeat-deletions")
-	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=none")
+	recoverAndStart(t, lost, c.Nodes[:1], "--repeat-deletions=none")
+	discardLoss(t, c.Nodes[:1])
 	for _, id := range []string{"a", "b"} {
 		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
 	}
@@ -176,7 +183,8 @@ func TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresse
 	own := regexp.MustCompile(`(\w+) of tenant own:`).FindStringSubmatch(listed)
 	require.NotNil(t, own, listed)
 	sh.run(t, command+" --repeat-deletions="+own[1], 0, "is made again only if a survivor knows of it, or you choose it", "the deleted tenant is back")
-	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions="+own[1])
+	recoverAndStart(t, lost, c.Nodes[:1], "--repeat-deletions="+own[1])
+	discardLoss(t, c.Nodes[:1])
 	require.Zero(t, countPoints(t, left, "own", "cpu.load"), "deleted points are back")
 	for _, id := range []string{"a", "b"} {
 		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)

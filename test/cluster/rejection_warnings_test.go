@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -89,11 +88,8 @@ func TestARestoredTenantStillWarnsOfItsRejectedSeries(t *testing.T) {
 }
 
 // The survivor was down as the series was rejected.
-func TestARecoveredCatalogThatMissedARejectionStillWarnsOfIt(t *testing.T) {
+func TestARecoveredCatalogThatMissedARejectionMarksItsAnswers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A11", "the warning is lost") {
-		return
-	}
 	c := start(t, 3)
 	well, survivor := c.Nodes[0], c.Nodes[2]
 	if savedCatalog(t, survivor).Placements[catalog.Group].Voters[0].String() == survivor.ID() {
@@ -108,11 +104,6 @@ func TestARecoveredCatalogThatMissedARejectionStillWarnsOfIt(t *testing.T) {
 	})
 	rejectAnOrder(t, team{t, well.URL, "a"})
 	c.Kill()
-	recoverWithout(t, without(c.Nodes, survivor), []*localcluster.Node{survivor})
-	var body string
-	eventually(t, func(t *assert.CollectT) {
-		body = m.call("GET", "/api/v1/query?query=orders_total[1h]", "").body
-		require.Contains(t, body, `"complete":true`)
-	})
-	require.Contains(t, body, "rejected:", "the warning is lost")
+	recoverAndStart(t, without(c.Nodes, survivor), []*localcluster.Node{survivor})
+	requireMarked(t, survivor, "a", "orders_total[1h]")
 }

@@ -149,6 +149,7 @@ func (f fixture) testBackup(t *testing.T) {
 func (f fixture) testBucket(t *testing.T) {
 	n := start(t, 1).Nodes[0]
 	shell{node: n}.run(t, "restore --from-bucket "+f.bucket(), 0)
+	acceptLoss(t, []*localcluster.Node{n})
 	f.check(t, inBucket, n)
 }
 

@@ -153,6 +153,7 @@ func TestARestoreBringsBackDeletedThingsUnlessItFillsInALostBlock(t *testing.T) 
 	require.Equal(t, http.StatusNoContent, giveUp(t, filepath.Base(block), n))
 	shell{node: n}.run(t, "restore "+place, 0, "kept: the removal of tenant gone", "kept: the removal of the rule group")
 	require.Equal(t, edited, m.edits())
+	acceptLoss(t, []*localcluster.Node{n})
 	require.Equal(t, 10, pointsIn(t, n, "shop", "old[3d]"))
 	require.Equal(t, http.StatusNotFound, m.call("GET", "/admin/tenants/gone", "").status)
 }

@@ -23,5 +23,6 @@ func TestARestoreOverALostBlockNamesItAndLoadsTheRest(t *testing.T) {
 	sh.run(t, "import blocks --tenant a", 3, name, "give it up")
 	giveUp(t, name, c.Nodes...)
 	sh.run(t, "restore saved", 0)
+	acceptLoss(t, c.Nodes)
 	require.Equal(t, 3, pointsIn(t, sh.node, "a", "old[7d]"))
 }

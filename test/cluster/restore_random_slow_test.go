@@ -67,6 +67,9 @@ func TestARestoreGivesWhatTheSourceAnswered(t *testing.T) {
 				}
 				fresh := start(t, 1).Nodes[0]
 				shell{node: fresh, env: s3.env}.run(t, "restore "+from, 0)
+				if from[0] == '-' {
+					acceptLoss(t, []*localcluster.Node{fresh})
+				}
 				for id := range h.partitions {
 					const all = `{__name__=~".+"}[30d]`
 					require.Equal(t, answerOf(t, h.n, id, all, until), answerOf(t, fresh, id, all, until), "tenant %s from %s", id, from)

@@ -5,18 +5,14 @@ package cluster
 import (
 	"fmt"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -101,7 +97,7 @@ func (m team) requireRightRecords(since time.Time) {
 	}
 }
 
-// recoverWithoutOrders returns a survivor whose rules have run without the orders since some time. The backup has those.
+// recoverWithoutOrders returns a survivor whose rules have come to the orders that it lacks since some time. The backup has those.
 func recoverWithoutOrders(t *testing.T) (survivor *localcluster.Node, backup string, lostFrom time.Time) {
 	c, backup := start(t, 3), t.TempDir()
 	survivor = c.Nodes[2]
@@ -113,117 +109,78 @@ func recoverWithoutOrders(t *testing.T) (survivor *localcluster.Node, backup str
 	shell{node: c.Nodes[0]}.run(t, "backup "+backup, 0)
 	c.Kill()
 	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
-	m.awaitWindow(time.Now())
+	m.awaitOwed()
 	return survivor, backup, lostFrom
 }
 
-// namesRecords is what a restore says as it exits with 3.
-const namesRecords = "what the rules of tenant a may have recorded"
+// awaitOwed returns once the group has a rule that waits for the end of a recovery.
+func (m team) awaitOwed() {
+	eventually(m.t, func(t *assert.CollectT) {
+		require.Contains(t, m.call("GET", "/api/v1/rules", "").body, "loss_accepted_until")
+	})
+}
 
-func TestARestoreMendsWhatRulesRecordedWithoutTheLostPoints(t *testing.T) {
+// storedUpTo returns the points of the hour before some time.
+func (m team) storedUpTo(selector string, end model.Time) model.Matrix {
+	a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(fmt.Sprint(selector, "[1h] @ ", end)), "")
+	return decode[struct{ Data struct{ Result model.Matrix } }](m.t, a).Data.Result
+}
+
+// The group is edited after the recovery. A recorded metric is deleted as soon as that is allowed, while its rule may still owe windows.
+func TestRulesRecordTheLostTimeOnceItIsRestored(t *testing.T) {
 	t.Parallel()
 	n, place, from := recoverWithoutOrders(t)
-	shell{node: n}.run(t, "restore "+place, 0, "put back: the records of orders:count")
-	require.NotContains(t, shell{node: n}.run(t, "restore --json "+place, 0), "replaced")
+	m := team{t, n.URL, "a"}
+	m.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), "rules: [", "rules: [{record: one, expr: vector(1)}, ", 1))
+	requireOpenRecovery(t, n, "a", "orders:each")
+	for range 2 {
+		shell{node: n}.run(t, "restore "+place, 0)
+	}
 	acceptLoss(t, []*localcluster.Node{n})
 	require.Equal(t, 20, pointsIn(t, n, "a", "orders_total[1h]"))
-	team{t, n.URL, "a"}.requireRightRecords(from)
+	m.requireRightRecords(from)
 }
 
-// editOrders adds a rule to the group.
-func (m team) editOrders() {
-	m.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), "rules: [", "rules: [{record: one, expr: vector(1)}, ", 1))
+func TestARecordThatIsDeletedAfterARecoveryIsNotRecordedAgain(t *testing.T) {
+	t.Parallel()
+	n, place, from := recoverWithoutOrders(t)
+	m := team{t, n.URL, "a"}
+	shell{node: n}.run(t, "restore "+place, 0)
+	acceptLoss(t, []*localcluster.Node{n})
+	end := model.TimeFromUnix(from.Unix() + 9)
+	m.must("POST", fmt.Sprint("/api/v1/admin/tsdb/delete_series?match[]=orders:each&end=", end), "")
 	m.awaitWindow(time.Now())
+	require.Empty(t, m.storedUpTo("orders:each", end))
 }
 
-func TestARestoreMendsTheRecordsOfAGroupThatWasEditedAfterTheRecovery(t *testing.T) {
+func TestTheLostTimeIsRecordedByARuleAsItWasEditedThen(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T233", "the records of orders:count") {
-		return
+	c, place := start(t, 3), t.TempDir()
+	survivor := c.Nodes[2]
+	m, other := team{t, survivor.URL, "a"}, team{t, c.Nodes[0].URL, "a"}
+	m.recordOrders()
+	m.writeOrders()
+	survivor.Stop()
+	other.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), `"orders:each",`, `"orders:each", labels: {text: later},`, 1))
+	_, to := other.writeOrders()
+	sum := func(of team) model.Vector {
+		a := of.must("GET", fmt.Sprint("/api/v1/query?query=sum_over_time(orders:each[5s])&time=", to.Unix()), "")
+		return decode[struct{ Data struct{ Result model.Vector } }](t, a).Data.Result
 	}
-	n, place, from := recoverWithoutOrders(t)
-	m := team{t, n.URL, "a"}
-	m.editOrders()
-	shell{node: n}.run(t, "restore "+place, 3, namesRecords) // With T233 fixed, this is 0.
-	acceptLoss(t, []*localcluster.Node{n})
-	m.requireRightRecords(from)
+	want := sum(other)
+	require.Len(t, want, 1)
+	shell{node: c.Nodes[0]}.run(t, "backup "+place, 0)
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	m.awaitOwed()
+
+	shell{node: survivor}.run(t, "restore "+place, 0)
+	acceptLoss(t, c.Nodes[2:])
+	m.awaitWindow(time.Now())
+	require.Equal(t, want, sum(m))
 }
 
-func TestMendingSparesASendersPointsAndWhatWasRecordedBeforeTheLoss(t *testing.T) {
-	t.Parallel()
-	n, place, from := recoverWithoutOrders(t)
-	m := team{t, n.URL, "a"}
-	latest := m.awaitWindow(from).Time()
-	lost := latest.Add(-latest.Sub(from).Truncate(time.Second) + 5*time.Second)
-	point := func(metric, by string, at time.Time) prompb.TimeSeries {
-		return prompb.TimeSeries{
-			Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "by", Value: by}},
-			Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 1}},
-		}
-	}
-	body := remoteWrite(point("orders:max", "sender", lost.Add(time.Millisecond)), point("orders:each", "correction", lost.Add(-10*time.Minute)))
-	eventually(t, func(t *assert.CollectT) {
-		a := post(n.URL, body, "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true")
-		require.Equal(t, 2, a.status/100, a.body)
-	})
-	shell{node: n}.run(t, "restore "+place, 3, "the mending of the records of orders:max", "put back: the records of orders:each")
-	acceptLoss(t, []*localcluster.Node{n})
-	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:max{by="sender"}[1h]`))
-	assert.Equal(t, 1, pointsIn(t, n, "a", `orders:each{by="correction"}[1h]`))
-}
-
-func TestARestoreKeepsWhatRulesRecordedAndTheManualsStepsMendIt(t *testing.T) {
-	t.Parallel()
-	n, place, from := recoverWithoutOrders(t)
-	m := team{t, n.URL, "a"}
-	edited := time.Now()
-	m.editOrders()
-	latest := m.awaitWindow(time.Now().Add(3 * time.Second))
-	// These two still read the lost points after the edit, so their records from then on must change. No other may.
-	mended := map[string]int64{"orders:all": 20, "orders:max": from.Unix() + 9}
-	recorded := func() (points []string) {
-		a := m.must("GET", "/api/v1/query?query="+url.QueryEscape(fmt.Sprint(`{__name__=~"orders:.+"}[1h] @ `, latest)), "")
-		for _, series := range decode[struct{ Data struct{ Result model.Matrix } }](t, a).Data.Result {
-			_, readsTheLoss := mended[string(series.Metric[model.MetricNameLabel])]
-			for _, point := range series.Values {
-				if !readsTheLoss || point.Timestamp.Time().Before(edited) {
-					points = append(points, fmt.Sprint(series.Metric, point))
-				}
-			}
-		}
-		return points
-	}
-	before := recorded()
-	require.NotEmpty(t, before)
-	for range 2 {
-		shell{node: n}.run(t, "restore "+place, 3, namesRecords)
-	}
-	require.Subset(t, recorded(), before)
-	for metric, want := range mended {
-		values := m.storedUpTo(metric, latest)[0].Values
-		for i := 1; i < len(values); i++ {
-			if values[i].Timestamp.Time().After(edited) {
-				require.Equal(t, time.Second, values[i].Timestamp.Sub(values[i-1].Timestamp), "%s has a hole", metric)
-			}
-		}
-		for _, point := range values[len(values)-3:] {
-			require.EqualValues(t, want, point.Value, metric)
-		}
-	}
-
-	acceptLoss(t, []*localcluster.Node{n})
-	begin := from.Add(-3 * time.Second) // A replay ends only the series that it has seen.
-	end := m.awaitWindow(time.Now())
-	m.awaitWindow(end.Time().Add(time.Second))
-	span := url.Values{"match[]": {`{__name__=~"orders:.+"}`}, "start": {fmt.Sprint(begin.Unix())}, "end": {end.String()}}
-	m.must("POST", "/api/v1/admin/tsdb/delete_series?"+span.Encode(), "")
-	file := filepath.Join(t.TempDir(), "n.yml")
-	require.NoError(t, os.WriteFile(file, []byte("namespace: n\ngroups: ["+ordersGroup()+"]"), 0o600))
-	shell{node: n}.run(t, fmt.Sprintf("rules replay %s --record --tenant a --from %s", file, begin.UTC().Format(time.RFC3339)), 0)
-	m.requireRightRecords(from)
-}
-
-func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
+func TestRulesRecordTheLostTimeOfAResetOnceTheBucketIsRestored(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	n := clustertest.Start(t, sealingInto("file://"+root, 1)).Nodes[0]
@@ -234,7 +191,7 @@ func TestARestoreFromTheBucketMendsWhatRulesRecordedAfterAReset(t *testing.T) {
 	n.Stop()
 	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
 	require.NoError(t, n.Restart(patiently(t)))
-	m.awaitWindow(time.Now())
+	m.awaitOwed()
 	sealMore(t, n, "file://"+root, "after")
 
 	shell{node: n}.run(t, "restore --from-bucket file://"+root, 0)

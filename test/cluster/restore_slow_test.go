@@ -278,6 +278,7 @@ func TestALatePutDoesNotSetTheBucketsCopyBack(t *testing.T) {
 
 			fresh := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
 			t.Log(shell{node: fresh, env: s.env}.run(t, "restore --from-bucket s3://metrics/history", 0))
+			acceptLoss(t, []*localcluster.Node{fresh})
 			assert.Equal(t, feedSeries, pointsIn(t, fresh, "b", "cpu.load[1h]"), "tenant b's sealed points")
 			assert.Contains(t, team{t, fresh.URL, "b"}.call("GET", dashboardPath, "").body, "kept")
 		})
@@ -321,6 +322,7 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 				require.Equal(t, 3, cmd.ProcessState.ExitCode(), out)
 				require.Contains(t, out.String(), "left out")
 			} else {
+				acceptLoss(t, []*localcluster.Node{fresh})
 				assert.Equal(t, feedSeries, pointsIn(t, fresh, "a", "cpu.load[1h]"), "the restore exited with 0")
 				assert.Contains(t, team{t, fresh.URL, "a"}.call("GET", dashboardPath, "").body, "kept", "the restore exited with 0")
 			}

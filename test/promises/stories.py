@@ -156,6 +156,8 @@ class Run:
         for _ in range(2):
             p = c.command(node, "restore", *(args or [f"{self.dir}/backups/{backup['name']}"]))
             self.claim("D16" + " D15" * bool(backup.get("since") or backup["only"]), p.returncode == 0, f"a restore succeeds, and can be repeated {p.stderr[-200:] * bool(p.returncode)}")
+        if "--from-bucket" in args:
+            c.accept_loss()  # A bucket lacks the unsealed points, so the answers are marked.
         names = {t["id"] for t in c.must("GET", "/admin/tenants").json()} - {"_default"}
         if backup["only"]:
             self.claim("D15", names == {backup["only"]}, "a backup of one tenant has no other")

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -29,6 +30,7 @@ type server struct {
 	// checkBucket fails unless the newest cluster version can seal into the bucket.
 	checkBucket func(context.Context) error
 	date        NodeTime
+	losses      *losses.Service
 }
 
 // NodeTime is heartbeat.NodeTime.
@@ -39,9 +41,9 @@ type NodeTime interface {
 
 // Routes returns the endpoints under /admin/nodes, /admin/upgrade, /admin/partitions, /admin/tenants and /admin/usage.
 func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkBucket func(context.Context) error,
-	nodeTime NodeTime,
+	nodeTime NodeTime, recoveries *losses.Service,
 ) []rest.Route {
-	s := server{c, network, meter, checkBucket, nodeTime}
+	s := server{c, network, meter, checkBucket, nodeTime, recoveries}
 	return []rest.Route{
 		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
 		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},
@@ -50,6 +52,8 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkB
 		{Pattern: "GET /admin/upgrade", Scope: rest.Admin, Serve: s.upgrade},
 		{Pattern: "POST /admin/upgrade/finalize", Scope: rest.Admin, Serve: s.finalize},
 		{Pattern: "GET /admin/partitions", Scope: rest.Admin, Serve: s.partitions},
+		{Pattern: "GET /admin/recovery", Scope: rest.Admin, Serve: s.recovery},
+		{Pattern: "POST /admin/recovery/restored", Scope: rest.Admin, Serve: s.noteRestored},
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
 		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},

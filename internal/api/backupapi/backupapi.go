@@ -175,8 +175,6 @@ func (s server) giveUp(w http.ResponseWriter, r *http.Request, _ string) {
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "%v; try again", err)
 	default:
-		// The block is gone whether or not the catalog has a majority. Without the note, a restore names what it brings back.
-		_ = s.catalog.Apply(r.Context(), catalog.Change{NoteBlockGivenUp: s.nodeTime.Now().UnixMilli()})
 		w.WriteHeader(http.StatusNoContent)
 	}
 }

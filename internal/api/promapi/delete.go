@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -53,7 +52,7 @@ func (a api) deleteMatching(q *request) error {
 		return err
 	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{
-		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT, OfRestore: rest.IsVerbatim(q.Request),
+		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT,
 	})
 	if errors.Is(err, shard.ErrDeletionTooLarge) {
 		q.fail("match[]", "%v", err)

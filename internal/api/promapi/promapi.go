@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/remoteread"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -142,6 +143,8 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 			rest.Fail(w, http.StatusBadRequest, "%v", err)
 		case errors.Is(err, query.ErrLimit), errors.Is(err, query.ErrExecution):
 			rest.Fail(w, http.StatusUnprocessableEntity, "%v", err)
+		case losses.IsRefusal(err):
+			rest.Fail(w, http.StatusConflict, "%v", err)
 		case errors.Is(err, context.Canceled):
 			rest.Fail(w, statusClientGone, "the query was cancelled")
 		case err != nil:
@@ -167,14 +170,18 @@ func (r *response) whyIncomplete() string {
 }
 
 func incomplete(c *query.Coverage) string {
-	if len(c.Missing) == 0 {
+	if len(c.Missing) == 0 && c.RecoveredAt == 0 {
 		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing or out of date"
 	}
 	// A failure comes before a recovery, since it is news.
 	failed := slices.DeleteFunc(slices.Clone(c.Missing), func(p model.Partition) bool { return slices.Contains(c.Recovered, p) })
 	if len(failed) == 0 {
-		return fmt.Sprintf(query.RecoveryWarning+" at %s may have lost points of the partitions %s; once all that can be has been restored, "+
-			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.RecoveredAt).UTC().Format(time.RFC3339), listOf(c.Missing), c.RecoveredAt/1000)
+		what := "points of the partitions " + listOf(c.Missing)
+		if len(c.Missing) == 0 {
+			what = "this tenant"
+		}
+		return fmt.Sprintf(query.RecoveryWarning+" at %s may have lost %s; once all that can be has been restored, "+
+			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.RecoveredAt).UTC().Format(time.RFC3339), what, c.RecoveredAt/1000)
 	}
 	list := listOf(failed)
 	lack := "no working majority of replicas"

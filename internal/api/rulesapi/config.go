@@ -20,6 +20,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -191,6 +192,9 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
+	}
+	if at, err := strconv.ParseInt(r.Header.Get(client.EditedAtHeader), 10, 64); err == nil && group.Exempt {
+		group.UpdatedAt = min(group.UpdatedAt, at)
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
 	if err := a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r)); err != nil {

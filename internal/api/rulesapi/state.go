@@ -45,7 +45,6 @@ type progressJSON struct {
 	NextWindow       float64         `json:"next_window"`
 	BehindSeconds    float64         `json:"behind_seconds"`
 	WaitingFor       *ruler.Wait     `json:"waiting_for"`
-	ProvisionalFrom  float64         `json:"provisional_from,omitempty"`
 	// Split says that some rules are behind the others. Each of those then has its own WaitingFor.
 	Split bool `json:"split,omitempty"`
 }
@@ -329,7 +328,6 @@ func (a api) describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bo
 		Tidemark: progressJSON{
 			Partition: status.Source.Owner, EvaluatedThrough: float64(status.Last) / 1000, NextWindow: float64(status.Next) / 1000,
 			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait, Split: len(status.Lanes) > 0,
-			ProvisionalFrom: float64(status.ProvisionalFrom) / 1000,
 		},
 	}
 	owner, exists := a.catalog.Tenant(status.Source.Tenant)

@@ -92,7 +92,7 @@ func (r *Replay) doubtOf(ctx context.Context, m Member, from int64) (string, err
 func (r *Replay) storedDiffers(ctx context.Context, rec Member, whole grid) (differs bool, _ error) {
 	// These queries reach further back than the alerts', so their warnings are not the replay's.
 	defer func(warnings []string) { r.Warnings = warnings }(r.Warnings)
-	selector := selectorOf(rec.Rule)
+	selector := rec.Rule.Selector()
 	compare := func(part grid, given results) error {
 		stored, err := r.stored(ctx, fmt.Sprintf("%s and timestamp(%[1]s) == time()", selector), part)
 		for at, points := range stored {

@@ -102,7 +102,7 @@ func (r *Replay) inUnexpiredParts(ctx context.Context, rec Member, whole grid, d
 func (r *Replay) lastLacking(ctx context.Context, rec Member, known holes, whole grid) (last int64, _ error) {
 	selector := fmt.Sprintf("{__name__=%q}", rec.Rule.Name)
 	if r.Namesakes[rec.Rule.Name] {
-		selector = selectorOf(rec.Rule)
+		selector = rec.Rule.Selector()
 	}
 	sound, _ := known.after(rec, whole)
 	first, err := r.inUnexpiredParts(ctx, rec, sound, func(part grid, given results) error {

@@ -81,7 +81,7 @@ func (r *Replay) Record(ctx context.Context, groups []Group, ordered []Member, b
 		if first > sound.first {
 			cause = errExpired
 		}
-		last, err := r.lastUnrecorded(ctx, rec.Rule, selectorOf(rec.Rule), grid{whole.first, min(whole.last, first-1), whole.step})
+		last, err := r.lastUnrecorded(ctx, rec.Rule, rec.Rule.Selector(), grid{whole.first, min(whole.last, first-1), whole.step})
 		if err == nil && last == 0 {
 			cause = nil
 			last, err = r.lastLacking(ctx, rec, holes, grid{starts[i], whole.first - whole.step, whole.step})
@@ -136,12 +136,18 @@ func (r *Replay) recordedGrid(g Group) grid {
 // window that reads nothing expired, and returns that.
 func (r *Replay) findMissing(ctx context.Context, rec Member, whole grid, yield func(values, markers []model.Series) error) (int64, error) {
 	trial := rec.Group.NewTrial(rec.Rule)
+	isFirst := true
 	return r.inUnexpiredParts(ctx, rec, whole, func(part grid, results results) error {
 		present, err := r.present(ctx, rec.Rule, part)
+		var open []model.Labels
+		if err == nil && isFirst {
+			open, err = r.leftOpen(ctx, rec, part.first)
+		}
 		if err != nil {
 			return err
 		}
-		var values, markers []model.Series
+		isFirst = false
+		values, markers := []model.Series(nil), endsOf(rec, open, part.first, results[part.first])
 		for at := part.first; at <= part.last; at += part.step {
 			batch, err := trial.Record(at, results[at])
 			if err != nil {
@@ -167,16 +173,9 @@ type place struct {
 	at     int64
 }
 
-// selectorOf selects the series that a recording rule may have written.
-func selectorOf(rule *rules.Rule) string {
-	selector := fmt.Sprintf("{%s=%q", model.MetricName, rule.Name)
-	rule.Labels.Range(func(l labels.Label) { selector += fmt.Sprintf(",%q=%q", l.Name, l.Value) })
-	return selector + "}"
-}
-
 // present finds the windows in whose interval a rule's series have a point already.
 func (r *Replay) present(ctx context.Context, rule *rules.Rule, part grid) (map[place]bool, error) {
-	counts, err := r.stored(ctx, fmt.Sprintf("count_over_time(%s[%dms])", selectorOf(rule), part.step), part)
+	counts, err := r.stored(ctx, fmt.Sprintf("count_over_time(%s[%dms])", rule.Selector(), part.step), part)
 	present := map[place]bool{}
 	for at, vector := range counts {
 		for _, s := range vector {
@@ -217,7 +216,7 @@ func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Re
 		points := list.Points()
 		request := snappy.Encode(nil, list.Take())
 		err := client.Retry(ctx, patience, nil, func() error {
-			receipt, err := r.Cluster.Backfill(ctx, request, points, r.writeHeader(), "true")
+			receipt, err := r.Cluster.Backfill(ctx, request, points, client.RuleOutputHeader, "true")
 			total.Add(receipt)
 			return err
 		})
@@ -230,12 +229,4 @@ func (r *Replay) write(ctx context.Context, all []model.Series) (total client.Re
 		total.Reason = errEnded
 	}
 	return total, nil
-}
-
-// writeHeader names the header that exempts a write from its tenant's limits. None may keep out what a Mending has deleted.
-func (r *Replay) writeHeader() string {
-	if r.mends {
-		return "X-Tidemark-Verbatim"
-	}
-	return client.RuleOutputHeader
 }

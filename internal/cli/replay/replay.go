@@ -49,9 +49,6 @@ type Replay struct {
 	Lateness  time.Duration
 	// Warnings has the first of each kind that answers came with.
 	Warnings []string
-
-	// mends is set for a Mending. Like the ruler, that takes answers which are marked only for a recovery.
-	mends bool
 }
 
 // A grid is some consecutive windows.

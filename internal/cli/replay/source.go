@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -66,15 +65,12 @@ func (r *Replay) ask(ctx context.Context, expr string, g grid, more url.Values) 
 	}
 	maps.Copy(form, more)
 	form.Set("query", expr)
-	form.Set("partial_response", strconv.FormatBool(r.mends))
+	form.Set("partial_response", "false")
 	form.Set("resolution", "raw")
 	var body []byte
 	err := client.Retry(ctx, patience, nil, func() (err error) {
 		body, err = r.Cluster.Send(ctx, http.MethodPost, path, []byte(form.Encode()),
 			"Content-Type", "application/x-www-form-urlencoded", "Cache-Control", "no-store")
-		if err == nil && r.mends {
-			err = checkComplete(body)
-		}
 		return err
 	})
 	if client.StatusOf(err) == http.StatusUnprocessableEntity {
@@ -95,21 +91,6 @@ func (r *Replay) ask(ctx context.Context, expr string, g grid, more url.Values) 
 	}
 	all, err := decodeResults(answer.Data.ResultType, answer.Data.Result)
 	return all, answer.Warnings, err
-}
-
-// checkComplete fails for an answer that is incomplete for any other reason than a recovery.
-func checkComplete(body []byte) error {
-	var answer struct {
-		Warnings []string
-		Tidemark struct{ Complete bool }
-	}
-	if err := json.Unmarshal(body, &answer); err != nil || answer.Tidemark.Complete {
-		return err
-	}
-	if slices.ContainsFunc(answer.Warnings, func(w string) bool { return strings.HasPrefix(w, query.RecoveryWarning) }) {
-		return nil
-	}
-	return errors.New(strings.Join(answer.Warnings, "; "))
 }
 
 // noteWarnings keeps those that say that data is missing.

@@ -128,6 +128,8 @@ type RuleGroup struct {
 	Flow []byte `json:"flow,omitempty"`
 	// Exempt asks that the tenant's limits on rules not be checked, as for a restore. It is set only in a Change.
 	Exempt bool `json:"exempt,omitempty"`
+	// Resumes, from cluster version 11, says that the group was restored, so that its rules go on from stored records.
+	Resumes bool `json:"resumes,omitempty"`
 	// Owner is the partition whose leader evaluates the group and whose log keeps its state.
 	Owner model.Partition `json:"owner"`
 	// Created and Revision are the catalog's versions at the group's first and last change.

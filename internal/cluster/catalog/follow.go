@@ -292,6 +292,7 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
+	g.Resumes = g.Exempt && !c.Versions().Current.WritesV10()
 	return c.Apply(ctx, Change{PutGroup: &g, IfMatch: ifMatch})
 }
 

@@ -21,9 +21,10 @@ type RecentDeletion struct {
 	Version uint64 `json:"version,omitempty"`
 	// Committed has, for each partition, a place in its log that was reached with the deletion, before the client was answered.
 	Committed map[model.Partition]LogPosition `json:"committed"`
-	// Through is as in tenant.Deletions, and OfRestore as in shard.Deletion. Both are set from cluster version 10.
-	Through   int64 `json:"through,omitempty"`
-	OfRestore bool  `json:"of_restore,omitempty"`
+	// Through is as in tenant.Deletions.
+	Through int64 `json:"through,omitempty"`
+	// OfRestore is only read. Release 0.4.0 set it where a restore made room for its own points.
+	OfRestore bool `json:"of_restore,omitempty"`
 }
 
 // A LogPosition is a place in a partition's log.

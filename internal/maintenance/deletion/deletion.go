@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/maintenance/leadercall"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -36,8 +37,7 @@ import (
 const (
 	method rpc.Method = "deletion"
 
-	timeout    = 10 * time.Second
-	retryAfter = 200 * time.Millisecond
+	timeout = 10 * time.Second
 	// settleTime lets every node hear that a tenant is deleted, and finish the writes and rule evaluations that it had
 	// begun, before the partitions are told. The partitions refuse a write that comes later than that.
 	settleTime = time.Second
@@ -60,6 +60,8 @@ type Config struct {
 	MayDelete func() bool
 	// EvaluatedThrough returns a time after which a tenant's rules have finished no window, or 0 if it knows none.
 	EvaluatedThrough func(ctx context.Context, tenant string) int64
+	// Admit is losses.Service.AdmitDeletion.
+	Admit func(context.Context, *tenant.Tenant, shard.Deletion) error
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
 	// Resolve tells a tenant's Alertmanagers that some pages have ended.
@@ -100,6 +102,8 @@ type reply struct {
 	// At is how far its log had come.
 	At catalog.LogPosition `json:"at,omitzero"`
 }
+
+func (r reply) IsLeaders() bool { return r.Committed }
 
 // New returns a Service, which answers other nodes at once.
 func New(cfg Config) *Service {
@@ -183,6 +187,9 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := tenant.CheckCaller(ctx); err != nil || !ok {
 		return err
 	}
+	if err := s.cfg.Admit(ctx, t, d); err != nil {
+		return err
+	}
 	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
 	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
@@ -195,7 +202,7 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	}
 	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
 	if err == nil {
-		recent.Through, recent.OfRestore = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID)), d.OfRestore
+		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)
 	}
 	if err != nil {
@@ -266,50 +273,10 @@ func (s *Service) send(ctx context.Context, id string, shardSize int, r request)
 	return committed, nil
 }
 
-// commit asks all of a partition's replicas at once, so that a silent one delays nothing. Only the leader acts.
 func (s *Service) commit(ctx context.Context, r request) (reply, error) {
-	type outcome struct {
-		reply
-		err error
+	answer, err := leadercall.Call[reply](ctx, s.cfg.Network, s.cfg.Catalog.Replicas(r.Partition), method, r)
+	if err != nil {
+		return reply{}, fmt.Errorf("partition %d: %w", r.Partition, err)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replicas := s.cfg.Catalog.Holders(multiraft.Group(r.Partition))
-	outcomes := make(chan outcome, len(replicas))
-	for _, node := range replicas {
-		go func() {
-			answer, err := s.ask(ctx, node, r)
-			outcomes <- outcome{answer, err}
-		}()
-	}
-	failure := errNotLeader
-	for range replicas {
-		o := <-outcomes
-		if o.err == nil {
-			return o.reply, nil
-		}
-		if o.err != errNotLeader {
-			failure = o.err
-		}
-	}
-	return reply{}, fmt.Errorf("partition %d: %w", r.Partition, failure)
-}
-
-var errNotLeader = errors.New("it has no leader that answers")
-
-// ask repeats a request to one replica until that commits it, or ctx ends.
-func (s *Service) ask(ctx context.Context, node rpc.NodeID, r request) (reply, error) {
-	failure := errNotLeader
-	for {
-		answer, err := rpc.CallJSON[reply](ctx, s.cfg.Network, node, rpc.Bulk, method, r)
-		if answer.Committed {
-			return answer, nil
-		}
-		if err != nil && ctx.Err() == nil {
-			failure = err
-		}
-		if !clock.Sleep(ctx, retryAfter) {
-			return reply{}, failure
-		}
-	}
+	return answer, nil
 }

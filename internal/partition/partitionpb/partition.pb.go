@@ -561,6 +561,8 @@ type Snapshot struct {
 	RecoveredAt int64 `protobuf:"varint,22,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The tenants that have deleted series, sorted.
 	Deleters [][]byte `protobuf:"bytes,25,rep,name=deleters,proto3" json:"deleters,omitempty"`
+	// From cluster version 11, the latest epochs: for each, its random number and then the index of its entry.
+	Epochs []uint64 `protobuf:"varint,26,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// Empty before cluster version 9.
 	History       []byte `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -695,6 +697,13 @@ func (x *Snapshot) GetDeleters() [][]byte {
 	return nil
 }
 
+func (x *Snapshot) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 func (x *Snapshot) GetHistory() []byte {
 	if x != nil {
 		return x.History
@@ -744,7 +753,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x87\x04\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x9f\x04\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -763,7 +772,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"save_marks\x18\r \x03(\x06R\tsaveMarks\x12.\n" +
 	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leaps\x12!\n" +
 	"\frecovered_at\x18\x16 \x01(\x03R\vrecoveredAt\x12\x1a\n" +
-	"\bdeleters\x18\x19 \x03(\fR\bdeleters\x12\x18\n" +
+	"\bdeleters\x18\x19 \x03(\fR\bdeleters\x12\x16\n" +
+	"\x06epochs\x18\x1a \x03(\x04R\x06epochs\x12\x18\n" +
 	"\ahistory\x18F \x01(\fR\ahistoryB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (

@@ -55,7 +55,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 	case *rulestatepb.Op_Owe:
 		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Recover:
-		return Recover{Group: op.Recover.Group, At: op.Recover.At, From: op.Recover.From}
+		return Recover{Group: op.Recover.Group, At: op.Recover.At}
 	case *rulestatepb.Op_Outages:
 		return Outages{Group: op.Outages.Group, Spans: codec.Convert(op.Outages.Spans, spanFromProto)}
 	case *rulestatepb.Op_Release:

@@ -58,8 +58,6 @@ func (s *State) Outages(tenant string) []watermark.Span {
 type Recover struct {
 	Group uint64
 	At    int64
-	// From is the lane's ProvisionalFrom. It is 0 before cluster version 10.
-	From int64
 }
 
 func (r Recover) apply(s *State) bool {
@@ -68,7 +66,7 @@ func (r Recover) apply(s *State) bool {
 		return false
 	}
 	g := *old
-	g.DoubtedUntil, g.ProvisionalFrom = r.At, r.From
+	g.DoubtedUntil = r.At
 	s.groups[g.ID] = &g
 	return true
 }
@@ -179,7 +177,7 @@ func (o Outages) toProto() *rulestatepb.Op {
 }
 
 func (r Recover) toProto() *rulestatepb.Op {
-	return &rulestatepb.Op{Op: &rulestatepb.Op_Recover{Recover: &rulestatepb.Recover{Group: r.Group, At: r.At, From: r.From}}}
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Recover{Recover: &rulestatepb.Recover{Group: r.Group, At: r.At}}}
 }
 
 func (r Release) toProto() *rulestatepb.Op {

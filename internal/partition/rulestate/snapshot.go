@@ -96,7 +96,7 @@ func (g *Group) toProto(ahead *Ahead) *rulestatepb.Group {
 		Id: g.ID, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
 		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: ahead.toProto(), Of: g.Of, Names: g.Members.Names,
-		DoubtedUntil: g.DoubtedUntil, ProvisionalFrom: g.ProvisionalFrom,
+		DoubtedUntil: g.DoubtedUntil,
 	}
 }
 
@@ -105,7 +105,7 @@ func (d *decoder) group(m *rulestatepb.Group) *Group {
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
 		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
 		Rules: codec.Convert(m.Rules, d.rule), Of: m.Of, Members: Members{Names: m.Names, Only: m.Of != 0},
-		DoubtedUntil: m.DoubtedUntil, ProvisionalFrom: m.ProvisionalFrom,
+		DoubtedUntil: m.DoubtedUntil,
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)

@@ -47,8 +47,6 @@ type Group struct {
 	Left, SetBack int64
 	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See held.go.
 	DoubtedUntil int64
-	// ProvisionalFrom is the first window that the lane evaluated after the latest recovery, or 0.
-	ProvisionalFrom int64
 	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.

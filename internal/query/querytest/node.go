@@ -257,3 +257,5 @@ func (r *replica) DeletedAt(id string) uint64 {
 	}
 	return 0
 }
+
+func (c cache) ForgottenAt() int64 { return 0 }

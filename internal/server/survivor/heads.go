@@ -77,7 +77,7 @@ func (s *survivor) readUsableHead(ctx context.Context, in *blockstore.Partition,
 	}
 	// The shard itself knows what to do with a head of another life.
 	isSameLife := multiraft.Status{Term: head.Term}.Life() == s.report.Replicas[g].Life
-	if own := s.histories[g]; isKeptHere && isSameLife && head.IsOfAFork(own.Commit, own.Terms) {
+	if own := s.histories[g]; isKeptHere && isSameLife && head.IsOfAFork(own.Commit, own.Terms, s.epochs[g]) {
 		return nil, nil
 	}
 	for _, m := range head.Blocks.Blocks {

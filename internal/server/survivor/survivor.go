@@ -58,7 +58,7 @@ type Recovery struct {
 	Beyond []model.Partition `json:"beyond_recovery"`
 	// Marked says that answers are marked for what those partitions and the ones that go on may lack.
 	Marked bool `json:"marked"`
-	// Tenants use any of those partitions.
+	// Tenants use any of those partitions. If the catalog goes on from one node, they are all.
 	Tenants []string `json:"tenants"`
 	// BucketDeletions are those that only the bucket knows of.
 	BucketDeletions []BucketDeletion `json:"bucket_deletions"`
@@ -79,6 +79,7 @@ type survivor struct {
 	// blocks has the list of each replica that can be read, and histories what each has committed.
 	blocks    map[multiraft.Group]*block.List
 	histories map[multiraft.Group]multiraft.History
+	epochs    map[multiraft.Group]shard.Epochs
 	// revokedInBucket has the revoked tokens of the bucket's catalog, if that is the newer.
 	revokedInBucket []string
 	// missedLayouts has the tenants for which the bucket knows spans that this node does not.
@@ -147,10 +148,10 @@ func (s *survivor) readTraces() error {
 	partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(s.report.Replicas)), func(g multiraft.Group) bool { return g == catalog.Group })
 	machines, err := multiraft.ReplayEach(s.report.Node, s.logs, partitions, partition.OpenTraces)
 	s.report.Traces = map[multiraft.Group]map[string]recovery.Trace{}
-	s.blocks = map[multiraft.Group]*block.List{}
+	s.blocks, s.epochs = map[multiraft.Group]*block.List{}, map[multiraft.Group]shard.Epochs{}
 	for g, m := range machines {
 		logged := m.(*partition.Traces)
-		s.blocks[g] = logged.Blocks
+		s.blocks[g], s.epochs[g] = logged.Blocks, logged.Epochs
 		s.report.Traces[g] = map[string]recovery.Trace{}
 		for id, version := range logged.DeletedAt {
 			s.report.Traces[g][id] = recovery.Trace{DeletedAt: version, FirstFence: logged.FirstFence[id], FencedAtDeletion: logged.FencedAtDeletion[id]}
@@ -255,7 +256,7 @@ func (s *survivor) carryOut(plan recovery.Plan, heads map[multiraft.Group]*shard
 		case c.Reset:
 			revival.Restart[g] = nil
 		case g == catalog.Group:
-			state, err := s.restartCatalog(c, plan)
+			state, err := s.restartCatalog(c, plan, q.At)
 			if err != nil {
 				return err
 			}
@@ -311,7 +312,7 @@ func deletionEntries(recent []catalog.RecentDeletion, tenants []recovery.Deletio
 
 // restartCatalog returns the state with which the catalog's log begins again. That becomes this node's copy first, from which
 // the other nodes learn where the log now is.
-func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte, error) {
+func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan, at time.Time) ([]byte, error) {
 	from := s.logged
 	if c.FromCopy {
 		from = s.saved
@@ -320,7 +321,7 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	restarted := from.WithLayouts(s.missedLayouts).WithRevocations(s.revokedInBucket).Restarted(s.report.Node)
+	restarted := from.WithLayouts(s.missedLayouts).WithRevocations(s.revokedInBucket).WithRecovery(at.UnixMilli()).Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {
 		return nil, err
 	}
@@ -352,10 +353,11 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 			r.Outdated = append(r.Outdated, p)
 		}
 	}
-	r.Marked = len(r.Partitions)+len(r.Reset) > 0
+	forgets := r.Catalog && !s.Versions.Current.WritesV10()
+	r.Marked = forgets || len(r.Partitions)+len(r.Reset) > 0
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
-		if slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
+		if forgets || slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
 			r.Tenants = append(r.Tenants, id)
 		}
 	}

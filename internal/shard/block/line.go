@@ -1,6 +1,7 @@
 package block
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
@@ -33,6 +34,28 @@ func (l *List) BeginLine(objects []string) *List {
 // setAsideAmong returns the names of other logs' saved lists: those that l knows of, and those among the objects.
 func (l *List) setAsideAmong(objects []string) []string {
 	return slices.DeleteFunc(LatestLists(slices.Concat(objects, l.Line.SetAside)), l.HasReplaced)
+}
+
+// Absorb returns l as the next version, with nothing set aside any more. It takes the place of some lists, given by the names of their
+// objects, so that those are garbage with all the blocks of theirs that l does not name.
+func (l *List) Absorb(asides map[string]*List) *List {
+	next := *l
+	next.Version, next.Line.SetAside, next.Predecessors = l.Version+1, nil, slices.Clone(l.Predecessors)
+	for _, name := range slices.Sorted(maps.Keys(asides)) {
+		// The periods of another log say nothing of this one's.
+		for _, p := range asides[name].Predecessors {
+			next.Predecessors = append(next.Predecessors, Predecessor{ID: p.ID, Version: p.Version})
+		}
+		id, version, _ := parseName(name)
+		next.Predecessors = append(next.Predecessors, Predecessor{ID: id, Version: version})
+	}
+	return &next
+}
+
+// HasAbsorbed reports whether a saved list is one of l's predecessors.
+func (l *List) HasAbsorbed(name string) bool {
+	id, version, _ := parseName(name)
+	return l.HasHead() && slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool { return p.ID == id && p.Version >= version })
 }
 
 // LacksSetAside reports whether a list has been set aside since l's line began.

@@ -54,8 +54,10 @@ type Header struct {
 	AppliedTerm  uint64 `protobuf:"varint,23,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Only in a head: the latest terms of that log, and the index at which each began.
-	Terms         []uint64 `protobuf:"varint,25,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	TermStarts    []uint64 `protobuf:"varint,26,rep,packed,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	Terms      []uint64 `protobuf:"varint,25,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	TermStarts []uint64 `protobuf:"varint,26,rep,packed,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// Only in a head, from cluster version 11. For each of the log's latest epochs, its random number and then the index of its entry.
+	Epochs        []uint64 `protobuf:"varint,27,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Header) GetTerms() []uint64 {
 func (x *Header) GetTermStarts() []uint64 {
 	if x != nil {
 		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *Header) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -781,7 +790,7 @@ var File_internal_shard_shardpb_shardpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
-	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xbd\x05\n" +
+	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xd5\x05\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x12R\x05clock\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x127\n" +
@@ -808,7 +817,8 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05terms\x18\x19 \x03(\x04R\x05terms\x12\x1f\n" +
 	"\vterm_starts\x18\x1a \x03(\x04R\n" +
-	"termStarts\"\xc6\x01\n" +
+	"termStarts\x12\x16\n" +
+	"\x06epochs\x18\x1b \x03(\x04R\x06epochs\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +

@@ -2826,7 +2826,7 @@ type Group struct {
 	Names []uint64 `protobuf:"fixed64,19,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// From cluster version 9.
 	DoubtedUntil int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
-	// From cluster version 10.
+	// Release 0.4.0 wrote it. It is ignored.
 	ProvisionalFrom int64 `protobuf:"varint,30,opt,name=provisional_from,json=provisionalFrom,proto3" json:"provisional_from,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

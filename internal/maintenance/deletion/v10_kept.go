@@ -12,12 +12,8 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// No deletion reaches the blocks that are set aside. So the bucket keeps each deletion of series that has passed some by,
-// and a restore carries it out as it reads them.
-
-func keptFolderOf(cluster uint64) string {
-	return path.Join(blockstore.ClusterFolder(cluster), "kept-deletions")
-}
+// Cluster version 10 lets a tenant delete while a list that is set aside has its points. So the bucket keeps each deletion of
+// series that has passed such a list by, and a restore carries it out as it reads that.
 
 // keepIfOwed takes a deletion whose copy is about to leave the bucket.
 func keepIfOwed(ctx context.Context, b bucket.Bucket, cluster, id uint64) error {
@@ -45,21 +41,4 @@ func keepIfOwed(ctx context.Context, b bucket.Bucket, cluster, id uint64) error 
 
 func isUnusable(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) || errors.Is(err, errChecksum)
-}
-
-// Owed returns the deletions that some list in a cluster's bucket may lack. It leaves out those that may be of a copy of the cluster.
-func Owed(ctx context.Context, in bucket.Bucket, cluster uint64) ([]Object, error) {
-	// These are read first, since they may be moving to the other folder.
-	recent, err := Remembered(ctx, in, cluster)
-	if err == nil && len(recent) > 0 {
-		var shared bool
-		if shared, err = blockstore.MayBeShared(ctx, in, cluster); shared {
-			recent = nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	kept, err := readAll(ctx, in, keptFolderOf(cluster))
-	return append(recent, kept...), err
 }

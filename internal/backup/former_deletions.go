@@ -7,16 +7,23 @@ import (
 
 	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// lackedBy returns those of a bucket's deletions of series that came after one of a partition's lists.
+// A list obeys only its own tombstones. But before cluster version 11 a tenant could delete while a list was set aside, so those
+// deletions are carried out as such a list is read. They never apply to the head of the log that went on.
+
+// lackedBy returns those of a bucket's former deletions that came after one of a partition's lists.
 // A restore's own is left out, since it was made for the sake of the list's points.
-func lackedBy(list shard.SavedList, p model.Partition, all []deletion.Object) (lacked []*shard.Deletion, _ error) {
+func lackedBy(list shard.SavedList, isHead bool, p model.Partition, all []deletion.Object) (lacked []*shard.Deletion, _ error) {
 	for _, d := range all {
 		at, isHere := d.Committed[p]
-		if !isHere || d.Series == nil || d.OfRestore || d.Version != list.Generations[d.Tenant] ||
-			cmp.Or(cmp.Compare(list.Term, at.Term), cmp.Compare(list.Index, at.Index)) >= 0 {
+		// The head of a log's earlier life may have yet to be set aside.
+		isLeftBehind := !isHead || multiraft.Status{Term: list.Term}.Life() < multiraft.Status{Term: at.Term}.Life()
+		isLater := cmp.Or(cmp.Compare(list.Term, at.Term), cmp.Compare(list.Index, at.Index)) < 0
+		isOfItsTenant := isHere && d.Series != nil && d.Version == list.Generations[d.Tenant]
+		if !isOfItsTenant || d.OfRestore || !isLeftBehind || !isLater || list.HasEpochs() {
 			continue
 		}
 		decoded, err := shard.DecodeDeletion(d.Series)

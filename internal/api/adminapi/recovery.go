@@ -1,0 +1,64 @@
+package adminapi
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const lossAcceptedUntil = "loss_accepted_until"
+
+func (s server) recovery(w http.ResponseWriter, r *http.Request, _ string) {
+	rest.JSON(w, http.StatusOK, s.losses.Status(r.Context()))
+}
+
+// noteRestored is for a restore.
+func (s server) noteRestored(w http.ResponseWriter, r *http.Request, _ string) {
+	var note catalog.NoteRestored
+	if err := rest.ReadRestoredJSON(w, r, &note); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "the body must say which tenants have been restored: %v", err)
+	} else if s.catalog.Versions().Current.WritesV10() {
+		rest.Fail(w, http.StatusConflict, "the upgrade must be finalized first")
+	} else if s.change(w, r, catalog.Change{NoteRestored: &note}) {
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// closeRecovery precedes a change of settings, and answers if that accepts a loss which cannot be accepted yet.
+func (s server) closeRecovery(w http.ResponseWriter, r *http.Request, overrides tenant.Overrides) bool {
+	if overrides[lossAcceptedUntil] == nil {
+		return true
+	}
+	if !s.current(w, r) {
+		return false
+	}
+	a := losses.Acceptance{Tenant: r.PathValue("id"), Discard: r.URL.Query().Get("discard") == "true"}
+	if a.Tenant != tenant.Template {
+		a.Until = s.catalog.Template().LossAcceptedUntil // A null leaves the tenant with this.
+	}
+	// Nothing may be discarded for a change that the catalog is going to refuse.
+	_, err := tenant.Defaults().With(s.catalog.Overrides(tenant.Template).Merge(s.catalog.Overrides(a.Tenant).Merge(overrides)))
+	if err != nil || json.Unmarshal(overrides[lossAcceptedUntil], &a.Until) != nil {
+		return true
+	}
+	err = s.losses.Close(r.Context(), a)
+	failForLoss(w, err)
+	return err == nil
+}
+
+// failForLoss answers with an error of package losses, unless that is nil.
+func failForLoss(w http.ResponseWriter, err error) {
+	switch {
+	case errors.Is(err, losses.ErrFuture):
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+	case losses.IsRefusal(err):
+		rest.Fail(w, http.StatusConflict, "%v", err)
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	}
+}

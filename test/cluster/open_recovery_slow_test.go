@@ -1,0 +1,85 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// The old disk has missed a resharding of tenant a, its later points, and points of tenant b. Tenant a gets its points
+// back, and b does without. Neither may delete until then, and what they delete afterwards no restore brings back.
+func TestAStartFromAnOldDiskIsOpenUntilItsListsAreRestoredOrDiscarded(t *testing.T) {
+	t.Parallel()
+	root, disk := t.TempDir(), filepath.Join(t.TempDir(), "disk")
+	cfg := sealingInto("file://"+root, 1)
+	cfg.Partitions = 4
+	n := clustertest.Start(t, cfg).Nodes[0]
+	sh, a := shell{node: n}, team{t, n.URL, "a"}
+	restore := fmt.Sprintf("restore --from-bucket file://%s --cluster-id %s", root,
+		blockstore.ClusterFolder(uint64(savedCatalog(t, n).InitialCluster.Cluster.ID)))
+	// inBucket waits until a restore into a new cluster gives so many points.
+	inBucket := func(points int) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			probe := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+			defer probe.Kill()
+			shell{node: probe}.run(collect, restore, 0)
+			found, _, _ := countOnce(probe, "a|b", `{__name__=~"early|late"}[1h] offset -1m`)
+			require.Equal(collect, points, found)
+		}, waitLimit, time.Second)
+	}
+	a.must("PUT", "/admin/tenants/a", `{"partitions": 1}`)
+	writeHosts(t, n, "a", "early", 10, time.Now())
+	writeHosts(t, n, "b", "early", 10, time.Now())
+	inBucket(20)
+	n.Stop()
+	require.NoError(t, n.SaveDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	eventually(t, func(t *assert.CollectT) {
+		require.Len(t, decode[tenantStatus](t, a.call("PUT", "/admin/tenants/a", `{"partitions": 4}`)).PartitionIDs, 4)
+	})
+	writeHosts(t, n, "a", "late", 100, time.Now().Add(10*time.Second)) // A span begins five seconds ahead.
+	writeHosts(t, n, "b", "late", 30, time.Now())
+	inBucket(150)
+	awaitObject(t, root+"/catalogs/*", `"shard_size":4`)
+	n.Stop()
+	before, _ := filepath.Glob(root + "/*/*/*.block")
+
+	require.NoError(t, n.RestoreDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	requireOpenRecovery(t, n, "a", "late")
+	require.Zero(t, requireMarked(t, n, "a", "late[1h] offset -1m"))
+	accept := func(id string) string {
+		return fmt.Sprintf("tenant set %s loss_accepted_until=%d", id, time.Now().Unix())
+	}
+	eventually(t, func(t *assert.CollectT) { sh.run(t, accept("_default"), 1, "have not been restored", "--discard") })
+	inBucket(150)
+
+	sh.run(t, restore+" --tenant a", 0)
+	sh.run(t, accept("_default"), 1, "tenant b")
+	eventually(t, func(t *assert.CollectT) { sh.run(t, accept("a"), 0) })
+	require.Equal(t, 100, pointsIn(t, n, "a", "late[1h] offset -1m"))
+	a.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=late", "")
+	requireOpenRecovery(t, n, "b", "late")
+	inBucket(50)
+
+	eventually(t, func(t *assert.CollectT) { sh.run(t, accept("_default")+" --discard", 0) })
+	require.Zero(t, pointsIn(t, n, "b", "late[1h]"))
+	inBucket(20)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		lists, _ := filepath.Glob(root + "/*/*/*.list")
+		require.Empty(t, lists)
+		left, _ := filepath.Glob(root + "/*/*/*.block")
+		require.True(t, slices.ContainsFunc(before, func(name string) bool { return !slices.Contains(left, name) }))
+	}, 2*waitLimit, time.Second)
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// requireOpenRecovery requires that a deletion is refused, with the way on.
+func requireOpenRecovery(t *testing.T, n *localcluster.Node, tenant, selector string) {
+	t.Helper()
+	var a answer
+	eventually(t, func(t *assert.CollectT) {
+		a = call("POST", n.URL+"/api/v1/admin/tsdb/delete_series?match[]="+selector, "", "X-Scope-OrgID", tenant)
+		require.NotContains(t, []int{0, http.StatusServiceUnavailable}, a.status, a.body)
+	})
+	require.Equal(t, http.StatusConflict, a.status, a.body)
+	require.Contains(t, a.body, "loss_accepted_until")
+}
+
+// requireMarked waits for an answer that is marked for a recovery, and counts its points.
+func requireMarked(t *testing.T, n *localcluster.Node, tenant, selector string) (points int) {
+	t.Helper()
+	var complete bool
+	eventually(t, func(t *assert.CollectT) {
+		var warnings string
+		if points, complete, warnings = countOnce(n, tenant, selector); !complete {
+			require.Contains(t, warnings, "loss_accepted_until")
+		}
+	})
+	require.False(t, complete, "a short answer calls itself complete")
+	return points
+}
+
+func TestATenantThatARecoveryHasForgottenGetsMarkedAnswers(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	survivor := c.Nodes[2]
+	survivor.Stop()
+	writeHosts(t, c.Nodes[0], "a", "m", 10, time.Now())
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	require.Zero(t, requireMarked(t, survivor, "a", "m[1h]"))
+	require.Zero(t, requireMarked(t, survivor, "a|b", "m[1h]"))
+	acceptLoss(t, c.Nodes[2:])
+	require.Zero(t, pointsIn(t, survivor, "a", "m[1h]"))
+}
+
+func TestALossThatHasYetToHappenCannotBeAccepted(t *testing.T) {
+	t.Parallel()
+	sh := shell{node: start(t, 1).Nodes[0]}
+	for _, id := range []string{"_default", "a"} {
+		sh.run(t, fmt.Sprintf("tenant set %s loss_accepted_until=%d", id, time.Now().Add(time.Hour).Unix()), 1, "in the future")
+		sh.run(t, fmt.Sprintf("tenant set %s loss_accepted_until=%d", id, time.Now().Unix()), 0)
+	}
+}
+
+func TestARestoreFromTheBucketMarksWhatWasNotSealed(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	lost := start(t, 1, "--bucket", "file://"+root).Nodes[0]
+	writeHosts(t, lost, "a", "m", 10, time.Now())
+	awaitObject(t, root+"/catalogs/*", `"a":`)
+	eventually(t, func(t *assert.CollectT) {
+		saved, _ := filepath.Glob(root + "/*/documents/????")
+		require.Len(t, saved, len(decode[[]partitionStatus](t, call("GET", lost.URL+"/admin/partitions", ""))))
+	})
+	lost.Kill()
+	fresh := start(t, 1).Nodes
+	require.Zero(t, restoreMarked(t, fresh[0], "--from-bucket file://"+root))
+	acceptLoss(t, fresh)
+	require.Zero(t, pointsIn(t, fresh[0], "a", "m[1h]"))
+}
+
+// One pod takes another's place in the first window that is recorded again. The rule's text is the same, or has been changed.
+func TestAReplayEndsASeriesInItsFirstWindow(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	m, sh := team{t, n.URL, "a"}, shell{node: n, dir: t.TempDir(), env: []string{"TIDEMARK_TENANT=a"}}
+	change := time.Now().Add(-20 * time.Minute).Truncate(10 * time.Second)
+	var lines strings.Builder
+	for at := change.Add(-time.Minute); at.Before(change.Add(10 * time.Minute)); at = at.Add(5 * time.Second) {
+		old := map[bool]int{true: 100}[at.Before(change)]
+		fmt.Fprintf(&lines, "mem,pod=old used=%d %d\nmem,pod=new used=%d %[2]d\n", old, at.UnixNano(), 100-old)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 2, call("POST", n.URL+"/api/v2/write", lines.String(), "X-Scope-OrgID", "a", "X-Tidemark-Backfill", "true").status/100)
+	})
+	replay := func(expr string, from time.Time) {
+		text := fmt.Sprintf("groups: [{name: g, interval: 10s, rules: [{record: pod_mem, expr: %q}]}]", expr)
+		require.NoError(t, os.WriteFile(filepath.Join(sh.dir, "r.yml"), []byte(text), 0o600))
+		eventually(t, func(t *assert.CollectT) {
+			sh.run(t, fmt.Sprintf("rules replay r.yml --record --from %d --to %d", from.Unix(), change.Unix()+120), 0)
+		})
+	}
+	replay("mem_used > 0", change.Add(-time.Minute))
+	for _, expr := range []string{"mem_used > 0", "sum(mem_used)"} {
+		m.must("POST", fmt.Sprint("/api/v1/admin/tsdb/delete_series?match[]=pod_mem&start=", change.Unix()), "")
+		replay(expr, change)
+		require.Contains(t, m.instant(fmt.Sprintf("sum(pod_mem @ %d)", change.Unix()+60)), `"100"]`, expr)
+	}
+}
