@@ -71,6 +71,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if a leader's link is bad?](slow-links.md) | It gives up its partitions | More patience at the intake (d056cea) |
 | [How to back up?](backups.md) | Copy files out, and write points back | Restoring the files (aacabd5) |
 | [What may a restore replace?](restores-and-edits.md) | What has not changed since a baseline | A flag; the later time of saving |
+| [What may be deleted after a recovery?](open-recoveries.md) | Nothing, until the operator has ended it | Ordering deletions against the lists that are set aside (9bd76629) |
+| [What do rules record after a recovery?](rules-owe-the-lost-time.md) | They owe the lost time | Having the restore mend their records (27a33830, 9bd76629) |
 
 ## Never answer short, and answer fast
 

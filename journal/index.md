@@ -107,6 +107,7 @@
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [A series has one writer](one-writer.md)
+- [A recovery is a state with an end](open-recoveries.md)
 - [Opening version 10, and deleting the writers of version 8](opening-version-10.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
@@ -145,6 +146,7 @@
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Comparing rules with Prometheus's rule manager](rules-against-prometheus.md)
+- [Rules owe the lost time](rules-owe-the-lost-time.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
 - [Rules that read rules](rules-that-read-rules.md)
 - [The date alone decides nothing for good](running-time.md)

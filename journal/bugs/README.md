@@ -93,7 +93,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
 - [P19: a storage node that was cut off from all others said that it was ready](p19-a-storage-node-that-is-cut-off-is-ready.md)
 - [S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable](s6-a-recovery-from-before-a-merge.md)
-- [T233: after `recover`, recording rules wrote wrong values over the lost time, and a restore could not put the true ones back **(open)**](t233-records-of-lost-time.md)
+- [T233: after `recover`, recording rules wrote wrong values over the lost time, and a restore could not put the true ones back](t233-records-of-lost-time.md)
 - [T234: `recover` from a survivor that had missed a resharding hid sealed points, and counted series twice](t234-recovery-after-a-missed-resharding.md)
 - [T840: a restore deleted a team's corrected records, and put the wrong ones back](t840-a-restore-undid-corrected-records.md)
 - [T841: a restore deleted recorded points, and did not record them again](t841-a-restore-left-records-deleted.md)
@@ -110,12 +110,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1342: a tenant that was deleted after a recovery came back](t1342-a-tenant-deleted-after-a-recovery-came-back.md)
 - [T1343: a recovery hid an earlier restore, so the next undid later edits](t1343-a-recovery-hid-an-earlier-restore.md)
 - [T1347: nodes without the intake role stayed unready after a recovery](t1347-roles-stayed-unready-after-a-recovery.md)
-- [T1348: with a bucket, a restore after a recovery may leave records wrong **(open)**](t1348-a-bucket-defeats-the-mending.md)
+- [T1348: with a bucket, a restore after a recovery may leave records wrong](t1348-a-bucket-defeats-the-mending.md)
 - [T1430: a deletion that failed in an outage made reset groups skip that outage](t1430-a-failed-deletion-skipped-an-outage.md)
 - [T1432: a restore recorded from points that were deleted before the upgrade](t1432-a-deletion-before-finalizing-was-not-counted.md)
 - [T1433: a tenant that 1a1dfa2e had brought back counted as deleted](t1433-a-tenant-that-was-brought-back-counted-as-deleted.md)
 - [T1434: a later tenant got the data of a deleted one that had come from another cluster](t1434-a-tenant-moved-by-name-leaked-to-its-successor.md)
 - [T1435: after a second recovery, a restore gave a later tenant the deleted one's data](t1435-a-second-recovery-brought-back-a-deleted-tenant.md)
+- [U100: a tenant that a recovery had forgotten answered empty and complete](u100-a-forgotten-tenant-answered-as-complete.md)
+- [U102: a loss_accepted_until in the future hid every later loss](u102-a-future-loss-could-be-accepted.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -537,7 +539,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A1: a second value gets 2xx and is not kept, if only the bucket has the first](a1-a-second-value-is-acknowledged.md)
 - [A49: a restore brings back deleted points from blocks that were set aside](a49-a-restore-brings-back-deleted-points-from.md)
 - [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear **(open)**](a52-backup-sends-the-admin-token-to-whatever.md)
-- [A53: deleted points stay in the bucket after a node has moved **(open)**](a53-deleted-points-stay-in-the-bucket-after.md)
+- [A53: deleted points stay in the bucket after a node has moved](a53-deleted-points-stay-in-the-bucket-after.md)
 - [D1: a failed sync, a restart and a reboot left a hole in the log](d1-failed-sync.md)
 - [D2: a node that was out of files exited when it trimmed its log](d2-trim-without-descriptors.md)
 - [D3: a late PUT set the bucket's catalog or dashboards back](d3-late-put.md)
@@ -605,7 +607,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
 - [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
 - [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
-- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points **(open)**](d560-a-recovery-takes-the-head-of-a-fork.md)
+- [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
@@ -662,7 +664,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1104: before `--from`, a replay recorded from `ALERTS` that were not stored](t1104-a-replay-recorded-unstored-alerts-before-from.md)
 - [T1164: an export could not cut by a label that some series lack](t1164-an-export-could-not-cut-by-a-missing-label.md)
 - [T1240: a damaged replica put off its repair though a good copy was back](t1240-a-repair-sleeps-though-a-good-copy-is-back.md)
-- [T1303: a copy at another address replaces the heads of its stopped original **(open)**](t1303-a-copy-replaces-a-stopped-originals-heads.md)
+- [T1303: a copy at another address replaces the heads of its stopped original](t1303-a-copy-replaces-a-stopped-originals-heads.md)
 - [T1344: one team's dead rule stopped the migration from b60e70b for all](t1344-one-dead-rule-stopped-the-migration.md)
 - [T1345: a restore dropped the warning of a retention rule](t1345-a-restore-dropped-a-retention-rules-warning.md)
 - [T1421: a restore into an existing tenant dates its hosts' tags from now](t1421-a-restore-dates-host-tags-from-now.md)
@@ -673,12 +675,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1456: an export misses one of a pair's scrapes where two parts meet **(open)**](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
 - [T1485: a program that redirected to a node got `backup`'s token](t1485-a-redirect-passed-for-a-member.md)
 - [T1503: a scheme in upper case keeps a restore at the wrong role](t1503-an-upper-case-scheme-defeats-roles.md)
-- [T1520: a replay does not end a series in its first window **(open)**](t1520-a-replay-leaves-a-series-unended.md)
-- [T1521: a restore does not end the backup's last recorded series **(open)**](t1521-a-restore-leaves-records-unended.md)
-- [T1522: a restore from the bucket brings back points that were deleted after a recovery **(open)**](t1522-a-restore-brings-back-deleted-points-after-a-fork.md)
-- [T1523: a restore from the bucket lacks the points of a forgotten resharding **(open)**](t1523-a-restore-skips-a-forgotten-resharding.md)
-- [T1524: a restore from the bucket applies an undone deletion to later points **(open)**](t1524-an-undone-deletion-erases-later-points.md)
-- [T1525: a restore from the bucket records a deleted metric again **(open)**](t1525-a-restore-records-a-deleted-metric-again.md)
+- [T1520: a replay does not end a series in its first window](t1520-a-replay-leaves-a-series-unended.md)
+- [T1521: a restore does not end the backup's last recorded series](t1521-a-restore-leaves-records-unended.md)
+- [T1522: a restore from the bucket brings back points that were deleted after a recovery](t1522-a-restore-brings-back-deleted-points-after-a-fork.md)
+- [T1523: a restore from the bucket lacks the points of a forgotten resharding](t1523-a-restore-skips-a-forgotten-resharding.md)
+- [T1524: a restore from the bucket applies an undone deletion to later points](t1524-an-undone-deletion-erases-later-points.md)
+- [T1525: a restore from the bucket records a deleted metric again](t1525-a-restore-records-a-deleted-metric-again.md)
+- [U101: answers were complete without the points that a bucket had not sealed](u101-a-restored-bucket-answered-as-complete.md)
+- [U103: answers were complete after a lost block was given up](u103-answers-were-complete-without-a-block.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -854,7 +858,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
 - [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
 - [A10: tenants from before 0.3.0 mix scopes and Influx buckets in one series](a10-tenants-from-before-030-mix-scopes-and.md)
-- [A11: the warning of rejected series is missing at a node that is behind, and in remote read **(open)**](a11-the-warning-of-rejected-series-is-missing.md)
+- [A11: the warning of rejected series is missing at a node that is behind, and in remote read](a11-the-warning-of-rejected-series-is-missing.md)
 - [A12: uneven or late halves of a pair are mixed in one answer **(open)**](a12-uneven-or-late-halves-of-a-pair.md)
 - [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
 - [A16: a lone node that was told to join another cluster served its own data for a moment](a16-a-lone-node-that-is-told-to.md)
