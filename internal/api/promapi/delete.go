@@ -42,9 +42,7 @@ func (a api) deleteMatching(q *request) error {
 	if search.Selectors, err = q.filter.Narrow(search.Selectors); err != nil {
 		return err
 	}
-	if !rest.IsVerbatim(q.Request) {
-		err = a.Engine.CheckStored(q.ctx, q.tenant, search.Selectors)
-	}
+	err = a.Engine.CheckStored(q.ctx, q.tenant, search.Selectors)
 	if _, ok := errors.AsType[*tenant.TagKeyError](err); ok {
 		q.fail("match[]", "%v", err)
 	}
