@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/client"
@@ -139,7 +140,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 // merge leaves points out, and is wrong near a resharding if it sees only one partition.
 func storedSeries(set *shard.Set) iter.Seq2[*shard.Set, int] {
 	return func(yield func(*shard.Set, int) bool) {
-		for i := range set.Len() {
+		for _, i := range byFirstDay(set) {
 			halves, from, to := set.Halves(i)
 			for half := from; half < to; half++ {
 				if !yield(halves, half) {
@@ -148,4 +149,15 @@ func storedSeries(set *shard.Set) iter.Seq2[*shard.Set, int] {
 			}
 		}
 	}
+}
+
+// byFirstDay orders a set's series by the day on which they began, and otherwise as they lie on the disk. The target compares a
+// request with the series that it has for the same days, which in any other order would be all that it has got so far.
+func byFirstDay(set *shard.Set) []int {
+	order, days := make([]int, set.Len()), make([]int64, set.Len())
+	for i := range order {
+		order[i], days[i] = i, set.Began(i)/(24*time.Hour).Milliseconds()
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(days[a], days[b]) })
+	return order
 }

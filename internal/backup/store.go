@@ -127,8 +127,23 @@ func (u watchedUpload) Read(p []byte) (int, error) {
 func (b watchedBucket) List(ctx context.Context, folder string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
-	names, err := b.Bucket.List(ctx, folder)
+	var names []string
+	err := whileBusy(ctx, func() (err error) {
+		names, err = b.Bucket.List(ctx, folder)
+		return err
+	})
 	return names, outageIf(err)
+}
+
+// whileBusy repeats a request for as long as the store asks for that, within bounds.
+func whileBusy(ctx context.Context, request func() error) (err error) {
+	_ = retry(ctx, func() error { // Its error is the last of these.
+		if err = request(); errors.Is(err, bucket.ErrBusy) {
+			return err
+		}
+		return nil
+	})
+	return err
 }
 
 func (b watchedBucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
@@ -159,8 +174,12 @@ func (r *resumingReader) open() error {
 	}
 	for {
 		r.attempts++
-		body, err := client.UnlessStalled(r.ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
-			return r.bucket.Get(ctx, r.name, r.offset, length)
+		var body io.ReadCloser
+		err := whileBusy(r.ctx, func() (err error) {
+			body, err = client.UnlessStalled(r.ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
+				return r.bucket.Get(ctx, r.name, r.offset, length)
+			})
+			return err
 		})
 		switch {
 		case err == nil:
@@ -168,7 +187,7 @@ func (r *resumingReader) open() error {
 			return nil
 		case errors.Is(err, fs.ErrNotExist):
 			return err
-		case r.attempts >= readAttempts || errors.Is(err, bucket.ErrRefused):
+		case r.attempts >= readAttempts || errors.Is(err, bucket.ErrRefused) || errors.Is(err, bucket.ErrBusy):
 			return r.failure(err)
 		}
 	}

@@ -23,6 +23,9 @@ const ToTheEnd = -1
 // ErrRefused says that an S3 server did not accept a request, and is unlikely to accept it again.
 var ErrRefused = errors.New("refused")
 
+// ErrBusy says that an S3 server has asked for a request to be sent again later.
+var ErrBusy = errors.New("is busy")
+
 // A Bucket stores objects under slash-separated names. It is safe for concurrent use.
 type Bucket interface {
 	// Put stores an object of the given size, in place of any of that name.

@@ -43,11 +43,10 @@ func (r strictReader) Read(p []byte) (int, error) {
 }
 
 func (b s3) Put(ctx context.Context, name string, r io.Reader, size int64) error {
-	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true}
 	if size == ToTheEnd {
-		options.PartSize = partSize
-		r = strictReader{r}
+		return b.upload(ctx, name, strictReader{r})
 	}
+	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true}
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, size, options)
 	return b.explain(name, err)
 }
@@ -127,8 +126,16 @@ func (b s3) Delete(ctx context.Context, name string) error {
 // MayHideAbsence reports whether an error is a refusal such as some buckets give for an object that is missing. One that only says that the bucket is busy is not.
 func MayHideAbsence(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	busy := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout
-	return errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrRefused) && !busy
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrRefused) && !isBusy(response)
+}
+
+func isBusy(response minio.ErrorResponse) bool {
+	switch response.Code {
+	case "RequestTimeout", "SlowDown", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled":
+		return true
+	}
+	status := response.StatusCode
+	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || (status/100 == 5 && status != http.StatusNotImplemented)
 }
 
 func (b s3) explain(name string, err error) error {
@@ -141,6 +148,8 @@ func (b s3) explain(name string, err error) error {
 		return fmt.Errorf("the connection to bucket %s was closed: %v", b.name, err)
 	case response.Code == minio.NoSuchKey:
 		return fmt.Errorf("%s in bucket %s: %w", name, b.name, fs.ErrNotExist)
+	case isBusy(response):
+		return fmt.Errorf("bucket %s at %s %w: %w", b.name, b.client.EndpointURL(), ErrBusy, err)
 	case response.StatusCode/100 == 4:
 		return fmt.Errorf("bucket %s at %s %w; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
 			b.name, b.client.EndpointURL(), ErrRefused, err)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/budget"
@@ -88,3 +89,13 @@ func (s *Store) HistoryInMemory() (series int) {
 
 // HistoryOnNode is HistoryInMemory of the shard's Store.
 func (sh *Shard) HistoryOnNode() int { return sh.store.HistoryInMemory() }
+
+// Began returns a time at or shortly before the first selected point of series i.
+func (set *Set) Began(i int) int64 {
+	began := int64(math.MaxInt64)
+	for n := set.f.series[i]; n >= 0; n = set.f.incarnations[n].earlier {
+		first, _ := set.f.incarnations[n].lifetime.Bounds()
+		began = min(began, first)
+	}
+	return began
+}
