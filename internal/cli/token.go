@@ -34,7 +34,10 @@ func tokenCommand(c *invocation) *cobra.Command {
 	cmd.AddCommand(
 		create,
 		action("list", "List the tokens; with --tenant, only that tenant's", 0, 0, c.listTokens),
-		action("revoke ID", "Revoke a token", 1, 1, c.revokeToken),
+		action("revoke ID", "Revoke a token, and suspend those that it has made", 1, 1, c.revokeToken),
+		action("revoke-person NAME", "Revoke the sign-ins of a subject or an email address, and suspend the tokens that they have made",
+			1, 1, c.revokePerson),
+		action("adopt ID...", "Become the maker of tokens, so that they outlast the one that made them", 1, math.MaxInt, c.adoptTokens),
 		action("confirm [ID...]", "Give restored tokens all their scopes back: those named, or all, or with --tenant that tenant's",
 			0, math.MaxInt, c.confirmTokens),
 		action("import FOLDER", "Import the tokens from a data folder of Tidemark b60e70b", 1, 1, c.importTokens),
@@ -78,17 +81,20 @@ func (c *invocation) listTokens([]string) error {
 		return err
 	}
 	return c.show(tokens, func(t table) {
-		t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED", "EXPIRES")
+		t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED", "EXPIRES", "MADE BY")
 		for _, x := range tokens {
 			expires := "never"
 			if x.ExpiresAt != 0 {
 				expires = time.UnixMilli(x.ExpiresAt).Format(time.DateTime)
 			}
 			scopes := strings.TrimSpace(strings.Join(x.Scopes, ",") + " " + x.Selector)
+			if x.Suspended {
+				scopes += " (suspended)"
+			}
 			if x.Unconfirmed {
 				scopes += " (unconfirmed)"
 			}
-			t.row(x.ID, x.Name, x.Tenant, scopes, time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires)
+			t.row(x.ID, x.Name, x.Tenant, scopes, time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires, x.MadeBy)
 		}
 	})
 }
@@ -108,7 +114,40 @@ func (c *invocation) revokeToken(args []string) error {
 	if _, err := atTokens(revoke); err != nil {
 		return err
 	}
-	return c.show(map[string]string{"revoked": id}, func(t table) { t.printf("Token %s is revoked.", id) })
+	return c.showRevoked("Token", id)
+}
+
+func (c *invocation) revokePerson(args []string) error {
+	if _, err := c.send(http.MethodDelete, "/admin/people/"+pathSegment(args[0]), nil); err != nil {
+		return err
+	}
+	return c.showRevoked("Every sign-in so far of", args[0])
+}
+
+func (c *invocation) showRevoked(what, name string) error {
+	tokens, _ := c.tokens() // The caller may have revoked its own.
+	var suspended []string
+	for _, token := range tokens {
+		if token.Suspended {
+			suspended = append(suspended, token.ID)
+		}
+	}
+	return c.show(map[string]string{"revoked": name}, func(t table) {
+		t.printf("%s %s is revoked.", what, name)
+		if len(suspended) > 0 {
+			t.printf("These are suspended, and get 503 until you revoke them or run tidemark token adopt: %s", strings.Join(suspended, " "))
+		}
+	})
+}
+
+func (c *invocation) adoptTokens(ids []string) error {
+	done, err := atTokens(func(path string) (access.Named, error) {
+		return call[access.Named](c, http.MethodPost, path+"/adopt", access.Named{IDs: ids})
+	})
+	if err != nil {
+		return err
+	}
+	return c.show(done, func(t table) { t.printf("Adopted %s.", plural(len(done.IDs), "token")) })
 }
 
 func (c *invocation) confirmTokens(ids []string) error {
@@ -121,13 +160,13 @@ func (c *invocation) confirmTokens(ids []string) error {
 			return fmt.Errorf("tenant %s has no token %s", c.cluster.Tenant, id)
 		}
 	}
-	asked := access.Confirmation{IDs: append([]string{}, ids...)}
+	asked := access.Named{IDs: append([]string{}, ids...)}
 	for _, t := range tokens {
 		if len(ids) == 0 && t.Unconfirmed {
 			asked.IDs = append(asked.IDs, t.ID)
 		}
 	}
-	done, err := call[access.Confirmation](c, http.MethodPost, "/admin/tokens/confirm", asked)
+	done, err := call[access.Named](c, http.MethodPost, "/admin/tokens/confirm", asked)
 	if err != nil {
 		return err
 	}

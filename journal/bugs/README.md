@@ -751,7 +751,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A44: a panic in applying the log stops every replica's node **(open)**](a44-a-panic-in-applying-the-log.md)
 - [A45: some memory is in no budget **(open)**](a45-some-memory-is-in-no-budget.md)
 - [A48: a node with a doubtful disk waits for an operator **(open)**](a48-a-node-with-a-doubtful-disk-waits.md)
-- [A51: a token outlasts the token or sign-in that made it **(open)**](a51-a-token-outlasts-the-token-or-signin.md)
+- [A51: a token outlasts the token or sign-in that made it](a51-a-token-outlasts-the-token-or-signin.md)
 - [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding **(open)**](a54-without-an-admin-token-a-header-passes.md)
 - [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
 - [A56: writes failed for over 10 s as a mute node came back to 512 partitions](a56-writes-failed-for-over-10-s-as.md)

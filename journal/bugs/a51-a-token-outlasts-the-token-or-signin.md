@@ -2,14 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-**This bug is open.**
-
-## Known issue
-
-A token stays valid when the one that made it is revoked, and outlasts its maker's sign-in. A sign-in cannot be revoked.
-
 ## How it showed
 
 A review of the documents, the journal and the marked tests of 1a1dfa2e found it. Nothing was run.
@@ -34,3 +26,11 @@ A sign-in is an ID token that a node checks by its signature. These histories do
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed for a plain revocation: rotation and theft make the same requests and need opposite answers, though that justifies only the default, since the revoker could be asked. Not for the sign-in: the provider knows that the person is disabled (introspection, back-channel logout), and the node does not ask.
+
+## The fix
+
+*A token works only if every maker above it does, or somebody has adopted it since.* From cluster version 11 a token records its maker, and a revocation suspends all below it. A suspended token gets 503, which is safe in both histories: the team's agents keep their points and their alerts wait, and the thief can do nothing. `tidemark token adopt` or `revoke` then settles each. `tidemark token revoke-person` ends a person's sign-ins so far, and suspends what they have made.
+
+Tokens from before the upgrade was finalized have no maker, and stay as they are.
+
+`TestNoTokenWorksBelowAMakerThatDoesNot` checks the invariant over 200 random histories. The marked test is now `TestATokenIsSuspendedWithTheTokenThatMadeItUntilItIsAdopted`, and asks for 503 where it asked for 401.

@@ -12,6 +12,7 @@ These took a step that is now refused or that waits for the operator, or asserte
 | `TestSendersThatComeBeforeARestoreAreCountedOnce` | Marked for [T231](../bugs/t231-senders-before-a-restore.md). The target ran before the restore | The target is founded by `init --from` while the senders write. The comparison with the source is the same, and the restore must exit with 0 |
 | `TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf` | A token read at once after a recovery | That token is confirmed first. The revoked one must still get 401 |
 | `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` | Marked for [A74](../bugs/a74-an-expired-token-or-a-small-nodes.md), with a token that lived for a second | The token lived for 90 days, and expired an hour ago. The grace is a tenth of the life |
+| `TestATokenEndsWithTheTokenThatMadeIt` | Marked for [A51](../bugs/a51-a-token-outlasts-the-token-or-signin.md). It asked for 401 | `TestATokenIsSuspendedWithTheTokenThatMadeItUntilItIsAdopted` asks for 503, which also gives no access, and then adopts the token |
 | `TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored` | Marked for A74. It asked for 204 | Deleted. The 413 stays, and `TestARequestThatWouldFillASmallNodeIsRefused` asserts it for the same request |
 
 Second reader: not yet.

@@ -20,18 +20,23 @@ import (
 	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 )
 
-func TestATokenEndsWithTheTokenThatMadeIt(t *testing.T) {
+func TestATokenIsSuspendedWithTheTokenThatMadeItUntilItIsAdopted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A51", "the token has outlasted its maker") {
-		return
-	}
-	base := startGuarded(t, 1).Nodes[0].URL
+	n := startGuarded(t, 1).Nodes[0]
+	base := n.URL
 	maker := issue(t, base, "a", "manage", "read")
 	made := decode[issued](t, postUntilFinal(t, base+"/api/v1/tokens", `{"scopes": ["read"]}`, bearer(maker.Token)...))
 	require.Equal(t, 2, call("DELETE", base+"/admin/tokens/"+maker.ID, "", bearer(adminToken)...).status/100)
 	read := func(by issued) int { return call("GET", base+"/api/v1/labels", "", bearer(by.Token)...).status }
 	require.Equal(t, http.StatusUnauthorized, read(maker))
-	require.Equal(t, http.StatusUnauthorized, read(made), "the token has outlasted its maker")
+	require.Equal(t, http.StatusServiceUnavailable, read(made), "the token has outlasted its maker")
+
+	heir, stranger := issue(t, base, "a", "manage"), issue(t, base, "b", "manage")
+	shell{node: n}.run(t, "token adopt "+made.ID+" --token "+stranger.Token, 1, "there is no token")
+	shell{node: n}.run(t, "token adopt "+made.ID+" --token "+heir.Token, 0)
+	require.Equal(t, http.StatusOK, read(made))
+	administering(n).run(t, "token revoke "+heir.ID, 0, "These are suspended", made.ID)
+	require.Equal(t, http.StatusServiceUnavailable, read(made))
 }
 
 func TestARefusalOfAnInfluxDB1WriteNamesNoNode(t *testing.T) {

@@ -53,6 +53,7 @@ type Catalog interface {
 	Tokens() []catalog.Token
 	Revoked(id string) bool
 	MayLackSendersTokens() bool
+	PersonRevokedAt(names ...string) int64
 	Versions() catalog.Versions
 	Generation(tenant string) uint64
 	tenant.Judge
@@ -106,7 +107,7 @@ type Denial struct {
 	Reason string
 	// expired is the token, if it has expired or probably has. Its retries must not hold all of its tenant's alerts.
 	expired *catalog.Token
-	// doubted is the token, if the node knows it but cannot tell whether it has been revoked.
+	// doubted is the token, if it is suspended, or if the node knows it but cannot tell whether it has been revoked.
 	doubted *catalog.Token
 	// mayBeRestored says that a restore may yet bring the token. It holds no watermark, since anyone can make one up.
 	mayBeRestored bool
@@ -184,6 +185,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 // Bind fixes the token and the tenant's generation in a request's context, where all that acts on the request judges
 // them again. Whoever may act for any tenant reads whichever has the name by then, but changes only the one that has it now.
 func (a *Authorizer) Bind(r *http.Request, c Caller, need rest.Scope) *http.Request {
+	r = withMaker(r, c, need)
 	bound := &tenant.Caller{Token: c.token.ID, Catalog: a.catalog}
 	changes := need == rest.Write || (need != rest.Admin && rest.MayChange(need, r))
 	if c.token.Tenant != "" || changes {
@@ -267,6 +269,9 @@ func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (c
 		}
 		denial.expired = new(token)
 		return catalog.Token{}, denial
+	}
+	if token.Suspended {
+		return a.awaitAdoption(r.Context(), token)
 	}
 	return token, nil
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 // An issuer is a provider that publishes one key. It is also the clock of the node that uses it.
@@ -115,4 +117,40 @@ func TestOnlyThisClientsIDTokensSignIn(t *testing.T) {
 			require.Equal(t, want, i.status(key, claims), claims)
 		}
 	}
+}
+
+type revokedPerson struct {
+	Catalog
+	at time.Time
+}
+
+func (c revokedPerson) PersonRevokedAt(names ...string) int64 {
+	if slices.Contains(names, "ada") {
+		return c.at.UnixMilli()
+	}
+	return 0
+}
+
+func TestOnlyTheSignInsBeforeAPersonsRevocationEnd(t *testing.T) {
+	i := newIssuer(t)
+	key, revoked := i.replaceKey(), time.Now().Add(-time.Minute)
+	g := NewAuthorizer("secret", revokedPerson{at: revoked}, i)
+	g.Provider = i.node
+	signIn := func(subject string, at time.Time) (Caller, *Denial) {
+		token, err := key.SignJWT(jwt.MapClaims{
+			"iss": i.url, "aud": "tidemark", "sub": subject, "iat": at.Unix(), "exp": at.Add(time.Hour).Unix(), "groups": "tidemark:admin",
+		})
+		require.NoError(t, err)
+		r := httptest.NewRequestWithContext(t.Context(), "POST", "/", nil)
+		r.Header.Set("Authorization", "Bearer "+token)
+		return g.Authorize(r, rest.Admin)
+	}
+	_, denial := signIn("ada", revoked.Add(-time.Second))
+	require.Equal(t, http.StatusUnauthorized, denial.Status)
+	_, denial = signIn("bob", revoked.Add(-time.Second))
+	require.Nil(t, denial)
+	caller, denial := signIn("ada", time.Now())
+	require.Nil(t, denial)
+	made := catalog.Token{MadeBy: makerOf(withMaker(httptest.NewRequestWithContext(t.Context(), "POST", "/", nil), caller, rest.Admin))}
+	require.True(t, made.IsMadeByPerson("ada"))
 }

@@ -20,8 +20,10 @@ const rightPrefix, adminRight = "tidemark:", "tidemark:admin"
 type person struct {
 	Subject string `json:"sub"`
 	Email   string `json:"email"`
-	Groups  names  `json:"groups"`
-	Roles   names  `json:"roles"`
+	// IssuedAt is in Unix seconds.
+	IssuedAt float64 `json:"iat"`
+	Groups   names   `json:"groups"`
+	Roles    names   `json:"roles"`
 }
 
 // names is a list, which some providers give as a bare string if it has one item.
@@ -46,7 +48,11 @@ func (a *Authorizer) identifyPerson(r *http.Request, need rest.Scope, named stri
 	if denial != nil {
 		return catalog.Token{}, denial
 	}
+	if at := a.catalog.PersonRevokedAt(who.Subject, who.Email); at != 0 && who.IssuedAt*1000 <= float64(at) {
+		return catalog.Token{}, deny(http.StatusUnauthorized, "this sign-in has been revoked; sign in again")
+	}
 	token := who.tokenFor(named)
+	token.MadeBy = catalog.PersonAsMaker(who.Subject, who.Email)
 	if len(token.Scopes) == 0 {
 		return token, deny(http.StatusForbidden, "%s has no rights here; ask for a group such as %s%.200s:read",
 			token.Name, rightPrefix, cmp.Or(named, "TENANT"))

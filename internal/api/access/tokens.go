@@ -44,10 +44,13 @@ func (a *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: a.list},
 		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: a.issue},
-		{Pattern: "POST /admin/tokens/import", Scope: rest.Admin, Serve: a.adopt},
+		{Pattern: "POST /admin/tokens/import", Scope: rest.Admin, Serve: a.importToken},
 		{Pattern: "POST /admin/tokens/confirm", Scope: rest.Admin, Serve: a.confirm},
 		{Pattern: "POST /admin/backup/senders", Scope: rest.Admin, Serve: a.adoptSenders},
 		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: a.revoke},
+		{Pattern: "POST /admin/tokens/adopt", Scope: rest.Admin, Serve: a.adoptAny},
+		{Pattern: "DELETE /admin/people/{name}", Scope: rest.Admin, Serve: a.revokePerson},
+		{Pattern: "POST /api/v1/tokens/adopt", Scope: rest.Manage, Serve: a.adoptOf},
 		{Pattern: "GET /api/v1/tokens", Scope: rest.Manage, Serve: a.listOf},
 		{Pattern: "POST /api/v1/tokens", Scope: rest.Manage, Serve: a.issueOwn},
 		{Pattern: "DELETE /api/v1/tokens/{id}", Scope: rest.Manage, Serve: a.revokeOf},
@@ -102,6 +105,9 @@ func (a *Authorizer) mint(r *http.Request, grant Grant) Issued {
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
 		CreatedAt: a.clock.Now().UnixMilli(), Selector: grant.Selector,
 	}
+	if !a.catalog.Versions().Current.WritesV10() {
+		token.MadeBy = makerOf(r)
+	}
 	if grant.ExpiresIn > 0 {
 		token.ExpiresAt = token.CreatedAt + time.Duration(grant.ExpiresIn).Milliseconds()
 	}
@@ -123,12 +129,13 @@ func (a *Authorizer) apply(w http.ResponseWriter, r *http.Request, change catalo
 	return err == nil
 }
 
-// adopt stores the record of a token that another cluster has issued, so that its holders need no new token.
-func (a *Authorizer) adopt(w http.ResponseWriter, r *http.Request, _ string) {
+// importToken stores the record of a token that another cluster has issued, so that its holders need no new token.
+func (a *Authorizer) importToken(w http.ResponseWriter, r *http.Request, _ string) {
 	var token catalog.Token
 	err := rest.ReadJSON(w, r, &token)
 	if err == nil {
-		token.Unconfirmed, err = false, checkRecord(token)
+		token.MadeBy, token.Suspended, token.Unconfirmed = "", false, false
+		err = checkRecord(token)
 	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)

@@ -29,30 +29,55 @@ func (a *Authorizer) awaitConfirmation(ctx context.Context, id string) *Denial {
 		"meanwhile; it may only write until an administrator runs tidemark token confirm %s", id)
 }
 
-// Confirmation is the body of POST /admin/tokens/confirm. In the answer it has the tokens that were unconfirmed.
-type Confirmation struct {
+// Named is the body of the calls that confirm or adopt tokens. In the answer it has those that were changed.
+type Named struct {
 	IDs []string `json:"ids"`
 }
 
-func (a *Authorizer) confirm(w http.ResponseWriter, r *http.Request, _ string) {
-	var asked Confirmation
-	if err := rest.ReadRestoredJSON(w, r, &asked); err != nil || asked.IDs == nil {
+// readNamed returns the tokens that a request names, or answers with the reason why not. An owner, if given, must have all.
+func (a *Authorizer) readNamed(w http.ResponseWriter, r *http.Request, owner string) (tokens []catalog.Token, ok bool) {
+	read := rest.ReadJSON
+	if owner == "" {
+		read = rest.ReadRestoredJSON // An administrator may name all of a cluster's.
+	}
+	var named Named
+	if err := read(w, r, &named); err != nil || named.IDs == nil {
 		rest.Fail(w, http.StatusBadRequest, `the body must be like {"ids": ["4hq2mzt7xk3c"]}`)
-		return
+		return nil, false
 	}
 	if err := a.catalog.Sync(r.Context()); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return nil, false
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(named.IDs))) {
+		token, known := a.catalog.Token(id)
+		if !known || (owner != "" && token.Tenant != owner) {
+			rest.Fail(w, http.StatusNotFound, "there is no token %q, so none was changed; tidemark token list shows them", id)
+			return nil, false
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens, true
+}
+
+// isFinalized answers with a refusal if the cluster may have nodes of the last release.
+func (a *Authorizer) isFinalized(w http.ResponseWriter) bool {
+	if a.catalog.Versions().Current.WritesV10() {
+		rest.Fail(w, http.StatusConflict, "the cluster's upgrade must be finalized first")
+		return false
+	}
+	return true
+}
+
+func (a *Authorizer) confirm(w http.ResponseWriter, r *http.Request, _ string) {
+	tokens, ok := a.readNamed(w, r, "")
+	if !ok {
 		return
 	}
-	confirmed := Confirmation{IDs: []string{}}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(asked.IDs))) {
-		token, known := a.catalog.Token(id)
-		if !known {
-			rest.Fail(w, http.StatusNotFound, "there is no token %q, so none was confirmed; tidemark token list shows them", id)
-			return
-		}
+	confirmed := Named{IDs: []string{}}
+	for _, token := range tokens {
 		if token.Unconfirmed {
-			confirmed.IDs = append(confirmed.IDs, id)
+			confirmed.IDs = append(confirmed.IDs, token.ID)
 		}
 	}
 	rest.Describe(r, "tokens", confirmed.IDs)
@@ -78,8 +103,7 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	if a.catalog.Versions().Current.WritesV10() {
-		rest.Fail(w, http.StatusConflict, "the cluster's upgrade must be finalized first")
+	if !a.isFinalized(w) {
 		return
 	}
 	rest.Describe(r, "tokens", len(change.Tokens), "revoked", len(change.Revoked))

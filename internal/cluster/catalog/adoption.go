@@ -54,6 +54,7 @@ func (s *state) adoptSenders(c AdoptSenders) {
 			s.Tokens[token.ID] = token
 		}
 	}
+	s.suspendDescendants(func(t Token) bool { return revoked[t.MadeBy] })
 	s.AwaitsSettings = s.AwaitsSettings && !c.Open
 }
 

@@ -160,6 +160,10 @@ type Token struct {
 	ExpiresAt int64 `json:"expires_at,omitempty"`
 	// Selector, unless it is empty, matches the only series that the token may read.
 	Selector string `json:"selector,omitempty"`
+	// MadeBy is the ID of the token that made or adopted it, or PersonAsMaker. It is empty for --admin-token. Suspended says
+	// that this maker has been revoked or suspended. See makers.go.
+	MadeBy    string `json:"made_by,omitempty"`
+	Suspended bool   `json:"suspended,omitempty"`
 	// Unconfirmed says that it may have been revoked without the catalog's knowledge. See adoption.go.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -148,6 +148,9 @@ type Change struct {
 	AdoptSenders  *AdoptSenders `json:"adopt_senders,omitempty"`
 	EndAwaiting   *EndAwaiting  `json:"end_awaiting,omitempty"`
 	ConfirmTokens []string      `json:"confirm_tokens,omitempty"`
+	// So are AdoptTokens and RevokePerson.
+	AdoptTokens  *AdoptTokens  `json:"adopt_tokens,omitempty"`
+	RevokePerson *RevokePerson `json:"revoke_person,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -303,7 +306,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.ForgetDeletions != nil:
 		s.forgetDeletions(c.ForgetDeletions)
 	case c.Grant != nil:
-		s.Tokens[c.Grant.ID] = *c.Grant
+		s.grant(*c.Grant)
 	case c.GrantOwn != nil:
 		err = s.grantOwn(*c.GrantOwn)
 	case c.AdoptSenders != nil:
@@ -313,7 +316,11 @@ func (s *state) apply(c Change) (err error) {
 	case c.ConfirmTokens != nil:
 		s.confirmTokens(c.ConfirmTokens)
 	case c.Revoke != "":
-		s.revoke(c.Revoke)
+		s.revokeWithDescendants(c.Revoke)
+	case c.AdoptTokens != nil:
+		err = s.adoptTokens(*c.AdoptTokens)
+	case c.RevokePerson != nil:
+		s.revokePerson(*c.RevokePerson)
 	case c.Lost != nil:
 		s.removeLost(c.Lost)
 	case c.SetBucket != nil:

@@ -31,7 +31,8 @@ func (s *state) grantOwn(token Token) error {
 		return invalid("tenant %s has made %d tokens in all; only an administrator may make more", token.Tenant, maxTokensMade)
 	}
 	record.TokensMade++
-	s.Tenants[token.Tenant], s.Tokens[token.ID] = record, token
+	s.Tenants[token.Tenant] = record
+	s.grant(token)
 	return nil
 }
 

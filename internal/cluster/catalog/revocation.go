@@ -115,7 +115,7 @@ func (c *Catalog) BindAnyRevocations(ctx context.Context) error {
 func (s Snapshot) WithRevocations(ids []string) Snapshot {
 	next := s.clone()
 	for _, id := range ids {
-		next.revoke(id)
+		next.revokeWithDescendants(id)
 	}
 	return next
 }

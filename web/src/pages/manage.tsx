@@ -124,6 +124,7 @@ interface Token {
   scopes: string[];
   selector?: string;
   expires_at?: number;
+  suspended?: boolean;
 }
 
 const allScopes = ["read", "write", "rules", "dashboards", "delete", "manage"];
@@ -163,6 +164,7 @@ function Tokens() {
                     <td>{t.name}</td>
                     <td>
                       {t.scopes.join(", ")} <span class="mono">{t.selector}</span>
+                      {t.suspended && " (suspended until tidemark token adopt, since its maker is revoked)"}
                     </td>
                     <td class="muted">{t.expires_at ? `until ${clock(t.expires_at / 1000)}` : "never expires"}</td>
                     <td>
