@@ -301,12 +301,19 @@ func TestALaggingSeriesHasTheTagsThatItsRuleNames(t *testing.T) {
 }
 
 func BenchmarkHostTags(b *testing.B) {
+	const hosts = 2000
 	w, r := newTaggedHosts(b), rand.New(rand.NewPCG(1, 1))
-	for h := range 2000 {
-		host, env := fmt.Sprint("h", h), fmt.Sprint("e", h%4)
-		for at := int64(epoch - hosttags.Reach); at <= epoch; at += 1_800_000 {
-			w.announce(host, at, "env", env)
+	for at := int64(epoch - hosttags.Reach); at <= epoch; at += 1_800_000 {
+		// Each series is idle, and so is forgotten, before its next point.
+		w.Advance(at)
+		w.Forget(at - 1_200_000)
+		w.Snapshot()
+		for h := range hosts {
+			w.announce(fmt.Sprint("h", h), at, "env", fmt.Sprint("e", h%4))
 		}
+	}
+	for h := range hosts {
+		host, env := fmt.Sprint("h", h), fmt.Sprint("e", h%4)
 		w.send(r, "__name__", "joined", "host", host)
 		w.send(r, "__name__", "stored", "host", host, "stage", env)
 	}

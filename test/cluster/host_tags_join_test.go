@@ -140,19 +140,35 @@ func TestWhatGoesByStoredLabelsMayNotNameAHostsTag(t *testing.T) {
 	require.Equal(t, map[string]string{"[env:prod]": "50"}, d.ask("sum by (env) (queue)", now))
 }
 
+const keepRule = `{"metric_relabel_configs": [{"action": "keep", "source_labels": ["env"], "regex": "prod"}]}`
+
 // withKeepRule returns a tenant whose drop rule names a key before any host has announced it.
-func withKeepRule(t *testing.T) datadogTeam {
-	d := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}
-	team{t, d.url, "default"}.must("PUT", "/admin/tenants/default", `{"metric_relabel_configs": [{"action": "keep", "source_labels": ["env"], "regex": "prod"}]}`)
+func withKeepRule(t *testing.T, base string) datadogTeam {
+	d := datadogTeam{t: t, url: base}
+	team{t, d.url, "default"}.must("PUT", "/admin/tenants/default", keepRule)
 	d.announce("a", "env:prod")
 	return d
 }
 
 func TestADropRuleThatIsOlderThanAHostsTagSeesIt(t *testing.T) {
 	t.Parallel()
-	d, now := withKeepRule(t), time.Now().Unix()
+	d, now := withKeepRule(t, start(t, 1).Nodes[0].URL), time.Now().Unix()
 	d.flush("a", now)
 	require.Equal(t, map[string]string{"[__name__:queue env:prod host:a]": "50"}, d.ask("queue", now))
+}
+
+func TestARestoreIntoAnExistingTenantKeepsTheTagsThatAHostsSeriesWereStoredWith(t *testing.T) {
+	t.Parallel()
+	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	source, now := withKeepRule(t, from.URL), time.Now().Unix()
+	source.flush("a", now)
+	shell{node: from}.run(t, "backup "+folder, 0)
+	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", keepRule)
+	shell{node: to}.run(t, "restore "+folder, 0)
+	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", `{"metric_relabel_configs": []}`)
+	d := datadogTeam{t: t, url: to.URL}
+	d.flush("a", now)
+	require.Equal(t, map[string]string{"[env:prod host:a]": "7"}, d.ask("sum by (env, host) (increase(orders[1h]))", now), "the retry counts too")
 }
 
 func TestTagsThatAreStoredInAHostsSeriesMergeNoneOfThem(t *testing.T) {
@@ -160,7 +176,7 @@ func TestTagsThatAreStoredInAHostsSeriesMergeNoneOfThem(t *testing.T) {
 	if knownbug.Open(t, "U400", "the two series have become one") {
 		return
 	}
-	d, now := withKeepRule(t), time.Now().Unix()
+	d, now := withKeepRule(t, start(t, 1).Nodes[0].URL), time.Now().Unix()
 	a := d.settled("POST", "/datadog/api/v1/series", queuesOfTwoPrograms(now, now))
 	require.Equal(t, http.StatusAccepted, a.status, "the two series have become one")
 }
@@ -173,6 +189,16 @@ func TestAMatcherTriesEachValueOfADatadogTag(t *testing.T) {
 	for matcher, found := range map[string]int{`="db"`: 1, `="db,web"`: 1, `=~"w.*"`: 1, `!="db"`: 0, `!~"web"`: 0, `="d"`: 0, `!="d"`: 1} {
 		require.Len(t, d.ask("queue{role"+matcher+"}", now), found, matcher)
 	}
+}
+
+func TestTwoSpellingsOfATagDoNotTakeTurnsInOneGauge(t *testing.T) {
+	t.Parallel()
+	d, began, said := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}, time.Now().Unix()-20, ""
+	for i := range int64(12) {
+		const gauge = `{"series": [{"metric": "queue", "tags": [%q], "points": [[%d, %d]]}]}`
+		said += d.settled("POST", "/datadog/api/v1/series", fmt.Sprintf(gauge, []string{"env:prod", "Env:Prod"}[i%2], began+i, 100*(i%2))).body
+	}
+	require.Contains(t, said, "conflicting_senders")
 }
 
 func TestAPathOfDatadogsThatIsNotServedSaysWhatToDo(t *testing.T) {

@@ -27,7 +27,9 @@ type datadogSeries struct {
 	kind         uint64
 	interval     float64 // in seconds
 	tags         []pair
-	ofHost       hostLabels
+	// spelling adds up the hashes of what has been respelt.
+	spelling uint64
+	ofHost   hostLabels
 	// hostTags are what it gets of those in one period.
 	hostTags []pair
 	period   int
@@ -51,14 +53,14 @@ func (s *datadogSeries) addLabel(name, value []byte) {
 }
 
 func (s *datadogSeries) addTag(tag []byte) {
-	p := splitTag(s.b.spell(tag, normalizeTag))
+	p := splitTag(s.spell(tag, normalizeTag))
 	s.addLabel(p.name, p.value)
 }
 
 // addResource takes a series' host, its device or the like. A host's name keeps its case, as it does in Datadog.
 func (s *datadogSeries) addResource(kind, name []byte) {
 	if !bytes.Equal(kind, hostLabel) {
-		name = s.b.spell(name, normalizeTag)
+		name = s.spell(name, normalizeTag)
 	}
 	s.addLabel(kind, name)
 }
@@ -77,7 +79,8 @@ func (s *datadogSeries) isDelta() bool {
 
 // describe must come between a series' tags and its points.
 func (s *datadogSeries) describe(kind model.MetricType) {
-	s.metric = s.b.spell(s.metric, normalizeName)
+	s.metric = s.spell(s.metric, normalizeName)
+	s.setVariant(kind)
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
 	sent := len(s.tags)
 	if s.tags = joinTags(s.tags); len(s.tags) < sent {

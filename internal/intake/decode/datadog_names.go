@@ -5,12 +5,18 @@ import (
 	"fmt"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/intake/variant"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // Datadog respells names and tags as they arrive, so its users' monitors select the respelt ones.
 
 // spell returns a name or a tag as it is stored. In a tenant that keeps them as they are sent, it warns of the first that differs.
-func (b *Builder) spell(text []byte, normalize func([]byte) []byte) []byte {
+func (s *datadogSeries) spell(text []byte, normalize func([]byte) []byte) []byte {
+	b := s.b
 	if !b.rules.NormalizeDatadog && b.Unnormalized != "" {
 		return text
 	}
@@ -18,12 +24,20 @@ func (b *Builder) spell(text []byte, normalize func([]byte) []byte) []byte {
 	case bytes.Equal(normal, text):
 	case b.rules.NormalizeDatadog:
 		b.scratch += len(normal)
+		s.spelling += xxh3.Hash(text)
 		return normal
 	default:
 		b.Unnormalized = fmt.Sprintf("%.100q is stored as it was sent, where Datadog has %.100q; "+
 			"the tenant's setting datadog_normalize_names=true follows Datadog, and renames such series", text, normal)
 	}
 	return text
+}
+
+// setVariant lets a leader see that two spellings take turns in one gauge. Deltas add up, and need none.
+func (s *datadogSeries) setVariant(kind model.MetricType) {
+	if s.b.variant = 0; s.b.rules.NormalizeDatadog && kind == model.TypeGauge {
+		s.b.variant, s.b.HasVariants = variant.New(variant.Gauge, &variant.Parts{variant.Name: s.spelling}), true
+	}
 }
 
 // The bytes that Datadog keeps as they are. A tag also keeps an underscore, unless it is its last byte or follows another.

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -87,4 +88,18 @@ func FuzzDatadog(f *testing.F) {
 			showBy(t, rules, decode, body)
 		}
 	})
+}
+
+func BenchmarkDatadogNames(b *testing.B) {
+	body := recorded(b, "datadog-agent-v2-series.zstd")
+	for _, normalize := range []bool{false, true} {
+		b.Run(fmt.Sprint("normalize=", normalize), func(b *testing.B) {
+			var builder Builder
+			for b.Loop() {
+				if err := builder.Decode(DatadogSeries, body, Rules{MaxT: lastDate, NormalizeDatadog: normalize}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }
