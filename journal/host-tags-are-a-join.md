@@ -69,8 +69,13 @@ It found a second use. A `keep` rule on `env` would drop all of a new host's ser
 | A stored label, in the same tenant | 2.3 to 2.5 ms |
 | A host tag, at first | 28 to 30 ms |
 | Once sorting compared labels only on a tie, and each host's list was allocated once | 21 to 22 ms |
+| The same code, once the benchmark let each series go idle between its announcements, as it really does | 120 to 138 ms |
+| With the older announcements kept on the node | 8.0 to 9.5 ms |
 
-Most of that is decoding 98,000 announcements. A cache of the table on each node would save it, but a restore or a deletion would have to reach that cache. It is not built.
-Such queries also bypass the result cache and the batches of rules. A tenant without keys looks at an empty list.
+The first benchmark was too kind. A series that is idle for 20 minutes leaves memory, so a day has 48 incarnations of each host's series on disk.
+We had meant to do without a cache, because a restore or a deletion would have to reach it. But the result cache has that problem too, and the nodes already say how far back a tenant's points have changed.
+So a node keeps what is over ten minutes old, reads only the rest, and starts again if the nodes report an older change. A tenant that backfills all the time pays the full price.
+
+Queries with host tags bypass the result cache and the batches of rules. A tenant without keys looks at an empty list.
 
 The join brings back [T1480](bugs/t1480-the-end-of-expected-tags-doubled-a-sum.md), for Agents that set `expected_tags_duration`. We saw that only after the design was chosen.

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/fanout"
+	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/resultcache"
@@ -108,6 +109,7 @@ type Engine struct {
 	sandboxes  *sandboxes
 	costs      costCache
 	recent     recentPlans
+	histories  *hosttags.Cache
 	cache      *resultcache.Cache
 	queues     queues
 	memory     *budget.Pool
@@ -133,6 +135,7 @@ func New(cfg Config) *Engine {
 	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching}
 	e.metrics = newMetrics(cfg.Metrics, cfg.Memory)
 	e.cache = resultcache.New(cfg.Clock, cfg.Memory.Results)
+	e.histories = hosttags.NewCache(e.memory.Most() / 8)
 	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)

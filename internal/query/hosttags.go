@@ -8,9 +8,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -152,62 +150,6 @@ func (r *read) confineToStoredLabels(tasks []scan.Task, keys tenant.TagKeys) (na
 		r.coverage.Notice = fmt.Sprintf("the token's selector, or a filter, leaves out the series whose stored labels do not match it: %v", err)
 	}
 	return names
-}
-
-// readHosts returns the tags of some keys that the tenant's hosts have in a range.
-func (r *read) readHosts(ctx context.Context, keys []string, minT, maxT int64) (hosttags.Table, error) {
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	task := scan.Task{
-		Kind: scan.Points, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricName, model.HostInfoMetric)},
-		MinT: min(minT, minT-hosttags.Reach), MaxT: max(maxT, maxT+hosttags.Reach),
-	}
-	r.confirmRetention(ctx, task.MinT)
-	// An announcement is dated as it arrives, so it is never late. Nor does it count against the limits of the query.
-	outlook, refines, series, points, moved := r.options.Outlook, r.refines, r.stats.Series, r.stats.Points, r.moved
-	maxSeries, maxPoints := r.maxSeries, r.maxPoints
-	r.options.Outlook, r.refines, r.maxSeries, r.maxPoints = nil, false, 0, 0
-	hold := r.hold
-	results, err := r.scanAcrossReshardings(ctx, []scan.Task{task})
-	r.options.Outlook, r.refines, r.stats.Series, r.stats.Points, r.moved = outlook, refines, series, points, moved
-	r.maxSeries, r.maxPoints, r.hold = maxSeries, maxPoints, hold
-	if err != nil {
-		return nil, err
-	}
-	hosts := hosttags.Table{}
-	return hosts, r.onCore(ctx, 0, func(ctx context.Context) error {
-		byHost, err := r.decodeAnnouncements(ctx, results[0], keys)
-		for host, all := range byHost {
-			hosts.Add(host, all, minT, maxT)
-		}
-		return err
-	})
-}
-
-func (r *read) decodeAnnouncements(ctx context.Context, batches [][]byte, keys []string) (map[string][]hosttags.Announcement, error) {
-	const bytesPerSeries, bytesPerPoint, usualPoints = 2048, 64, 50
-	all, err := raw.Join(batches)
-	if err != nil {
-		return nil, failure{ErrUnavailable, err}
-	}
-	byHost := map[string][]hosttags.Announcement{}
-	var it chunkenc.Iterator
-	for _, s := range all {
-		host, tags := s.Labels().Get(model.HostInfoLabel), hosttags.TagsIn(model.FromPrometheus(s.Labels()), keys)
-		announced := slices.Grow(byHost[host], usualPoints)
-		for it = s.Iterator(it); it.Next() == chunkenc.ValFloat; {
-			if t, v := it.At(); !value.IsStaleNaN(v) {
-				announced = append(announced, hosttags.Announcement{At: t, Tags: tags})
-			}
-		}
-		if err := cmp.Or(ctx.Err(), r.lease.Grow(int64(bytesPerSeries+len(tags)+bytesPerPoint*(len(announced)-len(byHost[host]))))); err != nil {
-			return nil, err
-		}
-		byHost[host] = announced
-	}
-	delete(byHost, "")
-	return byHost, nil
 }
 
 // unmarkInherited takes model.InheritedLabel off each series in the results of some tasks, unless another has its other labels.

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -33,8 +34,8 @@ type taggedHosts struct {
 	announced map[string]map[int64]labels.Labels
 }
 
-func newTaggedHosts(t testing.TB) *taggedHosts {
-	w := &taggedHosts{Cluster: querytest.New(t, querytest.Config{Nodes: 3, Partitions: 8}), announced: map[string]map[int64]labels.Labels{}}
+func newTaggedHosts(t testing.TB, nodes int) *taggedHosts {
+	w := &taggedHosts{Cluster: querytest.New(t, querytest.Config{Nodes: nodes, Partitions: 8}), announced: map[string]map[int64]labels.Labels{}}
 	w.AddTenant("t", func(s *tenant.Settings) { s.Partitions, s.RetentionDays = 4, 3650 })
 	w.SetTagKeys("t", tenant.TagKeys{OfHosts: []string{"env", "role", "version"}, Repeated: []string{"role"}})
 	return w
@@ -119,13 +120,16 @@ func keysIn(text string) []string {
 }
 
 func drawTaggedHosts(t *testing.T, r *rand.Rand) *taggedHosts {
-	w := newTaggedHosts(t)
+	w := newTaggedHosts(t, 3)
 	if r.IntN(2) == 0 {
 		w.Reshard("t", tenant.Span{From: epoch + r.Int64N(1200)*1000, ShardSize: 8})
 	}
 	pick := func(values ...string) string { return values[r.IntN(len(values))] }
 	for h := range 8 {
 		host := fmt.Sprint("h", h)
+		for repeat := range r.Int64N(2) * 60 {
+			w.announce(host, epoch-repeat*1_800_000+1, "env", "prod")
+		}
 		for range r.IntN(5) {
 			at := epoch + r.Int64N(1200)*1000 + []int64{0, 0, 0, -hosttags.Reach, hosttags.Reach}[r.IntN(5)]
 			w.announce(host, at, "env", pick("prod", "test"), "role", pick("db", "web", "db,web"), "version", pick("1", "2"))
@@ -136,6 +140,7 @@ func drawTaggedHosts(t *testing.T, r *rand.Rand) *taggedHosts {
 	}
 	w.send(r, "__name__", "a", "env", "prod")
 	w.SetTagKeys("t", tenant.TagKeys{OfHosts: []string{"env", "role", "version"}, Repeated: []string{"env", "role"}})
+	w.Advance(epoch + r.Int64N(2400)*1000) // The nodes keep the announcements that are ten minutes older.
 	return w
 }
 
@@ -222,7 +227,7 @@ func (w *taggedHosts) point(at int64, v float64, pairs ...string) {
 }
 
 func TestTwoSeriesThatDifferOnlyInTheirHostsTagStayApart(t *testing.T) {
-	w := newTaggedHosts(t)
+	w := newTaggedHosts(t, 3)
 	w.announce("h", epoch, "env", "prod")
 	w.point(epoch, 900, "__name__", "queue", "host", "h", "env", "prod")
 	w.point(epoch, 1, "__name__", "queue", "host", "h")
@@ -237,7 +242,7 @@ func TestTwoSeriesThatDifferOnlyInTheirHostsTagStayApart(t *testing.T) {
 }
 
 func TestHistogramsAndSeveralTenantsGetTheirHostsTags(t *testing.T) {
-	w := newTaggedHosts(t)
+	w := newTaggedHosts(t, 3)
 	w.AddTenant("u", func(*tenant.Settings) {})
 	w.announce("h", epoch, "version", "1")
 	w.announce("h", epoch+10_000, "version", "2")
@@ -256,7 +261,7 @@ func TestHistogramsAndSeveralTenantsGetTheirHostsTags(t *testing.T) {
 }
 
 func TestAHostsTagsWidenNoFilter(t *testing.T) {
-	w := newTaggedHosts(t)
+	w := newTaggedHosts(t, 3)
 	w.announce("inherits", epoch, "env", "prod")
 	w.point(epoch, 1, "__name__", "m", "host", "inherits")
 	w.point(epoch, 2, "__name__", "m", "host", "own", "env", "prod")
@@ -274,7 +279,7 @@ func TestAHostsTagsWidenNoFilter(t *testing.T) {
 
 // An early pass compares the labels of lagging series with the rule's matchers and with its outputs.
 func TestALaggingSeriesHasTheTagsThatItsRuleNames(t *testing.T) {
-	w := newTaggedHosts(t)
+	w := newTaggedHosts(t, 3)
 	const held, limit = epoch + 600_000, epoch + 700_000
 	for host, until := range map[string]int64{"late": held, "whole": limit, "other": held} {
 		w.announce(host, epoch, "env", map[bool]string{false: "prod", true: "test"}[host == "other"])
@@ -300,9 +305,34 @@ func TestALaggingSeriesHasTheTagsThatItsRuleNames(t *testing.T) {
 	require.NotNil(t, answers[1])
 }
 
+func TestKeptAnnouncementsGiveWayToBackfillsAndDeletions(t *testing.T) {
+	w, now := newTaggedHosts(t, 1), int64(epoch)
+	w.Advance(now - 1000)
+	w.announce("h", epoch-7_200_000, "env", "prod")
+	w.point(epoch, 1, "__name__", "m", "host", "h")
+	ask := func(want string) (announcementsRead int) {
+		now += 2000
+		w.Advance(now)
+		a, got := w.vector(t, "t", "sum by (env) (m)", epoch, query.Options{})
+		require.Equal(t, map[string]float64{want: 1}, got)
+		return int(a.Stats.Calls[0].Points)
+	}
+	require.Equal(t, 1, ask(`{env="prod"}`))
+	require.Zero(t, ask(`{env="prod"}`), "the announcement has been read again")
+	w.announce("h", epoch-3_600_000, "env", "restored")
+	ask(`{env="restored"}`)
+	ask(`{env="restored"}`)
+	w.announce("h", epoch, "env", "live")
+	ask(`{env="live"}`)
+	selectors, err := query.ParseSelectors([]string{model.HostInfoMetric})
+	require.NoError(t, err)
+	w.Delete(shard.Deletion{Tenant: "t", Selectors: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64})
+	ask(`{}`)
+}
+
 func BenchmarkHostTags(b *testing.B) {
 	const hosts = 2000
-	w, r := newTaggedHosts(b), rand.New(rand.NewPCG(1, 1))
+	w, r := newTaggedHosts(b, 3), rand.New(rand.NewPCG(1, 1))
 	for at := int64(epoch - hosttags.Reach); at <= epoch; at += 1_800_000 {
 		// Each series is idle, and so is forgotten, before its next point.
 		w.Advance(at)
@@ -317,6 +347,7 @@ func BenchmarkHostTags(b *testing.B) {
 		w.send(r, "__name__", "joined", "host", host)
 		w.send(r, "__name__", "stored", "host", host, "stage", env)
 	}
+	w.Advance(epoch + 600_000)
 	for _, expr := range []string{"sum by (stage) (stored)", "sum by (env) (joined)"} {
 		b.Run(expr, func(b *testing.B) {
 			for b.Loop() {

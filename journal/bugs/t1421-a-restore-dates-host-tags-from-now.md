@@ -22,4 +22,4 @@ None has been tried. The backup's tags could hold for the points up to its time,
 
 ## What ended it
 
-[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. A restore changes no label. For a host whose series are stored with its tags, the backup's tags now hold for the points up to the backup's time.
+[Host tags are a join](../host-tags-are-a-join.md) since 0.5.0, and the sections above describe 0.4.0. A restore changes no label. For a host whose series are stored with its tags, the backup's tags now hold for the points up to the backup's time, which `TestARestoreIntoAnExistingTenantKeepsTheTagsThatAHostsSeriesWereStoredWith` checks.

@@ -11,10 +11,8 @@
 package hosttags
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -22,22 +20,6 @@ import (
 // Reach is how long an announcement holds unless another follows it, in milliseconds. An Agent repeats it every half hour.
 // It also holds for as long before its time where no earlier one does, since an Agent's first points may precede it.
 const Reach = 24 * 60 * 60 * 1000
-
-// An Announcement is one point of model.HostInfoMetric.
-type Announcement struct {
-	At   int64
-	Tags model.Labels
-}
-
-// TagsIn returns those tags of a series of model.HostInfoMetric that have some keys.
-func TagsIn(info model.Labels, keys []string) (tags model.Labels) {
-	for name, value := range info.All() {
-		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && slices.Contains(keys, key) {
-			tags = model.AppendLabel(tags, key, string(value))
-		}
-	}
-	return tags
-}
 
 // A Period lasts until the next one begins.
 type Period struct {
@@ -48,14 +30,8 @@ type Period struct {
 // A Table has the periods of each host that has tags. A host's first period begins at math.MinInt64.
 type Table map[string][]Period
 
-// Add gives a host the periods that are right from minT to maxT. It needs all the announcements within Reach of that range, and reorders them.
-func (t Table) Add(host string, all []Announcement, minT, maxT int64) {
-	slices.SortFunc(all, func(a, b Announcement) int {
-		if a.At != b.At {
-			return cmp.Compare(a.At, b.At)
-		}
-		return a.Tags.Compare(b.Tags)
-	})
+// add gives a host the periods of some keys that are right from minT to maxT.
+func (t Table) add(host string, all []Announcement, keys []string, minT, maxT int64) {
 	periods := []Period{{From: math.MinInt64}}
 	begin := func(from int64, tags model.Labels) {
 		switch last := &periods[len(periods)-1]; {
@@ -71,7 +47,7 @@ func (t Table) Add(host string, all []Announcement, minT, maxT int64) {
 		if a.At-Reach > coveredUntil {
 			begin(coveredUntil, nil)
 		}
-		begin(min(a.At, max(coveredUntil, a.At-Reach)), a.Tags)
+		begin(min(a.At, max(coveredUntil, a.At-Reach)), tagsIn(a.Info, keys))
 		coveredUntil = a.At + Reach
 	}
 	begin(coveredUntil, nil)
