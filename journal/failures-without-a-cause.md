@@ -27,7 +27,7 @@ These came from runs whose records we do not have, or from trials with changes t
 | Failure | What is known |
 |---|---|
 | Two seeds of the shard's simulation did not finish, in [D22](bugs/d22-follower-that-never-saw-a-lost-block.md) | Both had a rare path forced, on code that has since been changed. |
-| Replicas [could not fetch blocks](checking-the-promises.md#also-seen) that the log had named | The audit found every point. |
+| Replicas [could not fetch blocks](checking-the-promises.md#also-seen) that the log had named | The audit found every point. [Since traced](bugs/a67-some-failures-of-fault-tests-have-no.md#the-blocks-that-could-not-be-fetched). |
 | One write [was refused with a majority](checking-the-promises.md), and another took 9.8 s | In that run, nodes failed health checks after a power cut of all. |
 | One false page [on crowded cores](crowded-cores.md) | Its record had no answers. The other 22 were for scrapes that had reached no socket. |
 | Early watermarks in two starved runs of [`abandoned-uploads`](measuring-page-delay.md) | The two that were traced are outside the promise. |

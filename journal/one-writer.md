@@ -11,6 +11,8 @@ Naming a series drops things in which two streams may differ, so their counters 
 
 The decoders of OTLP and line protocol hash what they drop into a *variant*, which travels beside the batch and is not logged. The leader keeps 32 bits of it for each series. Only a series whose variant changes gets a *contest*, in a bounded table. A new variant takes over. The third switch in five minutes locks the series, if the last two were returns, and if for a counter one of them shows a fall. Before a point is refused, the shard is asked whether it has that very point, which makes it a retry or a mirror's.
 
+A history that arrives after all of another's is only one switch. So where a new variant writes into the present one's past, the leader reads that stretch, and refuses the points if stored ones lie in two of their gaps and the values are not one counter's.
+
 ## Options
 
 | Question | Options | Chosen, and why |
@@ -34,7 +36,7 @@ The decoders of OTLP and line protocol hash what they drop into a *variant*, whi
 ## What is left
 
 - The first three switches stay mixed, and three more after each failover. Two senders that stop before one is refused cannot be told from a deployment, its rollback and a second try, and get no warning.
-- Turns that are over five minutes apart are not noticed. Neither is one sender's history that arrives after all of the other's: that is one switch.
+- Turns that are over five minutes apart are not noticed. Neither is an OTLP gauge's history that arrives after all of the other sender's, since a predecessor that fills in its own gaps looks the same.
 - A sender that takes turns with a successor, and is then rolled back to within five minutes, loses two writes to the lock.
 - The refusal's text misses a difference one time in 64, and then gives general advice.
 - Datadog's formats and remote write have no variants.

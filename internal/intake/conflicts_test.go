@@ -34,6 +34,14 @@ func TestASecondValueIsRefusedAndTheFirstStays(t *testing.T) {
 	}
 }
 
+func TestABadSeriesDoesNotHideARefusalOfAnother(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now()
+		c.post("team", hosts("up", 0, 1, at, 1)).is(t, 204, "")
+		c.post("team", hosts("", 0, 1, at, 1), hosts("up", 0, 1, at, 2)).is(t, 400, "no metric name").is(t, 400, "conflicting_values")
+	})
+}
+
 func TestTheHalvesOfAPairMayDiffer(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		at := time.Now()

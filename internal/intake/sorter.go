@@ -113,16 +113,17 @@ func (s *sorter) arrange(parts []model.Series) {
 				s.join(to, parts, p.next)
 			}
 			if len(s.ofPieces) > 0 {
-				s.placeVariants(int(s.ends[p.partition]), parts, int32(i))
+				if s.variants.Series[s.ends[p.partition]] = s.ofPieces[i]; p.next != 0 {
+					s.mixVariants(int(s.ends[p.partition]), parts, int32(i))
+				}
 			}
 			s.ends[p.partition]++
 		}
 	}
 }
 
-// placeVariants gives a sorted series the variants of the chain of pieces that it was made from.
-func (s *sorter) placeVariants(at int, parts []model.Series, first int32) {
-	s.variants.Series[at] = s.ofPieces[first]
+// mixVariants gives each point of a sorted series the variant of its piece, if the chain of those has several.
+func (s *sorter) mixVariants(at int, parts []model.Series, first int32) {
 	next := s.pieces[first].next
 	for next != 0 && s.ofPieces[next] == s.ofPieces[first] {
 		next = s.pieces[next].next

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -141,6 +142,10 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 	}
 	if leftOut != nil {
 		written.Rejected = j.omittedPoints()
+	}
+	if invalid := b.Invalid(); invalid != nil && leftOut != nil {
+		// A sender that always has a bad series must still hear of its other losses.
+		return written, fmt.Errorf("%w. Also, %v", invalid, leftOut)
 	}
 	return written, cmp.Or(b.Invalid(), leftOut)
 }

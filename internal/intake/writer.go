@@ -350,14 +350,18 @@ func (job *write) send(item *forward.Item, series []model.Series, labelled bool)
 // addVariants gives an item the variants of its series. Only a batch that is made again can lack some of its span.
 func (job *write) addVariants(item *forward.Item, isMadeAgain bool) {
 	const bytesPerVariant = 9
-	var skips func(int) bool
-	if isMadeAgain {
-		skips = func(i int) bool { return job.states[i] == omitted }
-	}
 	span := job.spans[item.Tag]
 	job.encoded = codec.Chunk(job.encoded, bytesPerVariant*(span.end-span.start))
 	start := len(job.encoded)
-	job.encoded = job.variants.Append(job.encoded, span.start, span.end, skips)
+	for from := span.start; from < span.end; {
+		to := span.end
+		if isMadeAgain {
+			if n := slices.Index(job.states[from:to], omitted); n >= 0 {
+				to = from + n
+			}
+		}
+		job.encoded, from = job.variants.Append(job.encoded, from, to), to+1
+	}
 	item.Variants = job.encoded[start:]
 }
 

@@ -262,6 +262,19 @@ func TestWritersThatRunAtOnceAreRefusedAndAnswersWarn(t *testing.T) {
 	})
 }
 
+// One writer sends all its points, and only then the other. That is a single switch.
+func TestAHistoryThatInterleavesWithAnothersIsRefusedAndAnswersWarn(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		for w := range 2 {
+			h.stream(w, h.random.Int64N(10)*second+int64(w), 4*minute, pick(h.random, 10*second, 30*second), pick(h.random, 1, 3, 100), int64(w)*10*minute)
+		}
+		ofSecond := slices.DeleteFunc(h.play(t), func(v float64) bool { return v < 2e7 })
+		require.Contains(t, strings.Join(h.refusals, ""), "conflicting_senders")
+		require.LessOrEqual(t, len(ofSecond), 10)
+		require.NotNil(t, h.rejections[h.id].Affecting("", h.began, h.began))
+	})
+}
+
 func (h *writerHistory) requireAllAccepted(t *testing.T) {
 	h.failsOver = h.random.IntN(3) == 0
 	h.play(t)
@@ -322,6 +335,23 @@ func TestALockPassesOnWhenItsHolderEnds(t *testing.T) {
 		for at := 2*minute + 20*second; at < 4*minute; at += 10 * second {
 			require.Contains(t, h.accepted, written{1 - ends, at + int64(1-ends)})
 		}
+	})
+}
+
+// A batch that is sent again without some series must still give each of the others its own variant.
+func TestWritersAreToldApartBesideSeriesThatALimitLeavesOut(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.Partitions, s.RejectedMetrics = 1, []string{"junk_v"} })
+		l := likeness{line: func(writer int, ms int64, v float64) string {
+			return fmt.Sprintf("junk v=1 %[1]d\nx y=1 %[1]d\njunk,a=b v=1 %[1]d\n", ms) + likenesses()["field"].line(writer, ms, v)
+		}}
+		h := &writerHistory{cluster: c, likeness: l, id: "team", began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		for i := range 20 {
+			h.send(sending{points: []written{{i % 2, int64(i) * second}}}).is(t, http.StatusBadRequest, "")
+		}
+		stored := c.stored("team")
+		require.Len(t, stored[`{__name__="x_y"}`], 20)
+		require.Len(t, stored[`{__name__="all_jobs_count"}`], 12)
 	})
 }
 

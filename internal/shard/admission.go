@@ -42,13 +42,12 @@ func (sh *Shard) SwapWriters(name string, serials []uint64, writers []uint32, de
 		defer kept.Unlock()
 		for n, slot := range slots {
 			switch i := first + n; {
-			case writers[i] == 0:
+			case writers[i] == 0 || kept.Has(slot, writers[i]): // If the slot is another series' by now, the batch is sent again.
 			case !sh.table.Holds(slot, t.number, serials[i]):
 				decide(WriterChange{Position: i, IsNew: true})
 			default:
-				if w := kept.At(slot); *w != writers[i] {
-					*w = decide(WriterChange{Position: i, Kept: *w, Newest: sh.table.Newest(slot)})
-				}
+				w := kept.At(slot)
+				*w = decide(WriterChange{Position: i, Kept: *w, Newest: sh.table.Newest(slot)})
 			}
 		}
 	})

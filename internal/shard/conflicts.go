@@ -123,6 +123,22 @@ func (sh *Shard) FindRepeats(ctx context.Context, tenant string, batch []model.S
 	return repeats, err
 }
 
+// ReadSpans returns, by position, what the shard has for some series of a batch, from the first of their times to the last.
+// A histogram is given by its count.
+func (sh *Shard) ReadSpans(ctx context.Context, tenant string, batch []model.Series, positions []int) (map[int][]model.Point, error) {
+	spans := map[int][]model.Point{}
+	_, err := sh.compare(ctx, tenant, batch, positions, comparison{observeRead: func(position int, stored *chunk.Points) {
+		for _, t := range stored.T {
+			s, _ := sampleAt(stored, t)
+			if s = s.unwrapped(); s.h != nil {
+				s.v = model.HistogramCount(s.h)
+			}
+			spans[position] = append(spans[position], model.Point{T: t, V: s.v})
+		}
+	}})
+	return spans, err
+}
+
 // compare takes a comparison that has only its options.
 func (sh *Shard) compare(ctx context.Context, tenant string, batch []model.Series, positions []int, c comparison) (Conflicts, error) {
 	var found Conflicts
@@ -171,6 +187,8 @@ type comparison struct {
 	isPending bool
 	// observe, if set, is told of each point for whose time the shard has one.
 	observe func(position int, t int64, sent sample, s standing)
+	// observeRead, if set, is given all that is read.
+	observeRead func(position int, stored *chunk.Points)
 
 	set    *Set
 	reader *reader
@@ -205,6 +223,9 @@ func (c *comparison) compare(ctx context.Context, n, position int, sent *model.S
 	}
 	if err != nil {
 		return err
+	}
+	if c.observeRead != nil {
+		c.observeRead(position, stored)
 	}
 	for _, p := range sent.Points {
 		if err := c.comparePoint(ctx, stored, position, p.T, sample{v: p.V}); err != nil {

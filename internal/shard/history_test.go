@@ -475,3 +475,45 @@ func TestAReplicaThatIsBehindPublishesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Without a bucket, the log names a block while only its builder has it, and that copy outlasts no restart until a
+// snapshot has taken it in. So the others fail to fetch it, for one of two reasons. Neither may cost a point, or last (A67).
+func TestABlockThatNoReplicaCanSendIsSealedAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail func(builder *member)
+		says string
+	}{
+		"split":     {func(builder *member) { builder.cutOff = true }, rpc.ErrUnreachable.Error()},
+		"power cut": {(*member).crash, "it has no copy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 2)
+			log, builder, next, other := w.replicas[0], w.members[1], w.members[0], w.members[2]
+			for range 20 {
+				w.append(0)
+			}
+			period, _ := log.CutDue(w.now)
+			log.apply(func(sh *Shard) { sh.Cut(period) })
+			builder.catchUp()
+			builder.compactAll()
+			require.NotEmpty(t, log.logged.Blocks)
+			unsendable := log.logged.Blocks[0].Name
+
+			c.fail(builder)
+			for _, m := range []*member{next, other} {
+				m.catchUp()
+				require.ErrorContains(t, m.shard.Adopt(t.Context()), fmt.Sprintf("node %v: %s", builder.id, c.says))
+				m.capture()
+				m.write()
+				m.crash()
+				m.check(everything("red"))
+			}
+			next.compactAll()
+			require.Equal(t, period, log.logged.Sealed)
+			require.False(t, log.logged.Names(unsendable))
+			other.catchUp()
+			require.NoError(t, other.shard.Adopt(t.Context()), "while the builder is still away")
+			w.heal()
+		})
+	}
+}

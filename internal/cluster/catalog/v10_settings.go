@@ -15,7 +15,12 @@ func settingsOfV11() map[string]string {
 // checkSettingsOfV10 keeps those settings out of a change until the upgrade is finalized. It fails if the change gives one
 // another value. So an answer with all of a tenant's settings can still be edited and sent back.
 func (c *Catalog) checkSettingsOfV10(change *Change) error {
-	if change.Configure == nil || !c.Versions().Current.WritesV10() {
+	if (change.Configure == nil && change.NoteRejection == nil) || !c.Versions().Current.WritesV10() {
+		return nil
+	}
+	if change.NoteRejection != nil { // A restore may bring causes that the last release does not know.
+		change.NoteRejection = new(*change.NoteRejection)
+		change.NoteRejection.Causes = 0
 		return nil
 	}
 	change.Configure = new(*change.Configure)

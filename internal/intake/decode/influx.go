@@ -212,8 +212,10 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 
 // noteMeasurement sets the variant of a line's series. Their names say all but where the measurement ends.
 func (l *line) noteMeasurement(measurement []byte, b *Builder) {
-	l.dropped[variant.Name] = uint64(len(measurement))
-	b.variant = variant.New(variant.Untyped, &l.dropped)
+	if length := uint64(len(measurement)); length != l.dropped[variant.Name] || b.variant == 0 {
+		l.dropped[variant.Name] = length
+		b.variant = variant.New(variant.Untyped, &l.dropped)
+	}
 }
 
 // skipString counts a string, and describes the first few of a request in the metadata. Whoever misses the series finds

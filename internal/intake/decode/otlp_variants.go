@@ -15,6 +15,8 @@ type dropped struct {
 	// metric is of its type and unit.
 	metric uint64
 	kind   variant.Kind
+	// last is what the Builder's variant was made of, unless that is 0.
+	last variant.Parts
 }
 
 // noteScope takes a ScopeMetrics. It judges nothing, since a scope that gives no labels has always been passed over.
@@ -42,6 +44,7 @@ func hashUnlessEmpty(text []byte) uint64 {
 }
 
 func (d *otlpDecoder) noteMetric(about *model.Metadata, kind uint64) {
+	d.b.variant = 0
 	d.dropped.metric, d.dropped.kind = hashUnlessEmpty(about.Unit)+kind, variant.Counter
 	if about.Type == model.TypeGauge {
 		d.dropped.kind = variant.Gauge
@@ -51,7 +54,6 @@ func (d *otlpDecoder) noteMetric(about *model.Metadata, kind uint64) {
 // setVariant is called for each point, once its attributes are known.
 func (d *otlpDecoder) setVariant() {
 	if d.delta {
-		d.b.variant = 0
 		return
 	}
 	resource := d.dropped.pid + d.hidden
@@ -59,10 +61,10 @@ func (d *otlpDecoder) setVariant() {
 	if d.dropped.kind == variant.Counter {
 		resource += d.dropped.unpromoted
 	}
-	d.b.variant = variant.New(d.dropped.kind, &variant.Parts{
-		variant.Name:     d.dropped.metric + d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling,
-		variant.Scope:    d.dropped.scope,
-		variant.Version:  d.dropped.version,
-		variant.Resource: resource,
-	})
+	name := d.dropped.metric + d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling
+	// A metric's points mostly have one variant.
+	if last := &d.dropped.last; d.b.variant == 0 || name != last[variant.Name] || resource != last[variant.Resource] {
+		*last = variant.Parts{variant.Name: name, variant.Scope: d.dropped.scope, variant.Version: d.dropped.version, variant.Resource: resource}
+		d.b.variant = variant.New(d.dropped.kind, last)
+	}
 }

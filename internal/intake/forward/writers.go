@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -14,7 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// The judge may fill a hundredth of a node's memory, up to 96 MiB.
+// The judge may fill a hundredth of a node's memory, up to 128 MiB.
 const memoryPerContest, mostContests = 100 * variant.BytesPerContest, 128 << 10
 
 // A Rivalry describes the points of a batch that were refused because their series have another writer.
@@ -58,9 +59,6 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 	for i, v := range s.variants.Series {
 		s.writers[i] = v.ID()
 	}
-	for i := range s.variants.Mixed {
-		s.writers[i] = variant.Several
-	}
 	replica.Shard().SwapWriters(p.Tenant, s.serials, s.writers, func(c shard.WriterChange) uint32 {
 		i := c.Position
 		keep, refused := h.judge.Decide(variant.Case{
@@ -92,8 +90,15 @@ func (h *AppendHandler) dropRivals(ctx context.Context, replica *partition.Repli
 	if err != nil {
 		return err
 	}
+	cleared, err := clearDoubts(ctx, replica, p.Tenant, refused, refusals)
+	if err != nil {
+		return err
+	}
 	d.rivalry.Since = math.MaxInt64
 	for _, i := range positions {
+		if cleared[i] {
+			continue
+		}
 		r, repeated := refusals[i], slices.Sorted(slices.Values(repeats[i]))
 		if len(repeated) > 0 && repeated[len(repeated)-1] > r.StoredUntil {
 			h.judge.NoteMirror(variant.Key{Partition: replica.ID(), Series: p.Series[i].ID})
@@ -113,4 +118,27 @@ func (h *AppendHandler) dropRivals(ctx context.Context, replica *partition.Repli
 		d.rivalry.Points, d.rivalry.Histograms = d.rivalry.Points+loss.Points, d.rivalry.Histograms+loss.Histograms
 	}
 	return nil
+}
+
+// clearDoubts returns the positions of the doubted series whose points do not interleave with the shard's. It changes those series.
+func clearDoubts(ctx context.Context, replica *partition.Replica, tenant string, refused []model.Series, refusals map[int]refusal) (map[int]bool, error) {
+	var doubted []int
+	for i, r := range refusals {
+		if !r.IsDoubt {
+			continue
+		}
+		s := &refused[i]
+		s.Points = append(s.Points, r.Earlier...)
+		for _, h := range s.Histograms {
+			s.Points = append(s.Points, model.Point{T: h.T, V: model.HistogramCount(h.Data)})
+		}
+		slices.SortFunc(s.Points, func(a, b model.Point) int { return cmp.Compare(a.T, b.T) })
+		s.Histograms, doubted = nil, append(doubted, i)
+	}
+	stored, err := replica.Shard().ReadSpans(ctx, tenant, refused, doubted)
+	cleared := map[int]bool{}
+	for _, i := range doubted {
+		cleared[i] = !refusals[i].Interleaves(refused[i].Points, stored[i])
+	}
+	return cleared, err
 }

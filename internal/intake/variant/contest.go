@@ -64,6 +64,7 @@ type contest struct {
 	count   int
 	// hasRival says that another variant than the first has been heard.
 	hasRival, locked bool
+	backlog          backlog
 	// since and newest bound the times of all writers' points. rivalAt is what newest was when a rival was last heard.
 	since, newest, rivalAt int64
 }

@@ -20,7 +20,7 @@ const (
 	Several uint32 = 2 << kindBits
 
 	// BytesPerContest is about the most that one takes.
-	BytesPerContest = 768
+	BytesPerContest = 1024
 	// A contest that no write has touched for idleTime is dropped.
 	idleTime = 10 * time.Minute
 	// evictionSample is how many contests are looked at to find one that can be spared.
@@ -82,6 +82,9 @@ type Refusal struct {
 	StoredUntil int64
 	// Since is when the writers may have begun to mix. It allows for switches that only an earlier leader has seen.
 	Since int64
+	// IsDoubt says that the points are refused only if Interleaves finds so, for them and the Earlier ones of Rival.
+	IsDoubt bool
+	Earlier []model.Point
 }
 
 // Decide returns what the series is to keep from now on, and the points that it must not get, if there are any.
@@ -124,28 +127,44 @@ func (j *Judge) contest(c *Case, state *contest) (keep uint32, refusal *Refusal)
 	default:
 		state = newContest(points[0].variant, points[0].t)
 	}
-	for before := (point{}); len(points) > 0; {
-		r, n := firstRun(points, before)
-		if !state.admit(r) {
-			if refusal == nil {
-				refusal = &Refusal{Holder: state.present().variant, Rival: r.variant, StoredUntil: math.MinInt64, Since: state.since - window}
-			}
-			refusal.StoredUntil = max(refusal.StoredUntil, state.storedUntil(r.variant))
-			for _, p := range points[:n] {
-				refusal.Points = append(refusal.Points, p.position)
-			}
-		}
-		before, points = points[n-1], points[n:]
-	}
+	refusal = state.judge(points)
 	if !state.hasRival {
 		delete(j.contests, c.Key)
 		return state.present().variant.ID(), nil
 	}
 	j.keep(c.Key, entry{state, c.Term, c.Now})
-	if refusal != nil {
+	return contested, refusal
+}
+
+// judge admits or refuses each run of some points. A refusal goes before a doubt.
+func (c *contest) judge(points []point) *Refusal {
+	var refusal, doubt *Refusal
+	add := func(to *Refusal, some []point) {
+		for _, p := range some {
+			to.Points = append(to.Points, p.position)
+		}
+	}
+	for before := (point{}); len(points) > 0; {
+		r, n := firstRun(points, before)
+		holder := c.present().variant
+		earlier, doubted := c.doubts(r, points[:n])
+		switch admitted := c.admit(r); {
+		case !admitted:
+			if refusal == nil {
+				refusal = &Refusal{Holder: holder, Rival: r.variant, StoredUntil: math.MinInt64, Since: c.since - window}
+			}
+			refusal.StoredUntil = max(refusal.StoredUntil, c.storedUntil(r.variant))
+			add(refusal, points[:n])
+		case doubted && doubt == nil:
+			doubt = &Refusal{Holder: holder, Rival: r.variant, StoredUntil: math.MinInt64, Since: r.first.t - window, IsDoubt: true, Earlier: earlier}
+			add(doubt, points[:n])
+		}
+		before, points = points[n-1], points[n:]
+	}
+	if refusal = cmp.Or(refusal, doubt); refusal != nil {
 		slices.Sort(refusal.Points)
 	}
-	return contested, refusal
+	return refusal
 }
 
 // NoteMirror unlocks a series, one of whose writers has been found to repeat another's points.

@@ -68,7 +68,7 @@ const hintBits = 6
 // New returns the variant of a stream.
 func New(kind Kind, parts *Parts) Variant {
 	const odd = 0x9e3779b97f4a7c15
-	var all, hints uint64
+	all, hints := uint64(0), uint64(1) // That bit tells a whole variant from an ID.
 	for _, part := range parts {
 		mixed := (part ^ part>>32) * odd
 		all = (all ^ all>>32 + mixed) * odd
@@ -84,6 +84,9 @@ func (v Variant) kind() Kind { return Kind(v & (1<<kindBits - 1)) }
 
 // Differences returns the parts in which two variants are known to differ. It misses one part in 64.
 func Differences(a, b Variant) (parts []Part) {
+	if a>>32 == 0 || b>>32 == 0 {
+		return nil // Only its ID is known.
+	}
 	if (a.kind() == Untyped) != (b.kind() == Untyped) {
 		return []Part{Name} // They are of two formats, whose other parts cannot be compared.
 	}
@@ -104,37 +107,29 @@ func Of(s *model.Series) Variant { return Variant(s.ID.Lo) }
 
 // A List has the variants of some series.
 type List struct {
-	// Series has one for each. It is that of the first point, if they differ.
+	// Series has one for each. Its ID is Several if the series' points differ.
 	Series []Variant
 	// Mixed has, by position, the series whose points differ: a variant for each float, and then for each histogram.
 	Mixed map[int][]Variant
 }
 
-// What opens a series in an encoded List.
-const (
-	asBefore = iota
-	single
-	mixed
-)
-
-// Append encodes the variants of the series from start to end, but for those that are skipped.
-func (l *List) Append(dst []byte, start, end int, skips func(i int) bool) []byte {
-	var last Variant
-	for i := start; i < end; i++ {
-		if skips != nil && skips(i) {
-			continue
-		}
-		switch v := l.Series[i]; {
-		case len(l.Mixed) > 0 && l.Mixed[i] != nil:
-			dst = append(dst, mixed)
-			for _, v := range l.Mixed[i] {
+// Append encodes the variants of the series from start to end. Neighbours mostly have the same one, so it writes runs.
+func (l *List) Append(dst []byte, start, end int) []byte {
+	for start < end {
+		if each := l.Mixed[start]; each != nil {
+			dst = append(dst, 0)
+			for _, v := range each {
 				dst = binary.LittleEndian.AppendUint64(dst, uint64(v))
 			}
-		case v == last:
-			dst = append(dst, asBefore)
-		default:
-			dst, last = binary.LittleEndian.AppendUint64(append(dst, single), uint64(v)), v
+			start++
+			continue
 		}
+		rest, n := l.Series[start:end], 1
+		for n < len(rest) && rest[n] == rest[0] {
+			n++
+		}
+		dst = binary.LittleEndian.AppendUint64(codec.AppendCount(dst, n), uint64(rest[0]))
+		start += n
 	}
 	return dst
 }
@@ -143,22 +138,23 @@ func (l *List) Append(dst []byte, start, end int, skips func(i int) bool) []byte
 func (l *List) Decode(data []byte, batch []model.Series) error {
 	l.Series, l.Mixed = slices.Grow(l.Series[:0], len(batch))[:len(batch)], nil
 	r := codec.NewReader(data)
-	var last Variant
-	for i := range batch {
-		switch form := r.Byte(); form {
-		case asBefore:
-			l.Series[i] = last
-		case single:
-			last = Variant(r.Uint64())
-			l.Series[i] = last
-		case mixed:
-			each := make([]Variant, max(1, len(batch[i].Points)+len(batch[i].Histograms)))
+	for i := 0; i < len(batch) && r.Err() == nil; {
+		switch n := r.Uvarint(); {
+		case n == 0:
+			each := make([]Variant, len(batch[i].Points)+len(batch[i].Histograms))
 			for n := range each {
 				each[n] = Variant(r.Uint64())
 			}
 			l.SetMixed(i, each)
+			i++
+		case n > uint64(len(batch)-i):
+			r.Fail("%d variants for %d series", n, len(batch)-i)
 		default:
-			r.Fail("unknown form %d of a variant", form)
+			v, run := Variant(r.Uint64()), l.Series[i:i+int(n)]
+			for n := range run {
+				run[n] = v
+			}
+			i += len(run)
 		}
 	}
 	return r.Finish()
@@ -169,5 +165,5 @@ func (l *List) SetMixed(i int, each []Variant) {
 	if l.Mixed == nil {
 		l.Mixed = map[int][]Variant{}
 	}
-	l.Series[i], l.Mixed[i] = each[0], each
+	l.Series[i], l.Mixed[i] = Variant(Several), each
 }

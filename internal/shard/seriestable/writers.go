@@ -16,6 +16,12 @@ type Writers struct {
 // Writers returns those of the table's slots.
 func (r *Table) Writers() *Writers { return &r.writers }
 
+// Has reports whether a slot, which may be NoSlot, has a number other than 0.
+func (w *Writers) Has(slot, number uint32) bool {
+	page := int(slot / writersPerPage)
+	return page < len(w.pages) && w.pages[page] != nil && w.pages[page][slot%writersPerPage] == number
+}
+
 // At returns a slot's number.
 func (w *Writers) At(slot uint32) *uint32 {
 	page := int(slot / writersPerPage)
