@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -145,4 +146,26 @@ func TestOnlyAsManyDroppedSeriesOfAMetricLoseTheirRoomAsItsOthersNeeded(t *testi
 	m.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": []}`)
 	write("old", 80, time.Now())
 	require.Equal(t, 80+75, pointsIn(t, n, m.id, `m{kind="old"}[1h]`))
+}
+
+// Series are created between one request's count and its census, which must not hide the room that it has been given.
+func TestRequestsThatRaceForTheRoomOfDroppedSeriesAllGetIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	m := team{t, c.Nodes[0].URL, "default"}
+	m.must("PUT", "/admin/tenants/default", `{"max_series": 400}`)
+	writeHosts(t, c.Nodes[0], m.id, "junk", 400, time.Now())
+	for _, n := range c.Nodes {
+		team{t, n.URL, m.id}.must("PUT", "/api/v1/settings", `{"metric_relabel_configs": [{"action": "drop", "source_labels": ["__name__"], "regex": "junk"}]}`)
+	}
+	var senders sync.WaitGroup
+	for sender := range 6 {
+		senders.Go(func() {
+			for i := range 5 {
+				a := post(c.Nodes[sender%3].URL, pointOfEachHost(fmt.Sprint("m", sender, "_", i), 10, time.Now()))
+				assert.NotContains(t, a.body, "max_series")
+			}
+		})
+	}
+	senders.Wait()
 }

@@ -41,18 +41,20 @@ func (s *Service) Release(ctx context.Context, id string, active map[model.Parti
 	if !ok || t.Settings.MetricRelabelConfigs == "" {
 		return 0, true
 	}
-	left, _ := s.forgetDropped(ctx, t, nil, func(dropped int) int { return dropped - needed })
+	left, forgotten, _ := s.forgetDropped(ctx, t, nil, func(dropped int) int { return dropped - needed })
 	for p, counts := range left {
 		released += max(0, active[p]-counts[activeLeft])
 	}
-	return released, true
+	// A leader may have new series that the replica which was counted lacks.
+	return max(released, forgotten), true
 }
 
 // forgetDropped takes the dropped series of a tenant, or of one metric. Given their number, room says how many may stay.
-// It returns the last answer of each partition, and whether all have done their part.
-func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []string, room func(dropped int) int) (_ census, done bool) {
+// It returns the last answer of each partition, how many series those have let go, and whether all have done their part.
+func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []string, room func(dropped int) int) (_ census, forgotten int, done bool) {
 	if s.writesV10() {
-		return s.forgetAllOfV10(ctx, t)
+		left, done := s.forgetAllOfV10(ctx, t)
+		return left, 0, done
 	}
 	q := censusRequest{Tenant: t.ID, Partitions: t.Layout.Partitions(), Metrics: metric, Rules: rulesSum(t), Forget: true, Spares: true}
 	left := s.takeCensus(ctx, q)
@@ -63,7 +65,7 @@ func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []
 	}
 	spared := max(0, room(dropped))
 	if spared >= dropped {
-		return left, done
+		return left, 0, done
 	}
 	q.Partitions, q.Spared = nil, map[model.Partition]int{}
 	for _, p := range slices.Sorted(maps.Keys(left)) {
@@ -74,8 +76,11 @@ func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []
 		}
 	}
 	after := s.takeCensus(ctx, q)
-	maps.Copy(left, after)
-	return left, done && len(after) == len(q.Partitions)
+	for p, counts := range after {
+		forgotten += max(0, left[p][droppedLeft]-counts[droppedLeft])
+		left[p] = counts
+	}
+	return left, forgotten, done && len(after) == len(q.Partitions)
 }
 
 // trim keeps the dropped series of each metric within the room that its others leave under the cap. It is called with
@@ -112,7 +117,7 @@ func (s *Service) trimPatiently(a *account, id string) {
 		patience, cancel := context.WithTimeout(context.Background(), scanLife/2)
 		for metric, room := range rooms {
 			for t, ok := s.cfg.Catalog.Tenant(id); ok && t.Settings.MetricRelabelConfigs != ""; t, ok = s.cfg.Catalog.Tenant(id) {
-				_, done := s.forgetDropped(context.Background(), t, []string{metric}, func(int) int { return room })
+				_, _, done := s.forgetDropped(context.Background(), t, []string{metric}, func(int) int { return room })
 				if done || !clock.Sleep(patience, censusTimeout) {
 					break
 				}
