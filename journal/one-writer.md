@@ -23,6 +23,33 @@ A history that arrives after all of another's is only one switch. So where a new
 | Which attributes count | `process.pid`; all that are not promoted | All for counters, and the pid for gauges. Two gateways may give one sender different attributes, and only a counter can show that it is still one thing. |
 | A scope's version | Delete the label that depends on the request; keep it for existing tenants | Keep. Deleting it would have renamed stored series at the upgrade, and refused one of two versions that had been right. New tenants have a setting. |
 
+## What it costs
+
+All was measured on cores that other work kept busy, so that runs of one program differed by up to 60%.
+
+| Package benchmark, in µs; five runs each, alternately | Before | After |
+|---|---|---|
+| `BenchmarkDecode/1.0/1` | 39 to 58 | 39 to 58 |
+| `BenchmarkDecode/2.0/1` | 36 to 58 | 38 to 48 |
+| `BenchmarkFormats/line-protocol` | 354 to 568 | 338 to 472 |
+| `BenchmarkFormats/otlp` | 556 to 783 | 498 to 671 |
+| `BenchmarkMakingBatches` | 4.7 to 6.7 | 4.4 to 5.9 |
+
+None of those shows a difference. `BenchmarkAdmission` in `internal/shard` has a million series, and takes 42 to 44 ns for each to identify it, and 58 to 80 to compare its variant too.
+
+A single real node then took 200,000 series in requests of 4,000, with the first version, four times each and alternately:
+
+| Processor time for a point, in ns | Before | First version |
+|---|---|---|
+| Remote write | 752 to 812 | 722 to 798 |
+| Line protocol | 1,004 to 1,125 | 1,113 to 1,181 |
+| OTLP | 1,086 to 1,229 | 1,054 to 1,291 |
+
+Line protocol looked 7% dearer. So a decoder now hashes only when a part changes, a leader skips the series' record when the variant is the kept one, and variants travel in runs, where they had a byte for each series.
+Since the runs cannot resolve less, we then took a profile of the same load. The new functions have about 1.9% of the node's time for line protocol, 1.4% for OTLP and under 0.1% for remote write. The runs alone gained 0.8 and 0.9 points of that. With three replicas the share is smaller, since only the intake and the leader do this work.
+
+A leader keeps 4 bytes for each series of those two formats, and none for remote write. The node's memory was 105 to 111 MiB before and after. Contests take at most a hundredth of a node's memory.
+
 ## What the oracle found
 
 `writers_oracle_test.go` in `internal/intake` draws writers for ten kinds of difference, with lags, relays that batch, retries and a failover. Wherever the stored series passes between writers, answers must warn. Successors, rollbacks, mirrors and two reporters of one counter must get no 400. It broke the first version in five ways:

@@ -863,7 +863,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
 - [A16: a lone node that was told to join another cluster served its own data for a moment](a16-a-lone-node-that-is-told-to.md)
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
-- [A69: 13 second values in an upgrade were not traced **(open)**](a69-13-second-values-in-an-upgrade-were.md)
+- [A69: 13 second values in an upgrade were not traced](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
 - [A74: an expired token or a small node's 413 makes senders drop points](a74-an-expired-token-or-a-small-nodes.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)

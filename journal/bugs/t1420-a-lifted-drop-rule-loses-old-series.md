@@ -28,6 +28,8 @@ They are forgotten only for a request that does not fit beside them, which has t
 
 From cluster version 11, the owner of a tenant's quota asks the leaders how many dropped series each has, and then tells each how many to spare, in proportion. Only as many are forgotten as the request lacks room for. A leader keeps its list of dropped series for a few seconds, so a burst that asks again and again does not search the index each time. Under `max_series_per_metric` the same is done for one metric, in the background, down to the room that its other series leave.
 
+Our first version judged a release by the fall in active series. Series that were created between the quota's count and the leaders' hid some of it, and a request was refused the room that had just been made. It now counts what the leaders have let go, and `TestRequestsThatRaceForTheRoomOfDroppedSeriesAllGetIt` failed 5 times of 5 without that.
+
 The census says how many to spare, and not how many to forget, so that asking twice does no harm.
 
 `TestOnlyAsManyDroppedSeriesLoseTheirRoomAsOthersNeeded` and `TestOnlyAsManyDroppedSeriesOfAMetricLoseTheirRoomAsItsOthersNeeded` in `test/cluster` want exactly 75 of 80 series back, where 25 new ones shared a limit of 100 with them.
